@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.tallow</groupId>
+    <artifactId>tallow</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tallow-bench</artifactId>
+  <description>Benchmarks and the fault campaign.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.tallow</groupId>
+      <artifactId>tallow-devcluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tallow</groupId>
+      <artifactId>tallow-cli</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.tallow</groupId>
+    <artifactId>tallow</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tallow-cli</artifactId>
+  <description>The tallow command.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.tallow</groupId>
+      <artifactId>tallow-agent</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tallow</groupId>
+      <artifactId>tallow-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+  </dependencies>
+</project>

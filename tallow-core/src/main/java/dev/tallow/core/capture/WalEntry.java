@@ -1,0 +1,40 @@
+package dev.tallow.core.capture;
+
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.Operation;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One atomic change read from a WAL or from the master's journal.
+ *
+ * @param tenant the namespace
+ * @param table the table's qualifier; empty for a namespace operation
+ * @param epoch null for an operation that no region's entries are ordered against
+ * @param writeTime from the writer's clock, which may be skewed
+ */
+public record WalEntry(
+    String tenant,
+    String table,
+    @Nullable RegionEpoch epoch,
+    long sequenceId,
+    long writeTime,
+    Payload payload) {
+
+  /** What the entry changes. */
+  public sealed interface Payload {}
+
+  /**
+   * Cells with distinct keys, in any order. They carry the entry's sequence id and no commit time.
+   */
+  public record Cells(List<Cell> cells) implements Payload {}
+
+  /** A change other than cells. */
+  public record Change(Operation operation) implements Payload {}
+
+  /** A bulk load. {@link WalSource#readBulkLoad} resolves {@code reference}. */
+  public record BulkLoad(String reference) implements Payload {}
+
+  /** The epoch began. It precedes every other entry of the epoch. */
+  public record RegionOpen() implements Payload {}
+}

@@ -1,0 +1,65 @@
+package dev.tallow.core.catalog;
+
+import dev.tallow.core.model.FullManifest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A catalog record. A full moves from RUNNING to COMPLETE, FAILED or CANCELLED. An incremental is
+ * COMPLETE when it is committed. Only COMPLETE moves on, to EXPIRED.
+ *
+ * @param parent the backup that an incremental extends
+ * @param anchor the full that a restore starts from; a full's own id
+ * @param cut null until a full's snapshots are stored
+ * @param full set for a full
+ */
+public record Backup(
+    String id,
+    State state,
+    @Nullable String parent,
+    String anchor,
+    @Nullable Long cut,
+    long started,
+    @Nullable Long completed,
+    long storedBytes,
+    long linkBytes,
+    @Nullable Full full) {
+
+  /** The life cycle. */
+  public enum State {
+    RUNNING,
+    COMPLETE,
+    FAILED,
+    CANCELLED,
+    EXPIRED
+  }
+
+  /** Why a full was started. */
+  public enum Reason {
+    /** The tenant has no chain that reaches the end of its log. */
+    BASELINE,
+    SCHEDULED,
+    OPERATOR
+  }
+
+  /**
+   * What only a full has.
+   *
+   * @param resend whether to send every range, whatever the remote site holds
+   * @param stored set once every chunk and the manifest are durable
+   * @param damaged whether an object of the full is missing or corrupt
+   * @param collected whether the full's directory is condemned
+   */
+  public record Full(
+      Reason reason, boolean resend, @Nullable Stored stored, boolean damaged, boolean collected) {}
+
+  /**
+   * A full's durable content.
+   *
+   * @param manifest the name of a {@link FullManifest} document in the full's directory
+   */
+  public record Stored(String manifest, long logFrom, long cut) {}
+
+  public boolean isFull() {
+    return full != null;
+  }
+}

@@ -1,0 +1,43 @@
+package dev.tallow.core.catalog;
+
+import dev.tallow.core.model.Event;
+import dev.tallow.core.model.Segment;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One tenant's catalog.
+ *
+ * @param log ordered and disjoint. Expired ranges are absent, and lost ranges are gap segments.
+ * @param logEnd the end of the received log; zero before the first segment
+ * @param backups in order of creation, which is not the order of their cuts
+ * @param events the most recent events, oldest first
+ * @param dropped whether the namespace was dropped at {@code logEnd}
+ */
+public record CatalogState(
+    List<Segment> log,
+    long logEnd,
+    List<Backup> backups,
+    StandbyState standby,
+    Garbage garbage,
+    List<Event> events,
+    boolean dropped) {
+
+  public static final CatalogState EMPTY =
+      new CatalogState(
+          List.of(), 0, List.of(), StandbyState.INITIAL, Garbage.NONE, List.of(), false);
+
+  public Optional<Backup> findBackup(String id) {
+    return backups.stream().filter(backup -> backup.id().equals(id)).findAny();
+  }
+
+  /** Returns the running full; there is at most one. */
+  public Optional<Backup> findRunningFull() {
+    return backups.stream().filter(backup -> backup.state() == Backup.State.RUNNING).findAny();
+  }
+
+  /** Returns the segments that overlap {@code (from, to]}. */
+  public List<Segment> listSegments(long from, long to) {
+    return log.stream().filter(segment -> segment.to() > from && segment.from() < to).toList();
+  }
+}

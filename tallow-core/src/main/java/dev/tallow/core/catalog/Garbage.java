@@ -1,0 +1,19 @@
+package dev.tallow.core.catalog;
+
+import java.util.Map;
+
+/**
+ * What may be deleted, and what delays that.
+ *
+ * @param generation counts condemnations
+ * @param condemned names relative to the tenant's directory, each with the generation that
+ *     condemned it. No commit refers to them again.
+ * @param orphanFloor no commit adds a reference to a log object created before this time
+ */
+public record Garbage(
+    long generation, Map<String, Long> condemned, Map<String, Pin> pins, long orphanFloor) {
+  public static final Garbage NONE = new Garbage(0, Map.of(), Map.of(), 0);
+
+  /** A reader's hold on every object that was not condemned by {@code generation}. */
+  public record Pin(long generation, long expiresAt) {}
+}

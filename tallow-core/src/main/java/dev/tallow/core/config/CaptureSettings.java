@@ -1,0 +1,19 @@
+package dev.tallow.core.config;
+
+import java.time.Duration;
+
+/** WAL capture and sequencing. */
+public final class CaptureSettings {
+  public static final Setting<Duration> INTERVAL =
+      Setting.ofDuration("capture.interval", "2s", "time between WAL samples");
+  public static final Setting<Integer> SHARDS =
+      Setting.ofCount(
+          "capture.shards",
+          8,
+          "number of groups of RegionServers that agents share; fixed at first start");
+  public static final Setting<Duration> SEAL_INTERVAL =
+      Setting.ofDuration(
+          "log.seal-interval", "12s", "age at which a tenant's captured writes become a segment");
+
+  private CaptureSettings() {}
+}

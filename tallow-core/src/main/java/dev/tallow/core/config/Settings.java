@@ -1,0 +1,123 @@
+package dev.tallow.core.config;
+
+import java.lang.reflect.Field;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A validated, immutable configuration. */
+public final class Settings {
+  private static final Pattern TENANT_KEY =
+      Pattern.compile("(?i)tenants\\.([^.]+)\\.(?:policy\\.)?(.+)");
+  private static final Map<String, Setting<?>> KNOWN =
+      collectSettings(
+          SiteSettings.class,
+          PolicySettings.class,
+          CaptureSettings.class,
+          SpoolSettings.class,
+          LinkSettings.class,
+          FullSettings.class,
+          CatalogSettings.class,
+          RestoreSettings.class,
+          StandbySettings.class,
+          ApiSettings.class);
+
+  private final Map<String, Object> values = new HashMap<>();
+  private final Map<String, Map<String, Object>> tenantValues = new HashMap<>();
+
+  /**
+   * Parses values by dotted key. Keys ignore letter case, except for tenant names.
+   *
+   * @throws ConfigException on an unknown key or a bad value
+   */
+  public Settings(Map<String, String> texts) {
+    for (Setting<?> setting : KNOWN.values()) {
+      if (setting.defaultValue() != null) {
+        values.put(setting.key(), setting.parser().apply(setting.defaultValue()));
+      }
+    }
+    texts.forEach(
+        (key, text) -> {
+          Matcher override = TENANT_KEY.matcher(key);
+          if (override.matches()) {
+            Map<String, Object> target =
+                tenantValues.computeIfAbsent(override.group(1), name -> new HashMap<>());
+            parseInto(target, "policy." + override.group(2), key, text);
+          } else {
+            parseInto(values, key, key, text);
+          }
+        });
+  }
+
+  /** Lists every key, sorted. */
+  public static Collection<Setting<?>> listKnown() {
+    return KNOWN.values();
+  }
+
+  /** Returns the value or default, or throws {@link ConfigException} if there is neither. */
+  public <T> T get(Setting<T> setting) {
+    return find(setting)
+        .orElseThrow(
+            () ->
+                new ConfigException(
+                    "configuration key "
+                        + setting.key()
+                        + " is required: "
+                        + setting.description()));
+  }
+
+  /** Returns a {@code policy.*} value with the tenant's override. */
+  public <T> T get(Setting<T> setting, String tenant) {
+    return find(setting, tenant).orElseGet(() -> get(setting));
+  }
+
+  public <T> Optional<T> find(Setting<T> setting) {
+    return lookUp(values, setting);
+  }
+
+  public <T> Optional<T> find(Setting<T> setting, String tenant) {
+    return lookUp(tenantValues.getOrDefault(tenant, Map.of()), setting).or(() -> find(setting));
+  }
+
+  @SuppressWarnings("unchecked") // Each value came from the parser of the setting with its key.
+  private static <T> Optional<T> lookUp(Map<String, Object> source, Setting<T> setting) {
+    return Optional.ofNullable((T) source.get(setting.key()));
+  }
+
+  private static void parseInto(
+      Map<String, Object> target, String key, String writtenKey, String text) {
+    Setting<?> setting = KNOWN.get(key.toLowerCase(Locale.ROOT));
+    if (setting == null) {
+      throw new ConfigException(
+          "unknown configuration key " + writtenKey + "; docs/configuration.md lists the keys");
+    }
+    try {
+      target.put(setting.key(), setting.parser().apply(text.strip()));
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException(
+          "configuration key " + writtenKey + " has the value '" + text + "': " + e.getMessage());
+    }
+  }
+
+  private static Map<String, Setting<?>> collectSettings(Class<?>... groups) {
+    Map<String, Setting<?>> settings = new TreeMap<>();
+    for (Class<?> group : groups) {
+      for (Field field : group.getFields()) {
+        try {
+          if (field.get(null) instanceof Setting<?> setting) {
+            settings.put(setting.key(), setting);
+          }
+        } catch (IllegalAccessException e) {
+          throw new LinkageError("setting " + field + " is not accessible", e);
+        }
+      }
+    }
+    return Collections.unmodifiableMap(settings);
+  }
+}

@@ -1,0 +1,43 @@
+package dev.tallow.core.image;
+
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.FullManifest;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.NamespaceSettings;
+import dev.tallow.core.model.TableSchema;
+import java.io.IOException;
+import java.util.List;
+
+/** A tenant's content at one cut, computed from a full and the log. Thread-safe. */
+public interface TenantImage {
+  NamespaceSettings getSettings();
+
+  List<TableImage> getTables();
+
+  /** One table at the cut. */
+  interface TableImage {
+    TableSchema getSchema();
+
+    boolean isEnabled();
+
+    /** Returns the source's region boundaries, as of the full or the table's creation. */
+    List<byte[]> getSplitKeys();
+
+    /** Divides all rows into ordered ranges of about {@code rawBytes} of input each. */
+    List<KeyRange> divide(long rawBytes) throws IOException;
+
+    /**
+     * Returns the canonical cells of {@code range}: the puts that HBase keeps and the tombstones
+     * that still mask, with distinct keys. Cells whose TTL ended before {@code ttlTime} are
+     * omitted.
+     */
+    CellCursor read(KeyRange range, long ttlTime) throws IOException;
+
+    /**
+     * As {@link #read}, but as the snapshot {@code snapshot} saw the table: of the log after its
+     * {@code logFrom}, only what its cutoffs cover.
+     */
+    CellCursor readAsOf(FullManifest.TableBaseline snapshot, KeyRange range, long ttlTime)
+        throws IOException;
+  }
+}

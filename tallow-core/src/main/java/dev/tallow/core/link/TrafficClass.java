@@ -1,0 +1,15 @@
+package dev.tallow.core.link;
+
+/** What a transfer carries, in descending priority. */
+public enum TrafficClass {
+  /** Small requests, which never queue. */
+  CONTROL,
+  /** Log of a caught-up tenant, within its fair share. */
+  LIVE_LOG,
+  /** Backlogged log, smallest backlog first. */
+  BACKLOG,
+  /** A first baseline or a re-baseline. */
+  BASELINE,
+  /** Any other full. */
+  FULL
+}

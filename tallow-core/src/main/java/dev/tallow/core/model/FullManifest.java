@@ -1,0 +1,41 @@
+package dev.tallow.core.model;
+
+import java.util.List;
+
+/**
+ * The content of a full backup: a snapshot of each table.
+ *
+ * <p>The snapshots hold every change up to {@code logFrom} and none after {@code cut}. No table is
+ * created, truncated, dropped or invalidated between its own {@code logFrom} and {@code cut}.
+ *
+ * @param logFrom the least {@code logFrom} of any table, and the time of {@code settings} and of
+ *     the table list: later operations create and drop tables
+ */
+public record FullManifest(
+    long logFrom, long cut, NamespaceSettings settings, List<TableBaseline> tables) {
+
+  /**
+   * One table's snapshot. Log of the table up to {@code logFrom} is skipped. A log cell in {@code
+   * (logFrom, cut]} is skipped if a cutoff covers it.
+   *
+   * @param splitKeys the region boundaries
+   * @param chunks ordered by range and disjoint; rows outside every chunk do not exist
+   */
+  public record TableBaseline(
+      TableSchema schema,
+      boolean enabled,
+      long logFrom,
+      long cut,
+      List<byte[]> splitKeys,
+      List<Cutoff> cutoffs,
+      List<Chunk> chunks) {}
+
+  /** The snapshot holds exactly the cells of this store with sequence ids up to the maximum. */
+  public record Cutoff(KeyRange range, byte[] family, long maxSequenceId) {}
+
+  /**
+   * The canonical cells of one key range, as runs in the full's directory. There are several runs
+   * only if one row exceeds the chunk size.
+   */
+  public record Chunk(KeyRange range, List<ObjectRef> runs) {}
+}

@@ -1,0 +1,19 @@
+package dev.tallow.core.model;
+
+/** Why a range of a tenant's log is missing. */
+public record Gap(Cause cause, String message) {
+
+  /** The kinds of loss. */
+  public enum Cause {
+    /** Retained log reached a cap. */
+    CAP_BREACH,
+    /** Capture could not account for a WAL or a change. */
+    CAPTURE_LOSS,
+    /** An operator removed the tenant or asked for a re-baseline. */
+    OPERATOR,
+    /** The repository lacks log that the source had released. */
+    REPOSITORY_LOSS,
+    /** An object is missing or fails its checksum. */
+    CORRUPTION
+  }
+}

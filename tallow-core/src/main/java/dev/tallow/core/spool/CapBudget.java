@@ -1,0 +1,27 @@
+package dev.tallow.core.spool;
+
+/**
+ * The fixed division of {@code log.cap}. Each holder enforces its own share, so the sum stays under
+ * the cap whatever is down. The remaining 5% is for commit logs and breach records.
+ */
+public record CapBudget(long capBytes) {
+  /** WALs and bulk-loaded files whose deletion the plugin vetoes. */
+  public long getHeldFileBytes() {
+    return capBytes / 100 * 15;
+  }
+
+  /** Capture batches of all shards. */
+  public long getBatchBytes() {
+    return capBytes / 100 * 10;
+  }
+
+  /** Segments of all tenants. */
+  public long getSegmentBytes() {
+    return capBytes / 100 * 70;
+  }
+
+  /** The largest raw size of one batch or segment part. */
+  public long getMaxObjectBytes() {
+    return Math.min(32 << 20, capBytes / 100);
+  }
+}

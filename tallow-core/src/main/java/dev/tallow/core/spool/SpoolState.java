@@ -1,0 +1,53 @@
+package dev.tallow.core.spool;
+
+import dev.tallow.core.model.Event;
+import dev.tallow.core.model.Gap;
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.model.TenantId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One namespace's queue at the source.
+ *
+ * @param tenant null before registration and after the namespace was dropped
+ * @param sealedTo the end of the last segment; the next one starts here
+ * @param releasedTo the backup consumer's watermark: the start of the first queued segment
+ * @param queue contiguous segments that the remote site has not confirmed, oldest first
+ * @param eviction set from an eviction until a baseline is admitted
+ * @param events the most recent events, oldest first
+ */
+public record SpoolState(
+    @Nullable TenantId tenant,
+    Mode mode,
+    long sealedTo,
+    long releasedTo,
+    List<Queued> queue,
+    @Nullable Gap eviction,
+    List<Event> events) {
+
+  /** What the operator asked for. */
+  public enum Mode {
+    ACTIVE,
+    /** Log is kept under the cap, and nothing is shipped. */
+    PAUSED,
+    /** Log is discarded. Backups stay until their retention ends. */
+    REMOVED
+  }
+
+  /**
+   * A queued segment.
+   *
+   * @param mergeLevel how many times its content was encoded again
+   */
+  public record Queued(TenantId tenant, Segment segment, int mergeLevel) {}
+
+  /** Whether new log is useless because no chain can use it. */
+  public boolean isDiscarding() {
+    return eviction != null;
+  }
+
+  public long getRetainedBytes() {
+    return queue.stream().mapToLong(queued -> queued.segment().getStoredBytes()).sum();
+  }
+}

@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.tallow</groupId>
+    <artifactId>tallow</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tallow-hbase</artifactId>
+  <description>WAL, snapshot, HFile, HDFS and standby adapters.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.tallow</groupId>
+      <artifactId>tallow-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tallow</groupId>
+      <artifactId>tallow-plugin</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.hbase</groupId>
+      <artifactId>hbase-server</artifactId>
+    </dependency>
+  </dependencies>
+</project>

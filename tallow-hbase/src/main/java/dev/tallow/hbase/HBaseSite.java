@@ -1,0 +1,65 @@
+package dev.tallow.hbase;
+
+import dev.tallow.core.config.ConfigException;
+import dev.tallow.core.config.Setting;
+import dev.tallow.core.config.Settings;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.HBaseConfiguration;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.ConnectionFactory;
+import org.apache.hadoop.hbase.zookeeper.ZKConfig;
+import org.jspecify.annotations.Nullable;
+
+/** One site's HBase cluster. The connection opens on first use, so a process starts without it. */
+public final class HBaseSite implements Closeable {
+  private final Configuration configuration;
+  private @Nullable Connection connection;
+
+  private HBaseSite(Configuration configuration) {
+    this.configuration = configuration;
+  }
+
+  /** Reads the client configuration from the directory that {@code setting} names. */
+  public static HBaseSite load(Settings settings, Setting<String> setting) {
+    Path directory = Path.of(settings.get(setting));
+    if (!Files.isReadable(directory.resolve("hbase-site.xml"))) {
+      throw new ConfigException(
+          setting.key() + " is " + directory + ", which has no readable hbase-site.xml");
+    }
+    Configuration configuration = HBaseConfiguration.create();
+    for (String name : List.of("core-site.xml", "hdfs-site.xml", "hbase-site.xml")) {
+      if (Files.exists(directory.resolve(name))) {
+        configuration.addResource(new org.apache.hadoop.fs.Path(directory.resolve(name).toUri()));
+      }
+    }
+    return new HBaseSite(configuration);
+  }
+
+  public Configuration getConfiguration() {
+    return configuration;
+  }
+
+  public String getZooKeeperQuorum() {
+    return ZKConfig.getZKQuorumServersString(configuration);
+  }
+
+  /** Returns the shared connection, which callers must not close. */
+  public synchronized Connection getConnection() throws IOException {
+    if (connection == null) {
+      connection = ConnectionFactory.createConnection(configuration);
+    }
+    return connection;
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    if (connection != null) {
+      connection.close();
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package dev.tallow.rpc;
+
+import dev.tallow.core.link.TrafficClass;
+import java.io.IOException;
+import java.util.List;
+
+/** An agent's scheduled connection to the remote site. Implementations are thread-safe. */
+public interface LinkClient {
+  /**
+   * Sends a request with a payload, waiting for its turn on the link. It goes to the server that
+   * owns {@code tenant} while that server is reachable. A large payload resumes where it stopped if
+   * the call is repeated with the same bytes.
+   *
+   * @throws IOException if the outcome is unknown, so requests must be idempotent
+   * @throws RefusedException if the handler threw it
+   */
+  <Q, R> R call(
+      RpcMethod<Q, R> method, String tenant, TrafficClass trafficClass, Q request, byte[] payload)
+      throws IOException, InterruptedException;
+
+  /** Sends a small request to every reachable server, and returns the responses that arrive. */
+  <Q, R> List<R> broadcast(RpcMethod<Q, R> method, Q request) throws InterruptedException;
+
+  /** Whether a server answered recently. */
+  boolean isUp();
+}
