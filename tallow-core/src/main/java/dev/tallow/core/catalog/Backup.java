@@ -1,11 +1,15 @@
 package dev.tallow.core.catalog;
 
 import dev.tallow.core.model.FullManifest;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A catalog record. A full moves from RUNNING to COMPLETE, FAILED or CANCELLED. An incremental is
- * COMPLETE when it is committed. Only COMPLETE moves on, to EXPIRED.
+ * COMPLETE when it is committed. Only COMPLETE moves on: to EXPIRED, or to FAILED when damage
+ * leaves its cut unrestorable.
  *
  * @param parent the backup that an incremental extends
  * @param anchor the full that a restore starts from; a full's own id
@@ -61,5 +65,29 @@ public record Backup(
 
   public boolean isFull() {
     return full != null;
+  }
+
+  /**
+   * Returns a full's durable content; empty for an incremental and before the content is stored.
+   */
+  public Optional<Stored> findStored() {
+    return Optional.ofNullable(full == null ? null : full.stored());
+  }
+
+  /** Returns the cut of a backup that has one. */
+  public long requireCut() {
+    return Objects.requireNonNull(cut, () -> "backup " + id + " has no cut");
+  }
+
+  Backup withState(State newState, @Nullable Long completedTime) {
+    return new Backup(
+        id, newState, parent, anchor, cut, started, completedTime, storedBytes, linkBytes, full);
+  }
+
+  Backup withFull(UnaryOperator<Full> update) {
+    Full updated =
+        update.apply(Objects.requireNonNull(full, () -> "backup " + id + " is not a full"));
+    return new Backup(
+        id, state, parent, anchor, cut, started, completed, storedBytes, linkBytes, updated);
   }
 }

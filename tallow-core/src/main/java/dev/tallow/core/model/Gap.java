@@ -9,8 +9,10 @@ public record Gap(Cause cause, String message) {
     CAP_BREACH,
     /** Capture could not account for a WAL or a change. */
     CAPTURE_LOSS,
-    /** An operator removed the tenant or asked for a re-baseline. */
+    /** An operator asked for a re-baseline. */
     OPERATOR,
+    /** An operator removed the tenant from protection. */
+    TENANT_REMOVED,
     /** The repository lacks log that the source had released. */
     REPOSITORY_LOSS,
     /** An object is missing or fails its checksum. */

@@ -35,6 +35,12 @@ public record Segment(
     return gap == null && parts.isEmpty() && operations.isEmpty();
   }
 
+  /** Whether the namespace was dropped at the end of this segment. */
+  public boolean dropsNamespace() {
+    return operations.stream()
+        .anyMatch(timed -> timed.operation() instanceof Operation.DropNamespace);
+  }
+
   /** Returns the part of this segment after {@code time}, which must precede {@link #to}. */
   public Segment trimTo(long time) {
     if (time <= from) {

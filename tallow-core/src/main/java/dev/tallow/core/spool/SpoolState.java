@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param queue contiguous segments that the remote site has not confirmed, oldest first
  * @param eviction set from an eviction until a baseline is admitted
  * @param events the most recent events, oldest first
+ * @param partEpoch increases before unreferenced parts are deleted. A commit may refer only to
+ *     parts stored in the current epoch.
  */
 public record SpoolState(
     @Nullable TenantId tenant,
@@ -24,7 +26,10 @@ public record SpoolState(
     long releasedTo,
     List<Queued> queue,
     @Nullable Gap eviction,
-    List<Event> events) {
+    List<Event> events,
+    long partEpoch) {
+  public static final SpoolState EMPTY =
+      new SpoolState(null, Mode.ACTIVE, 0, 0, List.of(), null, List.of(), 0);
 
   /** What the operator asked for. */
   public enum Mode {

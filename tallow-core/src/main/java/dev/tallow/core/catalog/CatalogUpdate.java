@@ -1,0 +1,200 @@
+package dev.tallow.core.catalog;
+
+import dev.tallow.core.model.Event;
+import dev.tallow.core.model.ObjectRef;
+import dev.tallow.core.model.Operation;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.model.TimedOperation;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Builds one commit. Each step sees the state that the earlier steps produced. */
+final class CatalogUpdate {
+  private final TenantId tenant;
+  private final long now;
+  private final List<CatalogChange> changes = new ArrayList<>();
+  private final @Nullable Segment idleRange;
+  private CatalogState state;
+
+  CatalogUpdate(TenantId tenant, CatalogState state, @Nullable Segment idleRange, long now) {
+    this.tenant = tenant;
+    this.state = state;
+    this.idleRange = idleRange;
+    this.now = now;
+  }
+
+  /** Returns an update on this one's state whose steps the caller may adopt or drop. */
+  CatalogUpdate copy() {
+    return new CatalogUpdate(tenant, state, idleRange, now);
+  }
+
+  CatalogState getState() {
+    return state;
+  }
+
+  List<CatalogChange> getChanges() {
+    return changes;
+  }
+
+  long getTime() {
+    return now;
+  }
+
+  void add(CatalogChange change) {
+    state = CatalogMachine.INSTANCE.apply(state, change);
+    changes.add(change);
+  }
+
+  void put(Backup backup) {
+    add(new CatalogChange.PutBackup(backup));
+  }
+
+  void addEvent(String type, String message) {
+    add(new CatalogChange.AddEvent(Event.of(now, type, tenant.name(), message)));
+  }
+
+  /** Copies the tenant's idle range into the log, so that the commit does not depend on it. */
+  void appendIdleRange() {
+    if (idleRange != null && state.logEnd() > 0 && canAppend(idleRange)) {
+      append(idleRange);
+    }
+  }
+
+  boolean canAppend(Segment segment) {
+    return !state.dropped() && segment.from() <= state.logEnd() && state.logEnd() < segment.to();
+  }
+
+  /** Appends the part of {@code segment} after the end of the log. */
+  void append(Segment segment) {
+    Segment trimmed = segment.trimTo(state.logEnd());
+    add(new CatalogChange.AppendSegment(trimmed));
+    reportGap(trimmed);
+    for (TimedOperation timed : trimmed.operations()) {
+      if (timed.operation() instanceof Operation.InvalidateTable invalidation) {
+        String message =
+            "table %s needs a new baseline: %s"
+                .formatted(invalidation.table(), invalidation.cause());
+        add(
+            new CatalogChange.AddEvent(
+                new Event(
+                    now,
+                    "rebaseline",
+                    tenant.name(),
+                    "backup",
+                    timed.commitTime(),
+                    null,
+                    message)));
+      }
+    }
+  }
+
+  void reportGap(Segment segment) {
+    if (segment.gap() != null) {
+      add(
+          new CatalogChange.AddEvent(
+              Event.ofGap(now, tenant.name(), segment.from(), segment.to(), segment.gap())));
+    }
+  }
+
+  /** Replaces consecutive segments, and condemns the parts that the replacement does not keep. */
+  void replaceLog(List<Segment> segments, List<Segment> replacement) {
+    add(
+        new CatalogChange.ReplaceLog(
+            segments.get(0).from(), segments.get(segments.size() - 1).to(), replacement));
+    Set<String> names = listPartNames(segments);
+    names.removeAll(listPartNames(replacement));
+    condemn(names);
+  }
+
+  void condemn(Collection<String> names) {
+    if (!names.isEmpty()) {
+      add(new CatalogChange.Condemn(List.copyOf(names)));
+    }
+  }
+
+  /** Rejects new references to parts that the collector may already have deleted. */
+  void requireLiveParts(Segment segment) {
+    for (ObjectRef part : segment.parts()) {
+      if (RepositoryLayout.parseCreationTime(part.name()) < state.garbage().orphanFloor()
+          || state.garbage().condemned().containsKey(part.name())) {
+        throw new RefusedException(
+            "part %s of tenant %s was stored too long before its commit; send it again"
+                .formatted(part.name(), tenant.name()));
+      }
+    }
+  }
+
+  /**
+   * Completes the running full if the log has reached its cut, or fails it if the log never can.
+   */
+  void settleRunningFull() {
+    Backup full = state.findRunningFull().orElse(null);
+    Backup.Stored stored = full == null ? null : full.findStored().orElse(null);
+    if (full == null || stored == null) {
+      return;
+    }
+    appendIdleRange();
+    long reach = findReach(stored);
+    if (reach >= stored.cut()) {
+      boolean isRebaseline =
+          Chains.findLiveChain(state).isEmpty()
+              && state.backups().stream()
+                  .anyMatch(backup -> backup.state() == Backup.State.COMPLETE);
+      put(full.withState(Backup.State.COMPLETE, now));
+      if (isRebaseline) {
+        addEvent(
+            "rebaseline_complete",
+            "full %s makes cuts from %s restorable"
+                .formatted(full.id(), Instant.ofEpochMilli(stored.cut())));
+      }
+    } else if (reach < state.logEnd() || state.dropped()) {
+      abort(
+          full,
+          Backup.State.FAILED,
+          "its log breaks at " + Instant.ofEpochMilli(reach) + ", before its cut");
+    }
+  }
+
+  private long findReach(Backup.Stored stored) {
+    return state.logEnd() < stored.logFrom()
+        ? state.logEnd()
+        : Chains.findReach(state, stored.logFrom());
+  }
+
+  void abort(Backup backup, Backup.State newState, String message) {
+    put(backup.withState(newState, now));
+    String outcome = newState.name().toLowerCase(Locale.ROOT);
+    addEvent("backup_" + outcome, "backup %s %s: %s".formatted(backup.id(), outcome, message));
+  }
+
+  /** Fails every completed backup whose own ancestors no longer restore its cut. */
+  void failUnrestorableBackups() {
+    Map<String, Long> reaches = new HashMap<>();
+    Chains.listChains(state)
+        .forEach(chain -> reaches.put(chain.anchor().id(), chain.window().to()));
+    for (Backup backup : state.backups()) {
+      if (backup.state() == Backup.State.COMPLETE
+          && backup.requireCut() > reaches.getOrDefault(backup.anchor(), Long.MIN_VALUE)) {
+        put(backup.withState(Backup.State.FAILED, backup.completed()));
+      }
+    }
+  }
+
+  static Set<String> listPartNames(List<Segment> segments) {
+    return segments.stream()
+        .flatMap(segment -> segment.parts().stream())
+        .map(ObjectRef::name)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+}

@@ -1,0 +1,181 @@
+package dev.tallow.core.catalog;
+
+import dev.tallow.core.model.Operation;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.model.TimedOperation;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/**
+ * Computes what is restorable from a catalog's completed fulls and contiguous log. Nothing here is
+ * stored, and only cuts order backups: start times never do.
+ */
+public final class Chains {
+  private Chains() {}
+
+  /**
+   * A full whose content is intact and which a completed backup needs.
+   *
+   * @param window from the oldest completed backup on this anchor to the end of its contiguous log
+   */
+  public record Chain(Backup anchor, long logFrom, Window window) {}
+
+  /** Lists the chains, ordered by their anchors' cuts. */
+  public static List<Chain> listChains(CatalogState state) {
+    Map<String, Long> oldestCuts = new HashMap<>();
+    for (Backup backup : state.backups()) {
+      if (backup.state() == Backup.State.COMPLETE) {
+        oldestCuts.merge(backup.anchor(), backup.requireCut(), Math::min);
+      }
+    }
+    List<Chain> chains = new ArrayList<>();
+    for (Backup backup : state.backups()) {
+      Backup.Full full = backup.full();
+      Long oldestCut = oldestCuts.get(backup.id());
+      if (full != null && full.stored() != null && !full.damaged() && oldestCut != null) {
+        long reach = findReach(state, full.stored().logFrom());
+        if (reach >= oldestCut) {
+          chains.add(new Chain(backup, full.stored().logFrom(), new Window(oldestCut, reach)));
+        }
+      }
+    }
+    chains.sort(Comparator.comparingLong(chain -> chain.anchor().requireCut()));
+    return chains;
+  }
+
+  /** Lists the disjoint ranges of restorable cuts, oldest first. */
+  public static List<Window> listWindows(CatalogState state) {
+    List<Window> windows = new ArrayList<>();
+    for (Window window :
+        listChains(state).stream()
+            .map(Chain::window)
+            .sorted(Comparator.comparingLong(Window::from))
+            .toList()) {
+      int last = windows.size() - 1;
+      if (last >= 0 && window.from() <= windows.get(last).to()) {
+        windows.set(
+            last,
+            new Window(windows.get(last).from(), Math.max(window.to(), windows.get(last).to())));
+      } else {
+        windows.add(window);
+      }
+    }
+    return windows;
+  }
+
+  /** Returns the window that ends at the recovery point. */
+  public static Optional<Window> findNewestWindow(CatalogState state) {
+    return listWindows(state).stream().reduce((older, newer) -> newer);
+  }
+
+  /**
+   * Returns the newest chain that reaches the end of the log. Without one, a baseline is needed.
+   */
+  public static Optional<Chain> findLiveChain(CatalogState state) {
+    return listChains(state).stream()
+        .filter(chain -> chain.window().to() == state.logEnd())
+        .reduce((older, newer) -> newer);
+  }
+
+  /**
+   * Returns the greatest time up to which the log after {@code from} is contiguous and reproduces
+   * every change. A result below {@link CatalogState#logEnd} is final.
+   */
+  public static long findReach(CatalogState state, long from) {
+    long reach = from;
+    for (Segment segment : state.log()) {
+      if (segment.to() <= from) {
+        continue;
+      }
+      if (segment.from() > reach || segment.gap() != null) {
+        break;
+      }
+      for (TimedOperation timed : segment.operations()) {
+        if (timed.operation() instanceof Operation.InvalidateTable && timed.commitTime() > from) {
+          return timed.commitTime() - 1;
+        }
+      }
+      reach = segment.to();
+    }
+    return reach;
+  }
+
+  /** Plans a restore of {@code cut} from the newest chain that holds it, or refuses. */
+  public static RestorePlan planRestore(TenantId tenant, CatalogState state, long cut) {
+    Chain chain =
+        listChains(state).stream()
+            .filter(candidate -> candidate.window().from() <= cut && cut <= candidate.window().to())
+            .reduce((older, newer) -> newer)
+            .orElseThrow(() -> new RefusedException(describeUnrestorable(tenant, state, cut)));
+    return new RestorePlan(tenant, chain.anchor(), state.listSegments(chain.logFrom(), cut), cut);
+  }
+
+  /** Plans a restore of a completed backup's cut, or refuses. */
+  public static RestorePlan planBackup(TenantId tenant, CatalogState state, String backupId) {
+    Backup backup = requireBackup(tenant, state, backupId);
+    if (backup.state() != Backup.State.COMPLETE) {
+      throw new RefusedException(
+          "backup %s is %s and cannot be restored; run 'tallow backup list %s' to find a complete one"
+              .formatted(backupId, backup.state().name().toLowerCase(Locale.ROOT), tenant.name()));
+    }
+    return planRestore(tenant, state, backup.requireCut());
+  }
+
+  /** Plans a restore of the recovery point, or refuses. */
+  public static RestorePlan planLatest(TenantId tenant, CatalogState state) {
+    return planRestore(
+        tenant, state, findNewestWindow(state).map(Window::to).orElse(state.logEnd()));
+  }
+
+  static Backup requireBackup(TenantId tenant, CatalogState state, String backupId) {
+    return state
+        .findBackup(backupId)
+        .orElseThrow(
+            () ->
+                new RefusedException(
+                    "tenant %s has no backup %s; run 'tallow backup list %1$s'"
+                        .formatted(tenant.name(), backupId)));
+  }
+
+  private static String describeUnrestorable(TenantId tenant, CatalogState state, long cut) {
+    List<Window> windows = listWindows(state);
+    if (windows.isEmpty()) {
+      return "tenant %s has no restorable point because no full is complete; run 'tallow backup list %1$s'"
+          .formatted(tenant.name());
+    }
+    String cause =
+        state.listSegments(cut - 1, cut).stream()
+            .map(Segment::gap)
+            .filter(Objects::nonNull)
+            .map(gap -> "lies in a gap (" + gap.message() + ")")
+            .findAny()
+            .orElse(
+                cut > state.logEnd()
+                    ? "is after the end of the received log"
+                    : cut < windows.get(0).from()
+                        ? "is before the oldest backup"
+                        : "lies in a gap that no full covers");
+    return "tenant %s cannot be restored to %s, which %s; choose a time in %s"
+        .formatted(
+            tenant.name(),
+            Instant.ofEpochMilli(cut),
+            cause,
+            windows.stream()
+                .map(
+                    window ->
+                        Instant.ofEpochMilli(window.from())
+                            + " to "
+                            + Instant.ofEpochMilli(window.to()))
+                .collect(Collectors.joining(", ")));
+  }
+}

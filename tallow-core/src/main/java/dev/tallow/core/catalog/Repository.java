@@ -1,0 +1,92 @@
+package dev.tallow.core.catalog;
+
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.store.CachedValue;
+import dev.tallow.core.store.ObjectStore;
+import dev.tallow.core.store.Storage;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/** The catalog in an object store: one directory and one commit log per tenant. */
+public final class Repository implements Catalog {
+  private static final Duration CACHE_AGE = Duration.ofMillis(500);
+
+  private final Storage storage;
+  private final InstantSource clock;
+  private final CachedValue<List<TenantId>> tenants;
+  private final CachedValue<IdleRanges> idleRanges;
+  private final Map<TenantId, TenantRepository> openTenants = new ConcurrentHashMap<>();
+
+  public Repository(Storage storage, InstantSource clock) {
+    this.storage = storage;
+    this.clock = clock;
+    this.tenants = new CachedValue<>(clock, CACHE_AGE, this::readTenants);
+    IdleRanges ranges = new IdleRanges(storage);
+    this.idleRanges =
+        new CachedValue<>(
+            clock,
+            CACHE_AGE,
+            () -> {
+              ranges.refresh();
+              return ranges;
+            });
+  }
+
+  @Override
+  public List<TenantId> listTenants() throws IOException {
+    return tenants.get();
+  }
+
+  @Override
+  public Optional<TenantId> findTenant(String nameOrId) throws IOException {
+    Optional<TenantId> cached = findTenant(tenants.get(), nameOrId);
+    return cached.isPresent() ? cached : findTenant(tenants.refresh(), nameOrId);
+  }
+
+  private static Optional<TenantId> findTenant(List<TenantId> candidates, String nameOrId) {
+    Function<TenantId, String> key = nameOrId.contains("@") ? TenantId::toString : TenantId::name;
+    return candidates.stream()
+        .filter(tenant -> key.apply(tenant).equals(nameOrId))
+        .max(Comparator.naturalOrder());
+  }
+
+  @Override
+  public Optional<TenantId> findTenantOfBackup(String backupId) throws IOException {
+    String name = RepositoryLayout.parseTenantName(backupId).orElse("");
+    for (TenantId tenant : tenants.get()) {
+      if (tenant.name().equals(name) && open(tenant).refresh().findBackup(backupId).isPresent()) {
+        return Optional.of(tenant);
+      }
+    }
+    return Optional.empty();
+  }
+
+  @Override
+  public TenantRepository open(TenantId tenant) {
+    return openTenants.computeIfAbsent(
+        tenant, id -> new TenantRepository(id, storage, idleRanges, clock));
+  }
+
+  @Override
+  public void recordIdleRanges(Map<TenantId, Segment> ranges) throws IOException {
+    if (!ranges.isEmpty()) {
+      idleRanges.get().record(ranges);
+    }
+  }
+
+  private List<TenantId> readTenants() throws IOException {
+    return storage.objects().list(RepositoryLayout.TENANTS).stream()
+        .filter(ObjectStore.Entry::directory)
+        .map(entry -> TenantId.parse(entry.name()))
+        .sorted()
+        .toList();
+  }
+}

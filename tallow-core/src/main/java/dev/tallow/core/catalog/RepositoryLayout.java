@@ -1,0 +1,51 @@
+package dev.tallow.core.catalog;
+
+import dev.tallow.core.model.TenantId;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The names of the repository's objects and backups. */
+final class RepositoryLayout {
+  static final String TENANTS = "tenants";
+  static final String LOG_PARTS = "log";
+  static final String FULLS = "fulls";
+
+  private static final Pattern BACKUP_ID = Pattern.compile("(.+)-[fi][0-9a-z]+");
+  private static final int RADIX = Character.MAX_RADIX;
+
+  private RepositoryLayout() {}
+
+  static String getTenantDirectory(TenantId tenant) {
+    return TENANTS + "/" + tenant;
+  }
+
+  /** Returns a unique part name, relative to the tenant's directory, that records {@code time}. */
+  static String newPartName(long time) {
+    return LOG_PARTS + "/" + Long.toString(time, RADIX) + "-" + newSuffix(12);
+  }
+
+  /** Returns the time in a part's name, or the maximum time for a name that Tallow did not make. */
+  static long parseCreationTime(String partName) {
+    try {
+      return Long.parseLong(partName, LOG_PARTS.length() + 1, partName.indexOf('-'), RADIX);
+    } catch (NumberFormatException | IndexOutOfBoundsException e) {
+      return Long.MAX_VALUE;
+    }
+  }
+
+  static String newBackupId(TenantId tenant, char typeLetter, long time) {
+    return tenant.name() + "-" + typeLetter + Long.toString(time, RADIX) + newSuffix(4);
+  }
+
+  static Optional<String> parseTenantName(String backupId) {
+    Matcher matcher = BACKUP_ID.matcher(backupId);
+    return matcher.matches() ? Optional.of(matcher.group(1)) : Optional.empty();
+  }
+
+  private static String newSuffix(int length) {
+    String digits = Long.toString(UUID.randomUUID().getLeastSignificantBits() >>> 1, RADIX);
+    return digits.substring(digits.length() - length);
+  }
+}

@@ -1,0 +1,148 @@
+package dev.tallow.core.catalog;
+
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.model.Segment;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Decides which backups expire, and which objects no retained backup needs. */
+final class Retention {
+  /** Fulls that did not complete keep their chunks for a later attempt; this many of them do. */
+  private static final int KEPT_ATTEMPT_COUNT = 2;
+
+  /** Ended backups stay listed until there are this many newer ones. */
+  private static final int KEPT_RECORD_COUNT = 200;
+
+  private Retention() {}
+
+  /** Expires one backup. The newest full never expires. */
+  static void expire(CatalogUpdate update, Backup backup) {
+    if (backup.state() == Backup.State.EXPIRED) {
+      return;
+    }
+    if (backup.state() != Backup.State.COMPLETE) {
+      throw new RefusedException(
+          "backup %s is %s; only a complete backup can expire"
+              .formatted(backup.id(), backup.state().name().toLowerCase(Locale.ROOT)));
+    }
+    if (listProtectedAnchors(update.getState()).contains(backup.id())) {
+      throw new RefusedException(
+          "backup %s anchors the newest chain and cannot expire; complete a newer full first"
+              .formatted(backup.id()));
+    }
+    update.put(backup.withState(Backup.State.EXPIRED, backup.completed()));
+  }
+
+  /** Expires the backups that a restore to {@code horizon} or later does not start from. */
+  static void expireBefore(CatalogUpdate update, long horizon) {
+    CatalogState state = update.getState();
+    List<Backup> old =
+        state.backups().stream()
+            .filter(
+                backup -> backup.state() == Backup.State.COMPLETE && backup.requireCut() <= horizon)
+            .toList();
+    long oldestKeptCut = old.stream().mapToLong(Backup::requireCut).max().orElse(0);
+    Set<String> protectedAnchors = listProtectedAnchors(state);
+    for (Backup backup : old) {
+      if (backup.requireCut() < oldestKeptCut && !protectedAnchors.contains(backup.anchor())) {
+        update.put(backup.withState(Backup.State.EXPIRED, backup.completed()));
+      }
+    }
+  }
+
+  /**
+   * Returns the newest chain's anchor, and the one that holds the recovery point if that differs.
+   */
+  private static Set<String> listProtectedAnchors(CatalogState state) {
+    List<Chains.Chain> chains = Chains.listChains(state);
+    return Stream.of(
+            chains.stream().reduce((older, newer) -> newer),
+            chains.stream()
+                .reduce(
+                    (older, newer) -> newer.window().to() >= older.window().to() ? newer : older))
+        .flatMap(Optional::stream)
+        .map(chain -> chain.anchor().id())
+        .collect(Collectors.toSet());
+  }
+
+  /** Condemns the fulls and the log that no chain, running full or standby needs. */
+  static void condemnUnneeded(CatalogUpdate update) {
+    List<Chains.Chain> chains = Chains.listChains(update.getState());
+    Set<String> neededFulls = listNeededFulls(update.getState(), chains);
+    for (Backup backup : update.getState().backups()) {
+      if (backup.full() != null
+          && !backup.full().collected()
+          && !neededFulls.contains(backup.id())) {
+        update.put(
+            backup.withFull(
+                full ->
+                    new Backup.Full(
+                        full.reason(), full.resend(), full.stored(), full.damaged(), true)));
+        update.condemn(List.of(RepositoryLayout.FULLS + "/" + backup.id()));
+      }
+    }
+    // A running full starts later than every completed one, so the chains' log covers its log.
+    long chainFloor = chains.stream().mapToLong(Chains.Chain::logFrom).min().orElse(0);
+    StandbyState standby = update.getState().standby();
+    long floor =
+        standby.phase() == StandbyState.Phase.FOLLOWING
+            ? Math.min(chainFloor, standby.watermark())
+            : chainFloor;
+    List<Segment> unneeded =
+        update.getState().log().stream().filter(segment -> segment.to() <= floor).toList();
+    if (!unneeded.isEmpty()) {
+      update.replaceLog(unneeded, List.of());
+    }
+  }
+
+  private static Set<String> listNeededFulls(CatalogState state, List<Chains.Chain> chains) {
+    Set<String> needed =
+        chains.stream()
+            .map(chain -> chain.anchor().id())
+            .collect(Collectors.toCollection(HashSet::new));
+    List<Backup> attempts = new ArrayList<>();
+    for (Backup backup : state.backups()) {
+      if (needed.contains(backup.id())) {
+        attempts.clear();
+      } else if (backup.state() == Backup.State.RUNNING) {
+        needed.add(backup.id());
+      } else if (backup.isFull() && backup.state() != Backup.State.EXPIRED) {
+        attempts.add(backup);
+      }
+    }
+    // An attempt that once completed holds every row, so it is the best basis for a repair.
+    attempts.stream()
+        .filter(backup -> backup.findStored().isPresent())
+        .reduce((older, newer) -> newer)
+        .ifPresent(backup -> needed.add(backup.id()));
+    attempts.stream()
+        .skip(Math.max(0, attempts.size() - KEPT_ATTEMPT_COUNT))
+        .forEach(backup -> needed.add(backup.id()));
+    return needed;
+  }
+
+  /** Removes the oldest records of ended backups that hold no data. */
+  static void forgetEndedBackups(CatalogUpdate update) {
+    List<String> ended =
+        update.getState().backups().stream()
+            .filter(
+                backup ->
+                    backup.state() != Backup.State.RUNNING
+                        && backup.state() != Backup.State.COMPLETE)
+            .filter(backup -> backup.full() == null || backup.full().collected())
+            .map(Backup::id)
+            .toList();
+    if (ended.size() > KEPT_RECORD_COUNT) {
+      update.add(
+          new CatalogChange.ForgetBackups(
+              new TreeSet<>(ended.subList(0, ended.size() - KEPT_RECORD_COUNT))));
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package dev.tallow.core.model;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Maintains a tenant's bounded list of events. */
+public final class Events {
+  private static final int MAX_EVENT_COUNT = 200;
+
+  private Events() {}
+
+  /**
+   * Appends {@code event}. One that continues an earlier event's gap extends that event instead.
+   */
+  public static List<Event> append(List<Event> events, Event event) {
+    List<Event> result = new ArrayList<>(events);
+    for (int i = result.size() - 1; i >= 0 && event.gapFrom() != null; i--) {
+      Event earlier = result.get(i);
+      if (earlier.type().equals(event.type())
+          && Objects.equals(earlier.consumer(), event.consumer())
+          && Objects.equals(earlier.gapTo(), event.gapFrom())) {
+        result.set(
+            i,
+            new Event(
+                earlier.time(),
+                earlier.type(),
+                earlier.tenant(),
+                earlier.consumer(),
+                earlier.gapFrom(),
+                event.gapTo(),
+                earlier.message()));
+        return List.copyOf(result);
+      }
+    }
+    result.add(event);
+    return List.copyOf(result.subList(Math.max(0, result.size() - MAX_EVENT_COUNT), result.size()));
+  }
+}

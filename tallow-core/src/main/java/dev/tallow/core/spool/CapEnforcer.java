@@ -1,0 +1,152 @@
+package dev.tallow.core.spool;
+
+import dev.tallow.core.config.PolicySettings;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.config.SpoolSettings;
+import dev.tallow.core.config.Units;
+import dev.tallow.core.model.Gap;
+import java.io.IOException;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Grants space for segments, and evicts the tenant furthest over its share when there is none. */
+final class CapEnforcer {
+  /**
+   * Parts that a paused or just evicted owner may still write without a quota. The ledger's budget
+   * leaves room for this many of the largest size.
+   */
+  private static final int UNRESERVED_PART_COUNT = 4;
+
+  /** The unused parts of all quotas take at most about this fraction of the budget. */
+  private static final int SLACK_DIVISOR = 16;
+
+  private static final int MIN_SHARE_COUNT = 16;
+
+  private final QuotaLedger ledger;
+  private final Supplier<Settings> settings;
+  private final Function<String, TenantQueue> queues;
+
+  CapEnforcer(
+      QuotaLedger ledger, Supplier<Settings> settings, Function<String, TenantQueue> queues) {
+    this.ledger = ledger;
+    this.settings = settings;
+    this.queues = queues;
+  }
+
+  CapBudget getCapBudget() {
+    return new CapBudget(settings.get().get(SpoolSettings.CAP));
+  }
+
+  private long getBudgetBytes() {
+    CapBudget budget = getCapBudget();
+    return budget.getSegmentBytes() - UNRESERVED_PART_COUNT * budget.getMaxObjectBytes();
+  }
+
+  private long getSlackBytes() throws IOException {
+    return getBudgetBytes()
+        / SLACK_DIVISOR
+        / Math.max(MIN_SHARE_COUNT, ledger.getCached().bytesByTenant().size());
+  }
+
+  private long getTenantCap(String tenant) {
+    return settings.get().find(PolicySettings.LOG_CAP, tenant).orElse(Long.MAX_VALUE);
+  }
+
+  /** Reserves {@code requiredBytes} in all for the tenant if that needs no eviction. */
+  boolean tryReserve(String tenant, long requiredBytes) throws IOException {
+    return requiredBytes <= getTenantCap(tenant)
+        && ledger.reserve(tenant, requiredBytes, getSlackBytes(), getBudgetBytes());
+  }
+
+  /**
+   * Reserves {@code requiredBytes} in all for the tenant, evicting as needed.
+   *
+   * @return false if the tenant itself was evicted
+   */
+  boolean reserve(String tenant, long requiredBytes) throws IOException {
+    if (requiredBytes > getTenantCap(tenant)) {
+      evict(
+          tenant, requiredBytes, "its policy.log-cap of " + Units.formatSize(getTenantCap(tenant)));
+      return false;
+    }
+    while (!tryReserve(tenant, requiredBytes)) {
+      if (reclaim(tenant, requiredBytes).equals(tenant)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Evicts until the quotas fit caps that the operator has lowered. */
+  void enforceCaps(String tenant, long usedBytes) throws IOException {
+    if (usedBytes > getTenantCap(tenant)) {
+      reserve(tenant, usedBytes);
+    }
+    QuotaLedger.Quotas quotas = ledger.refresh();
+    if (quotas.getTotal() > getBudgetBytes() && findLargest(quotas).equals(tenant)) {
+      reclaim(tenant, usedBytes);
+    }
+  }
+
+  /**
+   * Frees space from the largest holder. Shares are equal, so that holder is the furthest over its
+   * share, and while the budget is full it cannot be under it.
+   *
+   * @return the evicted tenant, or an empty string if a quota only had unused space
+   */
+  private synchronized String reclaim(String requester, long requiredBytes) throws IOException {
+    QuotaLedger.Quotas quotas = ledger.refresh();
+    if (quotas.getTotal() + Math.max(0, requiredBytes - quotas.get(requester))
+        <= getBudgetBytes()) {
+      return "";
+    }
+    String largest = findLargest(quotas);
+    String victim = requiredBytes >= quotas.get(largest) ? requester : largest;
+    long usedBytes =
+        victim.equals(requester) ? requiredBytes : queues.apply(victim).measureUsedBytes();
+    if (!victim.equals(requester) && maybeLowerQuota(victim, usedBytes)) {
+      return "";
+    }
+    evict(
+        victim,
+        usedBytes,
+        "its share of log.cap, "
+            + Units.formatSize(getCapBudget().capBytes())
+            + ", which was reached");
+    return victim;
+  }
+
+  private static String findLargest(QuotaLedger.Quotas quotas) {
+    return quotas.bytesByTenant().entrySet().stream()
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .orElse("");
+  }
+
+  private void evict(String tenant, long usedBytes, String limit) throws IOException {
+    String message =
+        "%s of retained log exceeded %s; the log was released, and a re-baseline starts once the link allows"
+            .formatted(Units.formatSize(usedBytes), limit);
+    TenantQueue queue = queues.apply(tenant);
+    queue.evict(new Gap(Gap.Cause.CAP_BREACH, message));
+    long quota = ledger.refresh().get(tenant);
+    long remainingBytes = queue.measureUsedBytes();
+    if (remainingBytes > 0 && remainingBytes >= quota) {
+      throw new IOException(
+          "evicting tenant " + tenant + " left " + remainingBytes + " bytes in use");
+    }
+    ledger.lower(tenant, quota, remainingBytes);
+  }
+
+  /** Gives back a quota's unused space if there is much of it, and returns whether there was. */
+  boolean maybeLowerQuota(String tenant, long usedBytes) throws IOException {
+    long quota = ledger.getCached().get(tenant);
+    long slackBytes = getSlackBytes();
+    if (quota <= usedBytes + 2 * slackBytes) {
+      return false;
+    }
+    ledger.lower(tenant, quota, usedBytes + slackBytes);
+    return true;
+  }
+}

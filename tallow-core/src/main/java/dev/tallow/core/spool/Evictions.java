@@ -1,0 +1,81 @@
+package dev.tallow.core.spool;
+
+import dev.tallow.core.model.Event;
+import dev.tallow.core.model.Gap;
+import dev.tallow.core.model.Operation;
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.model.TimedOperation;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Builds the changes that turn a tenant's log into a reported gap. */
+final class Evictions {
+  private Evictions() {}
+
+  /** Replaces the queue by gaps and starts discarding. The events precede any deletion. */
+  static List<SpoolChange> listEvictionChanges(SpoolState state, Gap gap, long now) {
+    List<SpoolChange> changes = new ArrayList<>();
+    Map<TenantId, List<Segment>> segmentsByTenant = new LinkedHashMap<>();
+    state
+        .queue()
+        .forEach(
+            queued ->
+                segmentsByTenant
+                    .computeIfAbsent(queued.tenant(), id -> new ArrayList<>())
+                    .add(queued.segment()));
+    segmentsByTenant.forEach(
+        (tenant, segments) -> {
+          Segment last = segments.get(segments.size() - 1);
+          for (Segment replacement :
+              listGapSegments(segments.get(0).from(), last.to(), gap, last.dropsNamespace())) {
+            changes.add(new SpoolChange.Replace(new SpoolState.Queued(tenant, replacement, 0)));
+            addGapEvent(changes, tenant, replacement, now);
+          }
+        });
+    changes.add(new SpoolChange.AdvancePartEpoch());
+    if (state.tenant() != null) {
+      changes.add(new SpoolChange.SetEviction(gap));
+      // An empty queue still yields a gap, and a segment that is being sealed no longer fits.
+      changes.addAll(
+          listAppendChanges(
+              state.tenant(), Segment.ofGap(state.sealedTo(), state.sealedTo() + 1, gap), now));
+    }
+    return changes;
+  }
+
+  /** Appends a segment, with an event if it is a gap. */
+  static List<SpoolChange> listAppendChanges(TenantId tenant, Segment segment, long now) {
+    List<SpoolChange> changes = new ArrayList<>(List.of(new SpoolChange.Append(segment)));
+    addGapEvent(changes, tenant, segment, now);
+    return changes;
+  }
+
+  /** Covers {@code (from, to]} with a gap. A drop survives, because it ends the tenant id. */
+  static List<Segment> listGapSegments(long from, long to, Gap gap, boolean namespaceDropped) {
+    if (!namespaceDropped) {
+      return List.of(Segment.ofGap(from, to, gap));
+    }
+    Segment drop =
+        new Segment(
+            to - 1,
+            to,
+            List.of(),
+            List.of(new TimedOperation(to, new Operation.DropNamespace())),
+            null);
+    return from == drop.from()
+        ? List.of(drop)
+        : List.of(Segment.ofGap(from, drop.from(), gap), drop);
+  }
+
+  private static void addGapEvent(
+      List<SpoolChange> changes, TenantId tenant, Segment segment, long now) {
+    if (segment.gap() != null) {
+      changes.add(
+          new SpoolChange.AddEvent(
+              Event.ofGap(now, tenant.name(), segment.from(), segment.to(), segment.gap())));
+    }
+  }
+}

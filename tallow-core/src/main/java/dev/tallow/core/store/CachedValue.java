@@ -1,0 +1,42 @@
+package dev.tallow.core.store;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import org.jspecify.annotations.Nullable;
+
+/** A value that is loaded again once it is older than a limit. */
+public final class CachedValue<T> {
+  private final InstantSource clock;
+  private final long maxAgeMillis;
+  private final Loader<T> loader;
+  private volatile @Nullable Loaded<T> loaded;
+
+  /** Reads the value from storage. */
+  @FunctionalInterface
+  public interface Loader<T> {
+    T load() throws IOException;
+  }
+
+  private record Loaded<T>(T value, long time) {}
+
+  public CachedValue(InstantSource clock, Duration maxAge, Loader<T> loader) {
+    this.clock = clock;
+    this.maxAgeMillis = maxAge.toMillis();
+    this.loader = loader;
+  }
+
+  public T get() throws IOException {
+    Loaded<T> current = loaded;
+    return current != null && Math.abs(clock.millis() - current.time()) < maxAgeMillis
+        ? current.value()
+        : refresh();
+  }
+
+  public T refresh() throws IOException {
+    long time = clock.millis();
+    T value = loader.load();
+    loaded = new Loaded<>(value, time);
+    return value;
+  }
+}

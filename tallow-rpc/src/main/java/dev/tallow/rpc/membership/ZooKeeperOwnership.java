@@ -1,0 +1,60 @@
+package dev.tallow.rpc.membership;
+
+import dev.tallow.core.work.Ownership;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.framework.recipes.nodes.GroupMember;
+import org.apache.curator.retry.RetryNTimes;
+
+/**
+ * Membership through ephemeral ZooKeeper nodes. While ZooKeeper is unreachable, each process keeps
+ * the members that it last saw, so work goes on.
+ */
+public final class ZooKeeperOwnership implements Ownership, AutoCloseable {
+  private static final int RETRY_COUNT = 3;
+  private static final int RETRY_DELAY_MILLIS = 500;
+  private static final int CONNECT_TIMEOUT_SECONDS = 10;
+
+  private final String self;
+  private final CuratorFramework client;
+  private final GroupMember group;
+
+  /** Joins {@code groupName} as {@code self}. */
+  public ZooKeeperOwnership(String quorum, String groupName, String self, Duration sessionTimeout)
+      throws InterruptedException {
+    this.self = self;
+    int timeoutMillis = Math.toIntExact(sessionTimeout.toMillis());
+    client =
+        CuratorFrameworkFactory.newClient(
+            quorum, timeoutMillis, timeoutMillis, new RetryNTimes(RETRY_COUNT, RETRY_DELAY_MILLIS));
+    client.start();
+    client.blockUntilConnected(CONNECT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    // The suffix keeps a restarted process's node apart from the one its old session still holds.
+    group = new GroupMember(client, "/tallow/" + groupName, self + "#" + UUID.randomUUID());
+    group.start();
+  }
+
+  @Override
+  public String getSelf() {
+    return self;
+  }
+
+  @Override
+  public List<String> getMembers() {
+    return group.getCurrentMembers().keySet().stream()
+        .map(id -> id.substring(0, id.lastIndexOf('#')))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    group.close();
+    client.close();
+  }
+}

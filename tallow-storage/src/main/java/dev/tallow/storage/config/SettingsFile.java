@@ -1,0 +1,140 @@
+package dev.tallow.storage.config;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import dev.tallow.core.config.ConfigException;
+import dev.tallow.core.config.LinkSettings;
+import dev.tallow.core.config.Setting;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.config.SiteSettings;
+import dev.tallow.core.config.SpoolSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The configuration file, whose keys may be nested or dotted. Supplies its newest valid content.
+ */
+public final class SettingsFile implements Supplier<Settings> {
+  private static final Logger LOG = LoggerFactory.getLogger(SettingsFile.class);
+  private static final long MAX_FILE_BYTES = 2 << 20;
+  private static final YAMLMapper MAPPER =
+      YAMLMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+
+  private final Path path;
+  private final Map<String, String> overrides;
+  private byte[] content;
+  private volatile Settings settings;
+
+  /**
+   * Reads the file.
+   *
+   * @param overrides values by dotted key that take precedence over the file
+   * @throws ConfigException if the file is unreadable or invalid
+   */
+  public SettingsFile(Path path, Map<String, String> overrides) {
+    this.path = path;
+    this.overrides = overrides;
+    this.content = readContent(path);
+    this.settings = parse(path, content, overrides);
+  }
+
+  @Override
+  public Settings get() {
+    return settings;
+  }
+
+  /** Applies changes to the file. After an invalid change, the previous settings stay in force. */
+  public synchronized void reload() {
+    try {
+      byte[] current = readContent(path);
+      if (!Arrays.equals(current, content)) {
+        content = current;
+        Settings parsed = parse(path, current, overrides);
+        requireSameKeysPresent(parsed);
+        settings = parsed;
+        LOG.info("applied changes in {}", path);
+      }
+    } catch (ConfigException e) {
+      LOG.error("keeping the previous configuration: {}", e.getMessage());
+    }
+  }
+
+  /** A file that an editor has half written lacks required keys. */
+  private void requireSameKeysPresent(Settings parsed) {
+    for (Setting<?> required :
+        List.of(
+            SpoolSettings.CAP,
+            LinkSettings.BANDWIDTH,
+            SiteSettings.SPOOL,
+            SiteSettings.REPOSITORY)) {
+      if (settings.find(required).isPresent()) {
+        parsed.get(required);
+      }
+    }
+  }
+
+  private static byte[] readContent(Path path) {
+    try {
+      if (Files.size(path) > MAX_FILE_BYTES) {
+        throw new ConfigException(
+            "configuration file " + path + " exceeds " + MAX_FILE_BYTES + " bytes");
+      }
+      return Files.readAllBytes(path);
+    } catch (IOException e) {
+      throw new ConfigException(
+          "cannot read configuration file "
+              + path
+              + " ("
+              + e.getClass().getSimpleName()
+              + "); pass --config FILE or set TALLOW_CONFIG");
+    }
+  }
+
+  private static Settings parse(Path path, byte[] content, Map<String, String> overrides) {
+    try {
+      JsonNode root = MAPPER.readTree(content);
+      if (!root.isObject()) {
+        throw new ConfigException("expected keys with values, such as 'log.cap: 4TB'");
+      }
+      Map<String, String> texts = new LinkedHashMap<>();
+      root.properties().forEach(property -> flatten(property.getKey(), property.getValue(), texts));
+      overrides.keySet().forEach(texts::remove);
+      texts.putAll(overrides);
+      return new Settings(texts);
+    } catch (JacksonException e) {
+      throw new ConfigException(path + " is not valid YAML: " + e.getOriginalMessage());
+    } catch (IOException | ConfigException e) {
+      throw new ConfigException(path + ": " + e.getMessage());
+    }
+  }
+
+  private static void flatten(String key, JsonNode node, Map<String, String> texts) {
+    if (node.isObject()) {
+      node.properties()
+          .forEach(property -> flatten(key + "." + property.getKey(), property.getValue(), texts));
+      return;
+    }
+    if (node.isNull()) {
+      throw new ConfigException(
+          "configuration key " + key + " has no value; set one or remove the key");
+    }
+    String text =
+        node.isArray()
+            ? node.valueStream().map(JsonNode::asText).collect(Collectors.joining(","))
+            : node.asText();
+    if (texts.put(key, text) != null) {
+      throw new ConfigException("configuration key " + key + " is set twice");
+    }
+  }
+}
