@@ -26,6 +26,8 @@
     <maven.compiler.release>17</maven.compiler.release>
     <maven.compiler.parameters>true</maven.compiler.parameters>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <classpath.scope>runtime</classpath.scope>
+    <test.jvm.options>@${maven.multiModuleProjectDirectory}/config/jvm.options -Xmx2g -Dlog4j.configuration=file:${maven.multiModuleProjectDirectory}/config/log4j.properties -Dtallow.log.libraries=WARN -Dtallow.log.level=INFO</test.jvm.options>
     <hbase.version>2.6.4-hadoop3</hbase.version>
     <errorprone.flags>-Xplugin:ErrorProne -XepDisableAllWarnings</errorprone.flags>
   </properties>
@@ -236,6 +238,7 @@
   </dependencies>
 
   <build>
+    <finalName>${project.artifactId}</finalName>
     <pluginManagement>
       <plugins>
         <plugin>
@@ -257,6 +260,21 @@
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>
           <version>3.11.0</version>
+          <executions>
+            <!-- bin/tallow and the dev cluster read this file. -->
+            <execution>
+              <id>write-classpath</id>
+              <phase>package</phase>
+              <goals>
+                <goal>build-classpath</goal>
+              </goals>
+              <configuration>
+                <includeScope>${classpath.scope}</includeScope>
+                <outputFile>${project.build.directory}/runtime.classpath</outputFile>
+                <regenerateFile>true</regenerateFile>
+              </configuration>
+            </execution>
+          </executions>
         </plugin>
         <plugin>
           <artifactId>maven-assembly-plugin</artifactId>
@@ -266,7 +284,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>@${maven.multiModuleProjectDirectory}/config/jvm.options -Xmx2g</argLine>
+            <argLine>${test.jvm.options}</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
             <systemPropertyVariables>
@@ -278,7 +296,7 @@
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>@${maven.multiModuleProjectDirectory}/config/jvm.options -Xmx2g</argLine>
+            <argLine>${test.jvm.options}</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
             <systemPropertyVariables>

@@ -12,6 +12,14 @@
   <dependencies>
     <dependency>
       <groupId>dev.tallow</groupId>
+      <artifactId>tallow-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tallow</groupId>
+      <artifactId>tallow-plugin</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tallow</groupId>
       <artifactId>tallow-workload</artifactId>
     </dependency>
     <dependency>
@@ -19,4 +27,12 @@
       <artifactId>picocli</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
 </project>

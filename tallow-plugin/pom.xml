@@ -9,6 +9,11 @@
   <artifactId>tallow-plugin</artifactId>
   <description>Coprocessors and cleaners that run inside HBase.</description>
 
+  <properties>
+    <!-- The classpath file lists the stock HBase jars, which the dev cluster runs. -->
+    <classpath.scope>provided</classpath.scope>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.apache.hbase</groupId>
@@ -16,4 +21,12 @@
       <scope>provided</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -9,6 +9,12 @@
   <artifactId>tallow-tests</artifactId>
   <description>Cluster tests, the simulation and architecture rules.</description>
 
+  <properties>
+    <!-- Fork N uses the 200 ports from it.port-base + 200 * (N - 1). -->
+    <it.port-base>20000</it.port-base>
+    <it.forks>0.2C</it.forks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tallow</groupId>
@@ -26,4 +32,29 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <forkCount>${it.forks}</forkCount>
+          <reuseForks>false</reuseForks>
+          <classesDirectory>${project.build.outputDirectory}</classesDirectory>
+          <systemPropertyVariables>
+            <it.port-base>${it.port-base}</it.port-base>
+            <it.fork-number>${surefire.forkNumber}</it.fork-number>
+          </systemPropertyVariables>
+        </configuration>
+        <executions>
+          <execution>
+            <goals>
+              <goal>integration-test</goal>
+              <goal>verify</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,0 +1,148 @@
+package dev.tallow.devcluster;
+
+import dev.tallow.core.config.ConfigException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** The shape of a dev cluster. Setters return this object. Stored as {@code spec.json}. */
+public final class ClusterSpec {
+  public static final int PORT_COUNT = 200;
+  static final int DEFAULT_PORT_BASE = 17000;
+
+  private int portBase = DEFAULT_PORT_BASE;
+  private double linkMbps = 800;
+  private boolean pluginEnabled = true;
+  private final Map<Site, Map<Role, Integer>> nodeCounts = new TreeMap<>();
+  private final Map<Role, String> heaps = new TreeMap<>();
+  private final Map<Site, Map<String, String>> siteProperties = new TreeMap<>();
+  private final Map<String, String> settings = new TreeMap<>();
+
+  /** Creates the smallest cluster: one node of every role. */
+  public ClusterSpec() {
+    for (Site site : Site.values()) {
+      nodeCounts.put(site, new TreeMap<>());
+      siteProperties.put(site, new TreeMap<>());
+      for (Role role :
+          List.of(Role.ZOOKEEPER, Role.NAMENODE, Role.DATANODE, Role.MASTER, Role.REGIONSERVER)) {
+        withNodes(site, role, 1);
+      }
+    }
+    withNodes(Site.SOURCE, Role.LINK, 1).withAgents(1).withServers(1);
+  }
+
+  public ClusterSpec withNodes(Site site, Role role, int count) {
+    int minCount = role == Role.AGENT || role == Role.SERVER ? 0 : 1;
+    if (count < minCount || count > role.maxNodeCount) {
+      throw new ConfigException(
+          "the number of %s-%s nodes is %d; expected %d to %d"
+              .formatted(site, role, count, minCount, role.maxNodeCount));
+    }
+    Objects.requireNonNull(nodeCounts.get(site)).put(role, count);
+    return this;
+  }
+
+  /** Sets the number of RegionServers at the source. */
+  public ClusterSpec withRegionServers(int count) {
+    return withNodes(Site.SOURCE, Role.REGIONSERVER, count);
+  }
+
+  public ClusterSpec withAgents(int count) {
+    return withNodes(Site.SOURCE, Role.AGENT, count);
+  }
+
+  public ClusterSpec withServers(int count) {
+    return withNodes(Site.REMOTE, Role.SERVER, count);
+  }
+
+  public ClusterSpec withPortBase(int port) {
+    if (port < 1024 || port > 65536 - PORT_COUNT) {
+      throw new ConfigException(
+          "the port base is " + port + "; expected 1024 to " + (65536 - PORT_COUNT));
+    }
+    portBase = port;
+    return this;
+  }
+
+  /** Sets the emulated rate and the default of {@code link.bandwidth}. */
+  public ClusterSpec withLinkMbps(double mbps) {
+    linkMbps = new LinkConditions(true, true, mbps, 0).mbps();
+    return this;
+  }
+
+  /** Runs HBase without Tallow's coprocessors and cleaners. */
+  public ClusterSpec withoutPlugin() {
+    pluginEnabled = false;
+    return this;
+  }
+
+  /** Sets the maximum heap, written as for {@code -Xmx}. */
+  public ClusterSpec withHeap(Role role, String size) {
+    if (!size.matches("[1-9]\\d*[mMgG]")) {
+      throw new ConfigException(
+          "the heap of " + role + " is '" + size + "'; expected a size such as 512m or 2g");
+    }
+    heaps.put(role, size);
+    return this;
+  }
+
+  /** Sets a property of HBase or HDFS at one site. */
+  public ClusterSpec withSiteProperty(Site site, String key, String value) {
+    getSiteProperties(site).put(key, value);
+    return this;
+  }
+
+  /** Sets a key of {@code tallow.yaml}. */
+  public ClusterSpec withSetting(String key, String value) {
+    settings.put(key, value);
+    return this;
+  }
+
+  public List<Node> listNodes() {
+    List<Node> nodes = new ArrayList<>();
+    nodeCounts.forEach(
+        (site, counts) ->
+            counts.forEach(
+                (role, count) -> {
+                  int firstPort = portBase + site.ordinal() * PORT_COUNT / 2 + role.portOffset;
+                  for (int index = 0; index < count; index++) {
+                    nodes.add(new Node(site, role, index + 1, firstPort + index * role.portCount));
+                  }
+                }));
+    return nodes;
+  }
+
+  public List<Node> listNodes(Site site, Role role) {
+    return listNodes().stream().filter(node -> node.site() == site && node.role() == role).toList();
+  }
+
+  int getPort(Site site, Role role) {
+    return listNodes(site, role).get(0).port();
+  }
+
+  int getPortBase() {
+    return portBase;
+  }
+
+  double getLinkMbps() {
+    return linkMbps;
+  }
+
+  boolean isPluginEnabled() {
+    return pluginEnabled;
+  }
+
+  String getHeap(Role role) {
+    return heaps.getOrDefault(role, role.defaultHeap);
+  }
+
+  Map<String, String> getSiteProperties(Site site) {
+    return Objects.requireNonNull(siteProperties.get(site));
+  }
+
+  Map<String, String> getSettings() {
+    return settings;
+  }
+}

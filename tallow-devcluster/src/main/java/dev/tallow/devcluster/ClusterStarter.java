@@ -1,0 +1,118 @@
+package dev.tallow.devcluster;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.SafeModeAction;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.ConnectionFactory;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts every node: storage first, then HBase, then Tallow, with both sites in parallel. */
+record ClusterStarter(DevCluster cluster, NodeCommands commands, ClusterFiles files) {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterStarter.class);
+
+  static void checkPortsAreFree(ClusterSpec spec) throws IOException {
+    for (Node node : spec.listNodes()) {
+      for (int port = node.port(); port < node.port() + node.role().portCount; port++) {
+        try (ServerSocket socket = new ServerSocket()) {
+          socket.bind(new InetSocketAddress(ClusterFiles.HOST, port));
+        } catch (IOException e) {
+          throw new IOException(
+              "port %d of %s is in use; stop the cluster that uses it, or pass a --port-base other than %d"
+                  .formatted(port, node.getName(), spec.getPortBase()),
+              e);
+        }
+      }
+    }
+  }
+
+  void startAll() throws IOException, InterruptedException {
+    List<Node> unformatted =
+        listNodes(Role.NAMENODE).stream()
+            .filter(node -> !Files.exists(files.getDataDirectory(node)))
+            .toList();
+    for (Node node : unformatted) {
+      List<String> command = commands.buildCommand(node);
+      command.addAll(List.of("-format", "-nonInteractive"));
+      new NodeProcess(files, node).start(command);
+    }
+    startNodes(Role.ZOOKEEPER, Role.DATANODE, Role.LINK);
+    for (Node node : unformatted) {
+      new NodeProcess(files, node).waitUntilStopped();
+    }
+    startNodes(Role.NAMENODE);
+    waitForPorts(Role.ZOOKEEPER, Role.NAMENODE, Role.DATANODE, Role.LINK);
+    for (Site site : Site.values()) {
+      waitForHdfs(site);
+    }
+    startNodes(Role.MASTER, Role.REGIONSERVER);
+    waitForPorts(Role.MASTER, Role.REGIONSERVER);
+    for (Site site : Site.values()) {
+      NodeProcess.waitUntil("start HBase at the " + site + " site", () -> isHBaseReady(site));
+    }
+    startNodes(Role.SERVER, Role.AGENT);
+    waitForPorts(Role.SERVER, Role.AGENT);
+  }
+
+  private List<Node> listNodes(Role... roles) {
+    return files.spec().listNodes().stream()
+        .filter(node -> List.of(roles).contains(node.role()))
+        .toList();
+  }
+
+  private void startNodes(Role... roles) throws IOException, InterruptedException {
+    for (Node node : listNodes(roles)) {
+      new NodeProcess(files, node).start(commands.buildCommand(node));
+    }
+  }
+
+  private void waitForPorts(Role... roles) throws IOException, InterruptedException {
+    for (Node node : listNodes(roles)) {
+      new NodeProcess(files, node).waitUntilListening();
+    }
+  }
+
+  private void checkRunning(Role... roles) throws IOException {
+    for (Node node : listNodes(roles)) {
+      new NodeProcess(files, node).getProcess();
+    }
+  }
+
+  private void waitForHdfs(Site site) throws IOException, InterruptedException {
+    int expectedCount = files.spec().listNodes(site, Role.DATANODE).size();
+    try (DistributedFileSystem hdfs =
+        (DistributedFileSystem) FileSystem.newInstance(cluster.loadConfiguration(site))) {
+      NodeProcess.waitUntil(
+          "start HDFS at the " + site + " site",
+          () -> {
+            checkRunning(Role.NAMENODE, Role.DATANODE);
+            return hdfs.getDataNodeStats(DatanodeReportType.LIVE).length == expectedCount
+                && !hdfs.setSafeMode(SafeModeAction.GET);
+          });
+    }
+  }
+
+  private boolean isHBaseReady(Site site) throws IOException {
+    checkRunning(Role.MASTER, Role.REGIONSERVER);
+    Configuration configuration = cluster.loadConfiguration(site);
+    configuration.setInt("hbase.client.retries.number", 5);
+    try (Connection connection = ConnectionFactory.createConnection(configuration);
+        Admin admin = connection.getAdmin()) {
+      return admin.listNamespaceDescriptors().length > 0
+          && admin.getRegionServers().size()
+              == files.spec().listNodes(site, Role.REGIONSERVER).size();
+    } catch (IOException e) {
+      LOG.debug("HBase at the {} site is not ready", site, e);
+      return false;
+    }
+  }
+}

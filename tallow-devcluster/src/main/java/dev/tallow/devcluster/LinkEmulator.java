@@ -1,0 +1,62 @@
+package dev.tallow.devcluster;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+
+/**
+ * The process that carries all traffic between the sites. Each request to its control port applies
+ * {@code link.json} and returns the counters.
+ */
+public final class LinkEmulator {
+  private final Bottleneck toRemote = new Bottleneck();
+  private final Bottleneck toSource = new Bottleneck();
+  private final ClusterFiles files;
+
+  private LinkEmulator(ClusterFiles files) {
+    this.files = files;
+  }
+
+  /** Takes the cluster's directory. */
+  public static void main(String[] arguments) throws IOException {
+    new LinkEmulator(DevCluster.open(Path.of(arguments[0])).getFiles()).start();
+  }
+
+  private void start() throws IOException {
+    applyConditions();
+    for (Node server : files.spec().listNodes(Site.REMOTE, Role.SERVER)) {
+      new LinkProxy(server.getProxiedLinkPort(), server.getLinkPort(), toRemote, toSource);
+      new LinkProxy(server.getProxiedApiPort(), server.port(), toRemote, toSource);
+    }
+    for (Node agent : files.spec().listNodes(Site.SOURCE, Role.AGENT)) {
+      new LinkProxy(agent.getProxiedApiPort(), agent.port(), toSource, toRemote);
+    }
+    int controlPort = files.spec().getPort(Site.SOURCE, Role.LINK);
+    HttpServer control =
+        HttpServer.create(new InetSocketAddress(ClusterFiles.HOST, controlPort), 0);
+    control.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            byte[] body = JsonFiles.MAPPER.writeValueAsBytes(applyConditions());
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+          }
+        });
+    control.start();
+  }
+
+  private ClusterStatus.LinkStatus applyConditions() throws IOException {
+    LinkConditions conditions =
+        JsonFiles.MAPPER.readValue(files.getLinkFile().toFile(), LinkConditions.class);
+    toRemote.configure(conditions.upToRemote(), conditions.mbps(), conditions.rttMs());
+    toSource.configure(conditions.upToSource(), conditions.mbps(), conditions.rttMs());
+    return new ClusterStatus.LinkStatus(
+        conditions.upToRemote() && conditions.upToSource(),
+        conditions.mbps(),
+        conditions.rttMs(),
+        toRemote.getDeliveredBytes(),
+        toSource.getDeliveredBytes());
+  }
+}

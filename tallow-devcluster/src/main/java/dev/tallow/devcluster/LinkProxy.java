@@ -1,0 +1,135 @@
+package dev.tallow.devcluster;
+
+import dev.tallow.core.work.Task;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Arrays;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Forwards one port through the link. During an outage nothing crosses, not even the opening or
+ * closing of a connection, so peers see silence and never a reset.
+ */
+final class LinkProxy implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(LinkProxy.class);
+  private static final int SOCKET_BUFFER_BYTES = 128 * 1024;
+
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final ServerSocket listener = new ServerSocket();
+  private final int targetPort;
+  private final Bottleneck forward;
+  private final Bottleneck backward;
+
+  /** Empty {@code bytes} mark the end of the stream. */
+  private record Chunk(byte[] bytes, long arrivalNanos) {}
+
+  LinkProxy(int port, int targetPort, Bottleneck forward, Bottleneck backward) throws IOException {
+    this.targetPort = targetPort;
+    this.forward = forward;
+    this.backward = backward;
+    listener.setReceiveBufferSize(SOCKET_BUFFER_BYTES);
+    listener.bind(new InetSocketAddress(ClusterFiles.HOST, port));
+    submit(
+        () -> {
+          while (!listener.isClosed()) {
+            Socket client = listener.accept();
+            submit(() -> relay(client));
+          }
+        });
+  }
+
+  int getPort() {
+    return listener.getLocalPort();
+  }
+
+  private void relay(Socket client) throws IOException, InterruptedException {
+    try (client;
+        Socket target = new Socket()) {
+      forward.waitUntilUp();
+      backward.waitUntilUp();
+      target.setReceiveBufferSize(SOCKET_BUFFER_BYTES);
+      target.connect(new InetSocketAddress(ClusterFiles.HOST, targetPort));
+      client.setTcpNoDelay(true);
+      target.setTcpNoDelay(true);
+      CountDownLatch openDirections = new CountDownLatch(2);
+      startDirection(client, target, forward, openDirections);
+      startDirection(target, client, backward, openDirections);
+      openDirections.await();
+    }
+  }
+
+  private void startDirection(Socket from, Socket to, Bottleneck link, CountDownLatch open) {
+    BlockingQueue<Chunk> inFlight = new LinkedBlockingQueue<>();
+    Future<?> reader = submit(() -> readChunks(from, link, inFlight));
+    submit(
+        () -> {
+          try {
+            writeChunks(inFlight, link, to);
+          } catch (IOException peerClosed) {
+            reader.cancel(true);
+            to.close();
+          } finally {
+            open.countDown();
+          }
+        });
+  }
+
+  private static void readChunks(Socket from, Bottleneck link, BlockingQueue<Chunk> inFlight)
+      throws InterruptedException {
+    byte[] buffer = new byte[Bottleneck.MAX_CHUNK_BYTES];
+    try {
+      InputStream input = from.getInputStream();
+      int length;
+      while ((length = input.read(buffer, 0, link.getChunkBytes())) > 0) {
+        inFlight.add(new Chunk(Arrays.copyOf(buffer, length), link.enqueue(length)));
+        while (inFlight.size() > link.getWindowChunks()) {
+          Thread.sleep(1);
+        }
+      }
+    } catch (IOException e) {
+      LOG.debug("connection {} ended", from, e);
+    }
+    inFlight.add(new Chunk(new byte[0], link.enqueue(0)));
+  }
+
+  private static void writeChunks(BlockingQueue<Chunk> inFlight, Bottleneck link, Socket to)
+      throws IOException, InterruptedException {
+    while (true) {
+      Chunk chunk = inFlight.take();
+      link.dequeue(chunk.bytes().length, chunk.arrivalNanos());
+      if (chunk.bytes().length == 0) {
+        to.shutdownOutput();
+        return;
+      }
+      to.getOutputStream().write(chunk.bytes());
+    }
+  }
+
+  private Future<?> submit(Task task) {
+    return threads.submit(
+        () -> {
+          try {
+            task.run();
+          } catch (IOException | InterruptedException e) {
+            LOG.debug("forwarding to port {} ended", targetPort, e);
+          }
+        });
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    threads.shutdownNow();
+  }
+}

@@ -1,0 +1,28 @@
+package dev.tallow.devcluster;
+
+/**
+ * One process of a dev cluster.
+ *
+ * @param number starts at 1
+ * @param port the first of the node's ports: its RPC port, or the HTTP API of a Tallow process
+ */
+public record Node(Site site, Role role, int number, int port) {
+  public String getName() {
+    return site + "-" + role + "-" + number;
+  }
+
+  /** Returns the port at which the other site reaches a Tallow process's HTTP API. */
+  int getProxiedApiPort() {
+    return port + 1;
+  }
+
+  /** Returns the port on which a server accepts agents. */
+  int getLinkPort() {
+    return port + 2;
+  }
+
+  /** Returns the port at which the agents reach a server. */
+  int getProxiedLinkPort() {
+    return port + 3;
+  }
+}

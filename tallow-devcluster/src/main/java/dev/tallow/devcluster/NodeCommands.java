@@ -1,0 +1,132 @@
+package dev.tallow.devcluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/** Builds each node's command line. */
+record NodeCommands(Installation installation, ClusterFiles files) {
+  /** Returns the argument that identifies a node's process, since process ids are reused. */
+  static String getMarker(ClusterFiles files, Node node) {
+    return "-Dtallow.node=" + files.getPidFile(node);
+  }
+
+  List<String> buildCommand(Node node) throws IOException {
+    List<String> command = buildJvmCommand(node);
+    command.addAll(getMainArguments(node));
+    return command;
+  }
+
+  private List<String> buildJvmCommand(Node node) throws IOException {
+    Role role = node.role();
+    boolean isTallow = role == Role.AGENT || role == Role.SERVER;
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(getMarker(files, node));
+    command.add("@" + installation.home().resolve("config/jvm.options"));
+    command.add("-Xmx" + files.spec().getHeap(role));
+    command.add("-Xms32m");
+    command.add("-XX:+ExitOnOutOfMemoryError");
+    command.add("-XX:-UsePerfData");
+    if (isTallow || role == Role.REGIONSERVER) {
+      command.addAll(List.of("-XX:+UseParallelGC", "-XX:ParallelGCThreads=4"));
+    } else {
+      command.add("-XX:+UseSerialGC");
+    }
+    if (role == Role.ZOOKEEPER || role == Role.MASTER) {
+      command.add("-XX:TieredStopAtLevel=1");
+    }
+    command.add(
+        "-Dlog4j.configuration=" + installation.home().resolve("config/log4j.properties").toUri());
+    command.add("-Dtallow.log.libraries=" + (isTallow ? "WARN" : "INFO"));
+    command.add("-Dtallow.log.level=INFO");
+    command.add("-Djava.io.tmpdir=" + Files.createDirectories(files.directory().resolve("tmp")));
+    command.addAll(List.of("-cp", String.join(":", buildClasspath(node))));
+    return command;
+  }
+
+  private List<String> buildClasspath(Node node) throws IOException {
+    List<String> classpath = new ArrayList<>();
+    Role role = node.role();
+    if (role == Role.AGENT || role == Role.SERVER || role == Role.LINK) {
+      String module = role == Role.LINK ? "devcluster" : "cli";
+      classpath.add(copyIfRebuildable(installation.getJar(module)));
+      for (Path jar : installation.listDependencies(module)) {
+        classpath.add(copyIfRebuildable(jar));
+      }
+      return classpath;
+    }
+    classpath.add(files.getSiteConfig(node.site()).toString());
+    classpath.add(files.getHBaseLib() + "/*");
+    if ((role == Role.MASTER || role == Role.REGIONSERVER) && files.spec().isPluginEnabled()) {
+      classpath.add(copyIfRebuildable(installation.getJar("plugin")));
+    }
+    return classpath;
+  }
+
+  /** A build overwrites Tallow's own jars, so each node runs a copy of the version at its start. */
+  private String copyIfRebuildable(Path jar) throws IOException {
+    if (!jar.getFileName().toString().startsWith("tallow-")) {
+      return jar.toString();
+    }
+    Path directory = Files.createDirectories(files.directory().resolve("lib"));
+    Path copy =
+        directory.resolve(Files.getLastModifiedTime(jar).toMillis() + "-" + jar.getFileName());
+    if (!Files.exists(copy)) {
+      Path temporary = Files.copy(jar, directory.resolve("." + UUID.randomUUID()));
+      Files.move(temporary, copy, StandardCopyOption.ATOMIC_MOVE);
+    }
+    return copy.toString();
+  }
+
+  private List<String> getMainArguments(Node node) {
+    String host = ClusterFiles.HOST + ":";
+    return switch (node.role()) {
+      case LINK -> List.of(LinkEmulator.class.getName(), files.directory().toString());
+      case ZOOKEEPER ->
+          List.of(
+              "org.apache.zookeeper.server.ZooKeeperServerMain",
+              files.getSiteConfig(node.site()).resolve("zoo.cfg").toString());
+      case NAMENODE -> List.of("org.apache.hadoop.hdfs.server.namenode.NameNode");
+      case DATANODE ->
+          List.of(
+              "org.apache.hadoop.hdfs.server.datanode.DataNode",
+              "-Ddfs.datanode.data.dir=" + files.getDataDirectory(node).toUri(),
+              "-Ddfs.datanode.address=" + host + node.port(),
+              "-Ddfs.datanode.ipc.address=" + host + (node.port() + 1),
+              "-Ddfs.datanode.http.address=" + host + (node.port() + 2),
+              "-Ddfs.datanode.http.internal-proxy.port=" + (node.port() + 3));
+      case MASTER ->
+          List.of(
+              "org.apache.hadoop.hbase.master.HMaster",
+              "-Dhbase.master.port=" + node.port(),
+              "start");
+      case REGIONSERVER ->
+          List.of(
+              "org.apache.hadoop.hbase.regionserver.HRegionServer",
+              "-Dhbase.regionserver.port=" + node.port(),
+              "start");
+      case AGENT, SERVER -> getTallowArguments(node);
+    };
+  }
+
+  /** A process reaches the other site's HTTP API through the link emulator. */
+  private List<String> getTallowArguments(Node node) {
+    Site otherSite = node.site() == Site.SOURCE ? Site.REMOTE : Site.SOURCE;
+    return List.of(
+        "dev.tallow.cli.TallowCommand",
+        node.role().toString(),
+        "--config=" + files.getConfigFile(),
+        "--set=node.name=" + node.getName(),
+        "--set=api.listen=" + ClusterFiles.HOST + ":" + node.port(),
+        "--set=link.listen=" + ClusterFiles.HOST + ":" + node.getLinkPort(),
+        "--set=api."
+            + otherSite
+            + "="
+            + files.joinAddresses(otherSite, "http://", Node::getProxiedApiPort));
+  }
+}

@@ -1,0 +1,144 @@
+package dev.tallow.tests.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.devcluster.DevCluster;
+import dev.tallow.devcluster.Installation;
+import dev.tallow.devcluster.Site;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.ConnectionFactory;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.TestWatcher;
+
+/**
+ * One dev cluster for a test class, in {@code target/clusters/CLASS}. The cluster always stops. Its
+ * data is deleted, and its logs stay after a failure.
+ *
+ * <pre>{@code
+ * @RegisterExtension
+ * static final ClusterFixture FIXTURE = new ClusterFixture(new ClusterSpec().withRegionServers(2));
+ * }</pre>
+ */
+public final class ClusterFixture implements BeforeAllCallback, AfterAllCallback, TestWatcher {
+  private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(10);
+
+  private final ClusterSpec spec;
+  private final Map<Site, Connection> connections = new HashMap<>();
+  private DevCluster cluster;
+  private volatile boolean failed;
+
+  public ClusterFixture(ClusterSpec spec) {
+    this.spec = spec;
+  }
+
+  /** Returns the first of the 200 ports that belong to this forked JVM. */
+  public static int getPortBase() {
+    return Integer.getInteger("it.port-base", 20000)
+        + ClusterSpec.PORT_COUNT * (Integer.getInteger("it.fork-number", 1) - 1);
+  }
+
+  /** Runs {@code bin/tallow} with exactly these arguments. */
+  public static CommandResult runLauncher(List<String> arguments)
+      throws IOException, InterruptedException {
+    ProcessBuilder builder = new ProcessBuilder(Installation.getCurrent().getLauncher().toString());
+    builder.command().addAll(arguments);
+    builder.environment().put("TALLOW_SKIP_BUILD", "1");
+    Path stdout = Files.createTempFile("tallow", ".stdout");
+    Path stderr = Files.createTempFile("tallow", ".stderr");
+    Process process =
+        builder.redirectOutput(stdout.toFile()).redirectError(stderr.toFile()).start();
+    try {
+      assertThat(process.waitFor(COMMAND_TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+          .as("tallow %s exits within %s", arguments, COMMAND_TIMEOUT)
+          .isTrue();
+      return new CommandResult(
+          process.exitValue(), Files.readString(stdout), Files.readString(stderr));
+    } finally {
+      process.destroyForcibly();
+      Files.delete(stdout);
+      Files.delete(stderr);
+    }
+  }
+
+  public DevCluster getCluster() {
+    return cluster;
+  }
+
+  /** Returns a shared stock HBase connection, which callers must not close. */
+  public synchronized Connection getConnection(Site site) throws IOException {
+    if (!connections.containsKey(site)) {
+      connections.put(site, ConnectionFactory.createConnection(cluster.loadConfiguration(site)));
+    }
+    return connections.get(site);
+  }
+
+  /** Runs {@code bin/tallow ARGUMENTS --json} against this cluster. */
+  public CommandResult runCommand(String... arguments) throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of(arguments));
+    command.addAll(List.of("--json", "--config", cluster.getConfigFile().toString()));
+    return runLauncher(command);
+  }
+
+  /** Runs a command that must succeed, and parses its output. */
+  public JsonNode runJson(String... arguments) throws IOException, InterruptedException {
+    CommandResult result = runCommand(arguments);
+    assertThat(result.exitCode())
+        .as("exit code of tallow %s: %s", List.of(arguments), result)
+        .isZero();
+    return result.parseJson();
+  }
+
+  @Override
+  public void beforeAll(ExtensionContext context) throws IOException, InterruptedException {
+    Path directory =
+        Installation.getCurrent()
+            .home()
+            .resolve("tallow-tests/target/clusters")
+            .resolve(context.getRequiredTestClass().getSimpleName());
+    deleteRecursively(directory);
+    cluster = DevCluster.start(directory, spec.withPortBase(getPortBase()));
+    Runtime.getRuntime().addShutdownHook(new Thread(cluster::stopUnchecked));
+  }
+
+  @Override
+  public void testFailed(ExtensionContext context, Throwable cause) {
+    failed = true;
+  }
+
+  @Override
+  public void afterAll(ExtensionContext context) throws IOException, InterruptedException {
+    if (cluster == null) {
+      return;
+    }
+    try {
+      for (Connection connection : connections.values()) {
+        connection.close();
+      }
+    } finally {
+      cluster.stop();
+    }
+    boolean keepLogs = failed || context.getExecutionException().isPresent();
+    deleteRecursively(keepLogs ? cluster.getDirectory().resolve("data") : cluster.getDirectory());
+  }
+
+  private static void deleteRecursively(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+}
