@@ -5,14 +5,24 @@ import dev.tallow.core.model.FullManifest;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.NamespaceSettings;
 import dev.tallow.core.model.TableSchema;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** A tenant's content at one cut, computed from a full and the log. Thread-safe. */
-public interface TenantImage {
+public interface TenantImage extends Closeable {
   NamespaceSettings getSettings();
 
   List<TableImage> getTables();
+
+  default Optional<TableImage> findTable(String name) {
+    return getTables().stream().filter(table -> table.getSchema().name().equals(name)).findAny();
+  }
+
+  /** Frees the local disk space that reads used. */
+  @Override
+  void close() throws IOException;
 
   /** One table at the cut. */
   interface TableImage {

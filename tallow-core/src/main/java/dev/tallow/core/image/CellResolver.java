@@ -1,0 +1,122 @@
+package dev.tallow.core.image;
+
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.CellType;
+import dev.tallow.core.model.Operation;
+import dev.tallow.core.model.TableSchema;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * HBase's retention and visibility rules: turns raw cells into canonical cells.
+ *
+ * <p>Canonical cells are the puts that a scan can return and the tombstones that can still mask a
+ * later put. Their keys are distinct and their commit time is zero. Only tombstones keep their
+ * sequence ids, which compactions at the source may reset, so comparisons should ignore them.
+ * Memory does not grow with the number of puts in a row.
+ */
+public final class CellResolver implements CellCursor {
+  private final CellCursor input;
+  private final Rules rules;
+  private final Map<byte[], FamilyResolver> resolvers = new TreeMap<>(Arrays::compareUnsigned);
+  private @Nullable FamilyResolver resolver;
+  private @Nullable Cell columnStart;
+  private @Nullable Cell reset;
+
+  /**
+   * The rules for the cells committed before {@code endTime}; later cells pass through. Positions
+   * are kept unless {@code endTime} is {@link Long#MAX_VALUE}.
+   */
+  record Rules(
+      TableSchema schema, List<Operation.PurgeTombstones> purges, long ttlTime, long endTime) {}
+
+  CellResolver(CellCursor input, Rules rules) {
+    this.input = input;
+    this.rules = rules;
+    for (TableSchema.Family family : rules.schema().families()) {
+      resolvers.put(
+          family.name(),
+          family.newVersionBehavior()
+              ? new CommitOrderResolver(family, rules.ttlTime())
+              : new TimestampOrderResolver(family, rules.purges(), rules.ttlTime()));
+    }
+  }
+
+  /**
+   * Returns the canonical cells of {@code raw}, which the result closes. Cells of families that
+   * {@code schema} lacks, and cells whose TTL ended before {@code ttlTime}, are omitted.
+   */
+  public static CellCursor resolve(CellCursor raw, TableSchema schema, long ttlTime) {
+    return resolve(raw, schema, List.of(), ttlTime);
+  }
+
+  /** As {@link #resolve(CellCursor, TableSchema, long)}, after the compactions {@code purges}. */
+  public static CellCursor resolve(
+      CellCursor raw, TableSchema schema, List<Operation.PurgeTombstones> purges, long ttlTime) {
+    return new CellResolver(raw, new Rules(schema, purges, ttlTime, Long.MAX_VALUE));
+  }
+
+  @Override
+  public @Nullable Cell next() throws IOException {
+    for (Cell cell = input.next(); cell != null; cell = input.next()) {
+      if (cell.commitTime() >= rules.endTime()) {
+        return cell;
+      }
+      if (accept(cell)) {
+        return rules.endTime() == Long.MAX_VALUE ? clearPosition(cell) : cell;
+      }
+    }
+    return null;
+  }
+
+  private static Cell clearPosition(Cell cell) {
+    long sequenceId = cell.type() == CellType.PUT ? 0 : cell.sequenceId();
+    return cell.commitTime() == 0 && cell.sequenceId() == sequenceId
+        ? cell
+        : cell.withPosition(0, sequenceId);
+  }
+
+  private boolean accept(Cell cell) {
+    trackColumn(cell);
+    if (cell.type() == CellType.COLUMN_RESET) {
+      if (reset == null) {
+        reset = cell;
+      }
+      return false;
+    }
+    if (reset != null && cell.type() == CellType.PUT && Cell.compareCommitOrder(cell, reset) < 0) {
+      return false;
+    }
+    return resolver != null && !CellTtl.isExpired(cell, rules.ttlTime()) && resolver.accept(cell);
+  }
+
+  private void trackColumn(Cell cell) {
+    Cell start = columnStart;
+    boolean sameFamily = start != null && Arrays.equals(start.family(), cell.family());
+    boolean sameStore = start != null && sameFamily && Arrays.equals(start.row(), cell.row());
+    if (start != null && sameStore && Arrays.equals(start.qualifier(), cell.qualifier())) {
+      return;
+    }
+    columnStart = cell;
+    reset = null;
+    if (!sameFamily) {
+      resolver = resolvers.get(cell.family());
+    }
+    if (resolver != null) {
+      if (!sameStore) {
+        resolver.startRow();
+      }
+      resolver.startColumn();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    input.close();
+  }
+}

@@ -1,0 +1,15 @@
+package dev.tallow.core.image;
+
+import dev.tallow.core.model.Cell;
+
+/** Decides which cells of one family survive. Cells arrive in {@link Cell#ORDER}. */
+interface FamilyResolver {
+  /** Forgets the previous row. */
+  void startRow();
+
+  /** Forgets the previous column. */
+  void startColumn();
+
+  /** Whether {@code cell}, a put or a tombstone, is canonical. */
+  boolean accept(Cell cell);
+}

@@ -1,0 +1,144 @@
+package dev.tallow.core.image;
+
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.CellCursors;
+import dev.tallow.core.model.FullManifest;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.ObjectRef;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.model.TableSchema;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Merges one table's chunks and log. */
+final class MergedTableImage implements TenantImage.TableImage {
+  private final TableHistory history;
+  private final Inputs inputs;
+  private final SortedRun chunks;
+  private final @Nullable CutoffIndex cutoffs;
+  private @Nullable TableLog log;
+
+  /**
+   * What the tables of one image share.
+   *
+   * @param exact whether reading an invalidated table is refused
+   */
+  record Inputs(
+      RunOpener opener, String fullDirectory, LogIndex logIndex, SpillFile spill, boolean exact) {}
+
+  MergedTableImage(TableHistory history, Inputs inputs) {
+    this.history = history;
+    this.inputs = inputs;
+    FullManifest.TableBaseline baseline = history.getBaseline();
+    this.cutoffs = baseline == null ? null : new CutoffIndex(baseline);
+    this.chunks = listChunks(baseline, inputs);
+  }
+
+  private static SortedRun listChunks(
+      FullManifest.@Nullable TableBaseline baseline, Inputs inputs) {
+    List<SortedRun.Piece> pieces = new ArrayList<>();
+    if (baseline != null) {
+      for (FullManifest.Chunk chunk : baseline.chunks()) {
+        for (ObjectRef run : chunk.runs()) {
+          SortedRun.Source source =
+              range ->
+                  inputs
+                      .opener()
+                      .open(inputs.fullDirectory(), run)
+                      .read(baseline.schema().name(), range.intersect(chunk.range()));
+          pieces.add(new SortedRun.Piece(chunk.range(), run.rawBytes(), source));
+        }
+      }
+    }
+    return new SortedRun(pieces);
+  }
+
+  @Override
+  public TableSchema getSchema() {
+    return history.getSchema();
+  }
+
+  @Override
+  public boolean isEnabled() {
+    return history.isEnabled();
+  }
+
+  @Override
+  public List<byte[]> getSplitKeys() {
+    return history.getSplitKeys();
+  }
+
+  @Override
+  public List<KeyRange> divide(long rawBytes) throws IOException {
+    TreeMap<byte[], Long> sizes = new TreeMap<>(Arrays::compareUnsigned);
+    for (SortedRun.Piece piece : chunks.pieces()) {
+      sizes.merge(piece.range().start(), piece.rawBytes(), Long::sum);
+    }
+    for (LogIndex.Part part : listParts()) {
+      part.blocks().forEach(block -> sizes.merge(block.firstRow(), block.rawBytes(), Long::sum));
+    }
+    List<KeyRange> ranges = new ArrayList<>();
+    byte[] start = Cell.EMPTY;
+    long size = 0;
+    for (Map.Entry<byte[], Long> entry : sizes.entrySet()) {
+      if (size > 0 && size >= rawBytes) {
+        ranges.add(new KeyRange(start, entry.getKey()));
+        start = entry.getKey();
+        size = 0;
+      }
+      size += entry.getValue();
+    }
+    ranges.add(new KeyRange(start, Cell.EMPTY));
+    return ranges;
+  }
+
+  @Override
+  public CellCursor read(KeyRange range, long ttlTime) throws IOException {
+    return history.resolve(readRaw(range, cell -> true), getSchema(), range, ttlTime);
+  }
+
+  @Override
+  public CellCursor readAsOf(FullManifest.TableBaseline snapshot, KeyRange range, long ttlTime)
+      throws IOException {
+    CellCursor raw = readRaw(range, new CutoffIndex(snapshot)::covers);
+    return history.resolve(raw, snapshot.schema(), range, ttlTime);
+  }
+
+  private CellCursor readRaw(KeyRange range, Predicate<Cell> logFilter) throws IOException {
+    return CellCursors.merge(
+        List.of(
+            CellCursors.filter(chunks.read(range), cell -> history.getFamilyStartTime(cell) == 0),
+            CellCursors.filter(
+                getLog().read(range), cell -> followsBaseline(cell) && logFilter.test(cell))));
+  }
+
+  private boolean followsBaseline(Cell cell) {
+    long familyStartTime = history.getFamilyStartTime(cell);
+    return cell.commitTime() >= Math.max(history.getStartTime(), familyStartTime)
+        && (familyStartTime != 0 || cutoffs == null || !cutoffs.covers(cell));
+  }
+
+  private synchronized TableLog getLog() throws IOException {
+    if (log == null) {
+      List<SortedRun.Piece> pieces = listParts().stream().map(LogIndex.Part::toPiece).toList();
+      log = new TableLog(getSchema().name(), pieces, inputs.opener().getFormat(), inputs.spill());
+    }
+    return log;
+  }
+
+  private List<LogIndex.Part> listParts() throws IOException {
+    if (inputs.exact() && history.getInvalidation() != null) {
+      throw new RefusedException(
+          "table %s changed in a way that the log cannot reproduce (%s); choose a cut before the change or after the next full"
+              .formatted(getSchema().name(), history.getInvalidation()));
+    }
+    return inputs.logIndex().listParts(getSchema().name(), history.getStartTime());
+  }
+}

@@ -1,0 +1,81 @@
+package dev.tallow.core.image;
+
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.store.RunFormat;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One table's cells in consecutive pieces, of which a cursor has one open at a time. */
+record SortedRun(List<Piece> pieces) {
+  /** Opens the cells of a key range. */
+  @FunctionalInterface
+  interface Source {
+    CellCursor read(KeyRange range) throws IOException;
+  }
+
+  /** The cells of one object, all of which lie in {@code range}. */
+  record Piece(KeyRange range, long rawBytes, Source source) {
+    static Piece of(List<RunFormat.Block> blocks, Source source) {
+      byte[] lastRow = blocks.get(blocks.size() - 1).lastRow();
+      return new Piece(
+          new KeyRange(blocks.get(0).firstRow(), Arrays.copyOf(lastRow, lastRow.length + 1)),
+          blocks.stream().mapToLong(RunFormat.Block::rawBytes).sum(),
+          source);
+    }
+  }
+
+  /** Arranges bounded pieces in as few sorted runs as their overlap allows. */
+  static List<SortedRun> arrange(List<Piece> pieces) {
+    Comparator<byte[]> rowOrder = Arrays::compareUnsigned;
+    Function<List<Piece>, byte[]> getEnd = run -> run.get(run.size() - 1).range().end();
+    PriorityQueue<List<Piece>> runs = new PriorityQueue<>(Comparator.comparing(getEnd, rowOrder));
+    List<Piece> sorted = new ArrayList<>(pieces);
+    sorted.sort(Comparator.comparing(piece -> piece.range().start(), rowOrder));
+    for (Piece piece : sorted) {
+      boolean appendable =
+          !runs.isEmpty()
+              && rowOrder.compare(getEnd.apply(runs.element()), piece.range().start()) <= 0;
+      List<Piece> run = appendable ? runs.remove() : new ArrayList<>();
+      run.add(piece);
+      runs.add(run);
+    }
+    return runs.stream().map(SortedRun::new).toList();
+  }
+
+  long getRawBytes() {
+    return pieces.stream().mapToLong(Piece::rawBytes).sum();
+  }
+
+  CellCursor read(KeyRange range) {
+    Iterator<Piece> remaining =
+        pieces.stream().filter(piece -> piece.range().overlaps(range)).iterator();
+    return new CellCursor() {
+      private CellCursor current = CellCursor.of(List.of());
+
+      @Override
+      public @Nullable Cell next() throws IOException {
+        Cell cell = current.next();
+        while (cell == null && remaining.hasNext()) {
+          current.close();
+          current = remaining.next().source().read(range);
+          cell = current.next();
+        }
+        return cell;
+      }
+
+      @Override
+      public void close() throws IOException {
+        current.close();
+      }
+    };
+  }
+}

@@ -1,0 +1,144 @@
+package dev.tallow.core.image;
+
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.FullManifest;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.Operation;
+import dev.tallow.core.model.TableSchema;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One table's state after the operations applied so far. Truncation starts a new history. */
+final class TableHistory {
+  private final FullManifest.@Nullable TableBaseline baseline;
+  private final long startTime;
+  private final List<byte[]> splitKeys;
+  private final Map<byte[], Long> familyStartTimes = new TreeMap<>(Arrays::compareUnsigned);
+  private final List<Operation.PurgeTombstones> purges = new ArrayList<>();
+  private final List<RuleChange> ruleChanges = new ArrayList<>();
+  private TableSchema schema;
+  private boolean enabled = true;
+  private @Nullable String invalidation;
+
+  /** At {@code time}, a family's retention stopped following {@code schema}. */
+  private record RuleChange(long time, TableSchema schema, int purgeCount) {}
+
+  TableHistory(FullManifest.TableBaseline baseline) {
+    this.baseline = baseline;
+    this.startTime = baseline.logFrom() + 1;
+    this.schema = baseline.schema();
+    this.splitKeys = baseline.splitKeys();
+    this.enabled = baseline.enabled();
+  }
+
+  /** An empty table, created or truncated at {@code startTime}. */
+  TableHistory(TableSchema schema, List<byte[]> splitKeys, long startTime) {
+    this.baseline = null;
+    this.startTime = startTime;
+    this.schema = schema;
+    this.splitKeys = splitKeys;
+  }
+
+  FullManifest.@Nullable TableBaseline getBaseline() {
+    return baseline;
+  }
+
+  /** Returns the least commit time of the operations and log cells that concern this history. */
+  long getStartTime() {
+    return startTime;
+  }
+
+  TableSchema getSchema() {
+    return schema;
+  }
+
+  List<byte[]> getSplitKeys() {
+    return splitKeys;
+  }
+
+  boolean isEnabled() {
+    return enabled;
+  }
+
+  void setEnabled(boolean enabled) {
+    this.enabled = enabled;
+  }
+
+  @Nullable String getInvalidation() {
+    return invalidation;
+  }
+
+  void invalidate(String cause) {
+    invalidation = cause;
+  }
+
+  void addPurge(Operation.PurgeTombstones purge) {
+    purges.add(purge);
+  }
+
+  void alter(long time, TableSchema newSchema) {
+    boolean rulesChanged = false;
+    for (TableSchema.Family family : newSchema.families()) {
+      Optional<TableSchema.Family> old = schema.findFamily(family.name());
+      if (old.isEmpty()) {
+        familyStartTimes.put(family.name(), time);
+      } else {
+        rulesChanged |= !hasSameRules(old.get(), family);
+      }
+    }
+    if (baseline != null
+        && time <= baseline.cut()
+        && Arrays.equals(newSchema.descriptor(), baseline.schema().descriptor())) {
+      // The snapshot may follow this operation, and its cells must not meet earlier rules.
+      ruleChanges.clear();
+    } else if (rulesChanged) {
+      ruleChanges.add(new RuleChange(time, schema, purges.size()));
+    }
+    schema = newSchema;
+  }
+
+  private static boolean hasSameRules(TableSchema.Family left, TableSchema.Family right) {
+    return left.maxVersions() == right.maxVersions()
+        && left.minVersions() == right.minVersions()
+        && left.ttlSeconds() == right.ttlSeconds()
+        && left.keepDeleted() == right.keepDeleted()
+        && left.newVersionBehavior() == right.newVersionBehavior();
+  }
+
+  /**
+   * Returns the time at which the cell's family was last added, or zero. The log holds every cell
+   * of an added family, so the snapshot and its cutoffs do not apply to it.
+   */
+  long getFamilyStartTime(Cell cell) {
+    return familyStartTimes.isEmpty() ? 0 : familyStartTimes.getOrDefault(cell.family(), 0L);
+  }
+
+  /**
+   * Resolves the raw cells of {@code range}. What a family's earlier rules discarded stays
+   * discarded, as if a compaction had run just before each change of rules.
+   */
+  CellCursor resolve(CellCursor raw, TableSchema finalSchema, KeyRange range, long ttlTime) {
+    CellCursor cells = raw;
+    for (RuleChange change : ruleChanges) {
+      cells =
+          new CellResolver(
+              cells,
+              new CellResolver.Rules(
+                  change.schema(),
+                  listPurges(change.purgeCount(), range),
+                  Math.min(ttlTime, change.time()),
+                  change.time()));
+    }
+    return CellResolver.resolve(cells, finalSchema, listPurges(purges.size(), range), ttlTime);
+  }
+
+  private List<Operation.PurgeTombstones> listPurges(int count, KeyRange range) {
+    return purges.stream().limit(count).filter(purge -> purge.range().overlaps(range)).toList();
+  }
+}

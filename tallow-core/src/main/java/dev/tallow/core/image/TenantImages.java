@@ -1,0 +1,101 @@
+package dev.tallow.core.image;
+
+import dev.tallow.core.catalog.Backup;
+import dev.tallow.core.catalog.RestorePlan;
+import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.model.FullManifest;
+import dev.tallow.core.model.NamespaceSettings;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.model.TimedOperation;
+import dev.tallow.core.store.CorruptObjectException;
+import dev.tallow.core.store.Storage;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Opens a tenant's content at a cut. The caller keeps the plan's objects pinned. */
+public final class TenantImages {
+  private TenantImages() {}
+
+  /**
+   * Opens the exact content at the plan's cut. A missing or corrupt object, now or during a read,
+   * is reported to {@code catalog} and thrown as {@link CorruptObjectException}.
+   *
+   * @throws RefusedException if the plan's log is not contiguous from its anchor to its cut
+   */
+  public static TenantImage open(Storage storage, TenantCatalog catalog, RestorePlan plan)
+      throws IOException {
+    return openImage(storage, catalog, plan, true);
+  }
+
+  /**
+   * Opens an approximation that ignores gaps in the log and invalidated tables. It serves only as
+   * the base that a differential full compares a snapshot with.
+   */
+  public static TenantImage openBestEffort(Storage storage, TenantCatalog catalog, RestorePlan plan)
+      throws IOException {
+    return openImage(storage, catalog, plan, false);
+  }
+
+  private static TenantImage openImage(
+      Storage storage, TenantCatalog catalog, RestorePlan plan, boolean exact) throws IOException {
+    Backup.Full full = plan.anchor().full();
+    if (full == null || full.stored() == null) {
+      throw new IllegalArgumentException("anchor " + plan.anchor().id() + " is not a stored full");
+    }
+    RunOpener opener = new RunOpener(storage, catalog);
+    String fullDirectory = catalog.getFullDirectory(plan.anchor().id());
+    FullManifest manifest = opener.readManifest(fullDirectory + "/" + full.stored().manifest());
+    if (exact) {
+      checkContiguous(plan, manifest);
+    }
+    TenantHistory history = new TenantHistory(manifest);
+    for (Segment segment : plan.log()) {
+      for (TimedOperation timed : segment.operations()) {
+        long time = timed.commitTime();
+        if (time > Math.max(manifest.logFrom(), segment.from()) && time <= plan.cut()) {
+          history.apply(time, timed.operation());
+        }
+      }
+    }
+    LogIndex logIndex = new LogIndex(opener, catalog.getDirectory(), plan);
+    var inputs =
+        new MergedTableImage.Inputs(opener, fullDirectory, logIndex, new SpillFile(), exact);
+    List<TenantImage.TableImage> tables = new ArrayList<>();
+    history.getTables().forEach(table -> tables.add(new MergedTableImage(table, inputs)));
+    return new Image(history.getSettings(), List.copyOf(tables), inputs.spill());
+  }
+
+  private static void checkContiguous(RestorePlan plan, FullManifest manifest) {
+    long end = manifest.logFrom();
+    for (Segment segment : plan.log()) {
+      if (segment.gap() == null && segment.from() <= end) {
+        end = Math.max(end, segment.to());
+      }
+    }
+    if (plan.cut() < manifest.cut() || plan.cut() > end) {
+      throw new RefusedException(
+          "full %s of tenant %s and its log cover the cuts from %d to %d, not cut %d"
+              .formatted(plan.anchor().id(), plan.tenant(), manifest.cut(), end, plan.cut()));
+    }
+  }
+
+  private record Image(NamespaceSettings settings, List<TableImage> tables, SpillFile spill)
+      implements TenantImage {
+    @Override
+    public NamespaceSettings getSettings() {
+      return settings;
+    }
+
+    @Override
+    public List<TableImage> getTables() {
+      return tables;
+    }
+
+    @Override
+    public void close() throws IOException {
+      spill.close();
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package dev.tallow.core.image;
+
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellType;
+import dev.tallow.core.model.Operation;
+import dev.tallow.core.model.TableSchema;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * HBase's default rules: a tombstone masks by timestamp, whenever the put was written, until a
+ * major compaction purges it. A tombstone's limit is the greatest sequence id that it masks.
+ */
+final class TimestampOrderResolver implements FamilyResolver {
+  private static final long UNLIMITED = Long.MAX_VALUE;
+  private static final long NO_TOMBSTONE = Long.MIN_VALUE;
+
+  private final TableSchema.Family family;
+  private final List<Operation.PurgeTombstones> purges;
+  private final VersionCounter visibleVersions;
+  private final VersionCounter storedVersions;
+  private final RangeTombstones<Long> familyTombstones = new RangeTombstones<>();
+  private final Map<Long, Long> familyVersionLimits = new TreeMap<>();
+  private long columnLimit;
+  private long versionLimit;
+  private long versionTimestamp;
+  private boolean belowExpiredTombstone;
+  private long expiredFamilyTimestamp;
+  private @Nullable Cell previous;
+
+  TimestampOrderResolver(
+      TableSchema.Family family, List<Operation.PurgeTombstones> purges, long ttlTime) {
+    this.family = family;
+    this.purges =
+        purges.stream()
+            .filter(purge -> Arrays.equals(purge.family(), family.name()))
+            .sorted(Comparator.comparingLong(Operation.PurgeTombstones::maxSequenceId))
+            .toList();
+    this.visibleVersions = new VersionCounter(family, ttlTime);
+    this.storedVersions = new VersionCounter(family, ttlTime);
+  }
+
+  @Override
+  public void startRow() {
+    familyTombstones.clear();
+    familyVersionLimits.clear();
+    expiredFamilyTimestamp = NO_TOMBSTONE;
+  }
+
+  @Override
+  public void startColumn() {
+    visibleVersions.reset();
+    storedVersions.reset();
+    columnLimit = NO_TOMBSTONE;
+    versionLimit = NO_TOMBSTONE;
+    belowExpiredTombstone = false;
+    previous = null;
+  }
+
+  @Override
+  public boolean accept(Cell cell) {
+    if (family.minVersions() == 0 && visibleVersions.isExpired(cell.timestamp())) {
+      return false;
+    }
+    if (previous != null
+        && previous.timestamp() == cell.timestamp()
+        && previous.type() == cell.type()) {
+      return false;
+    }
+    previous = cell;
+    return cell.type() == CellType.PUT ? acceptPut(cell) : acceptTombstone(cell);
+  }
+
+  private boolean acceptPut(Cell put) {
+    long timestamp = put.timestamp();
+    boolean masked = Math.max(getRangeLimit(put), getVersionLimit(put)) >= put.sequenceId();
+    if (!masked) {
+      storedVersions.countVersion(timestamp);
+      return visibleVersions.countVersion(timestamp);
+    }
+    return family.keepDeleted() != TableSchema.KeepDeleted.FALSE
+        && !belowExpiredTombstone
+        && timestamp > expiredFamilyTimestamp
+        && storedVersions.countVersion(timestamp);
+  }
+
+  private boolean acceptTombstone(Cell tombstone) {
+    long timestamp = tombstone.timestamp();
+    // A scan whose time range ends below a covering tombstone sees only the covered one.
+    boolean keepsHistory =
+        family.keepDeleted() == TableSchema.KeepDeleted.TRUE
+            || (family.keepDeleted() == TableSchema.KeepDeleted.TTL
+                && !visibleVersions.isExpired(timestamp));
+    long limit = keepsHistory ? UNLIMITED : findPurgeLimit(tombstone);
+    long coveringLimit;
+    switch (tombstone.type()) {
+      case DELETE_FAMILY -> {
+        coveringLimit = getFamilyLimit(timestamp);
+        familyTombstones.add(timestamp, limit);
+        if (!keepsHistory) {
+          expiredFamilyTimestamp = Math.max(expiredFamilyTimestamp, timestamp);
+        }
+      }
+      case DELETE_FAMILY_VERSION -> {
+        coveringLimit = getFamilyLimit(timestamp);
+        familyVersionLimits.put(timestamp, limit);
+      }
+      case DELETE_COLUMN -> {
+        coveringLimit = getRangeLimit(tombstone);
+        columnLimit = Math.max(columnLimit, limit);
+        belowExpiredTombstone |= !keepsHistory;
+      }
+      default -> {
+        coveringLimit = Math.max(getRangeLimit(tombstone), getVersionLimit(tombstone));
+        versionLimit = limit;
+        versionTimestamp = timestamp;
+      }
+    }
+    return limit == UNLIMITED && (keepsHistory || coveringLimit != UNLIMITED);
+  }
+
+  private long getFamilyLimit(long timestamp) {
+    Long limit = familyTombstones.findLimit(timestamp);
+    return limit == null ? NO_TOMBSTONE : limit;
+  }
+
+  private long getRangeLimit(Cell cell) {
+    return Math.max(columnLimit, getFamilyLimit(cell.timestamp()));
+  }
+
+  private long getVersionLimit(Cell cell) {
+    long limit = versionTimestamp == cell.timestamp() ? versionLimit : NO_TOMBSTONE;
+    return familyVersionLimits.isEmpty()
+        ? limit
+        : Math.max(limit, familyVersionLimits.getOrDefault(cell.timestamp(), NO_TOMBSTONE));
+  }
+
+  /** Returns the sequence id up to which the first compaction that saw the tombstone applied it. */
+  private long findPurgeLimit(Cell tombstone) {
+    for (Operation.PurgeTombstones purge : purges) {
+      if (purge.maxSequenceId() >= tombstone.sequenceId()
+          && purge.range().contains(tombstone.row())) {
+        return purge.maxSequenceId();
+      }
+    }
+    return UNLIMITED;
+  }
+}

@@ -1,0 +1,205 @@
+package dev.tallow.hbase;
+
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.NamespaceSettings;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.NamespaceExistException;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.security.SecurityCapability;
+import org.apache.hadoop.hbase.quotas.QuotaFilter;
+import org.apache.hadoop.hbase.quotas.QuotaSettings;
+import org.apache.hadoop.hbase.quotas.QuotaTableUtil;
+import org.apache.hadoop.hbase.security.access.GetUserPermissionsRequest;
+import org.apache.hadoop.hbase.security.access.Permission;
+import org.apache.hadoop.hbase.security.access.ShadedAccessControlUtil;
+import org.apache.hadoop.hbase.security.access.TablePermission;
+import org.apache.hadoop.hbase.security.access.UserPermission;
+import org.apache.hadoop.hbase.shaded.protobuf.ProtobufUtil;
+import org.apache.hadoop.hbase.shaded.protobuf.generated.AccessControlProtos;
+import org.apache.hadoop.hbase.shaded.protobuf.generated.MasterProtos.SetQuotaRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and applies a namespace's properties, quotas and grants, its tables' included. Quotas and
+ * grants are serialized as length-delimited HBase protobuf messages.
+ */
+public final class NamespaceSettingsConverter {
+  private NamespaceSettingsConverter() {}
+
+  /**
+   * Where settings are applied.
+   *
+   * @param tableNames the target qualifier of each source table; settings of other tables are
+   *     skipped
+   * @param wholeNamespace whether the namespace's own quotas and grants are applied too
+   */
+  public record Target(String namespace, Map<String, String> tableNames, boolean wholeNamespace) {
+    private @Nullable TableName findTable(TableName source) {
+      String qualifier = tableNames.get(source.getQualifierAsString());
+      return qualifier == null ? null : TableName.valueOf(namespace, qualifier);
+    }
+  }
+
+  /** Reads the settings; quotas and grants are empty if the cluster has that feature disabled. */
+  public static NamespaceSettings read(Connection connection, String namespace) throws IOException {
+    try (Admin admin = connection.getAdmin()) {
+      return new NamespaceSettings(
+          new TreeMap<>(admin.getNamespaceDescriptor(namespace).getConfiguration()),
+          hasQuotas(admin) ? readQuotas(admin, namespace) : Cell.EMPTY,
+          hasAuthorization(admin) ? readGrants(admin, namespace) : Cell.EMPTY);
+    }
+  }
+
+  /**
+   * Creates or modifies {@code namespace}, and sets its quotas and grants and those of its existing
+   * tables. Returns a warning for each kind of setting that the cluster cannot hold.
+   */
+  public static List<String> apply(
+      Connection connection, String namespace, NamespaceSettings settings) throws IOException {
+    Map<String, String> tableNames = new HashMap<>();
+    try (Admin admin = connection.getAdmin()) {
+      if (!createNamespace(admin, namespace, settings.properties())
+          && !admin
+              .getNamespaceDescriptor(namespace)
+              .getConfiguration()
+              .equals(settings.properties())) {
+        admin.modifyNamespace(toDescriptor(namespace, settings.properties()));
+      }
+      for (TableName table : admin.listTableNamesByNamespace(namespace)) {
+        tableNames.put(table.getQualifierAsString(), table.getQualifierAsString());
+      }
+      return applyQuotasAndGrants(admin, settings, new Target(namespace, tableNames, true));
+    }
+  }
+
+  /** Creates the namespace and returns true, unless it exists. */
+  public static boolean createNamespace(
+      Admin admin, String namespace, Map<String, String> properties) throws IOException {
+    if (hasNamespace(admin, namespace)) {
+      return false;
+    }
+    try {
+      admin.createNamespace(toDescriptor(namespace, properties));
+      return true;
+    } catch (NamespaceExistException e) {
+      return false;
+    }
+  }
+
+  public static boolean hasNamespace(Admin admin, String namespace) throws IOException {
+    return Arrays.asList(admin.listNamespaces()).contains(namespace);
+  }
+
+  /** Returns a warning for each kind of setting that the cluster cannot hold. */
+  public static List<String> applyQuotasAndGrants(
+      Admin admin, NamespaceSettings settings, Target target) throws IOException {
+    List<String> warnings = new ArrayList<>();
+    if (settings.quotas().length > 0) {
+      if (hasQuotas(admin)) {
+        applyQuotas(admin, new ByteArrayInputStream(settings.quotas()), target);
+      } else {
+        warnings.add("quotas were not applied: the target cluster has hbase.quota.enabled=false");
+      }
+    }
+    if (settings.permissions().length > 0) {
+      if (hasAuthorization(admin)) {
+        applyGrants(admin, new ByteArrayInputStream(settings.permissions()), target);
+      } else {
+        warnings.add("grants were not applied: the target cluster does not enforce authorization");
+      }
+    }
+    return warnings;
+  }
+
+  private static NamespaceDescriptor toDescriptor(
+      String namespace, Map<String, String> properties) {
+    return NamespaceDescriptor.create(namespace).addConfiguration(properties).build();
+  }
+
+  private static boolean hasQuotas(Admin admin) throws IOException {
+    return admin.tableExists(QuotaTableUtil.QUOTA_TABLE_NAME);
+  }
+
+  private static boolean hasAuthorization(Admin admin) throws IOException {
+    return admin.getSecurityCapabilities().contains(SecurityCapability.AUTHORIZATION);
+  }
+
+  private static byte[] readQuotas(Admin admin, String namespace) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    for (QuotaSettings quota : admin.getQuota(new QuotaFilter())) {
+      TableName table = quota.getTableName();
+      if (namespace.equals(table == null ? quota.getNamespace() : table.getNamespaceAsString())) {
+        QuotaSettings.buildSetQuotaRequestProto(quota).writeDelimitedTo(output);
+      }
+    }
+    return output.toByteArray();
+  }
+
+  private static void applyQuotas(Admin admin, InputStream input, Target target)
+      throws IOException {
+    while (input.available() > 0) {
+      SetQuotaRequest.Builder quota = SetQuotaRequest.parseDelimitedFrom(input).toBuilder();
+      if (quota.hasTableName()) {
+        TableName table = target.findTable(ProtobufUtil.toTableName(quota.getTableName()));
+        if (table != null) {
+          quota.setTableName(ProtobufUtil.toProtoTableName(table));
+          admin.setQuota(QuotaSettings.buildFromProto(quota.build()));
+        }
+      } else if (target.wholeNamespace()) {
+        admin.setQuota(
+            QuotaSettings.buildFromProto(quota.setNamespace(target.namespace()).build()));
+      }
+    }
+  }
+
+  private static byte[] readGrants(Admin admin, String namespace) throws IOException {
+    List<UserPermission> grants =
+        new ArrayList<>(
+            admin.getUserPermissions(GetUserPermissionsRequest.newBuilder(namespace).build()));
+    for (TableName table : admin.listTableNamesByNamespace(namespace)) {
+      grants.addAll(admin.getUserPermissions(GetUserPermissionsRequest.newBuilder(table).build()));
+    }
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    for (UserPermission grant : grants) {
+      ShadedAccessControlUtil.toUserPermission(grant).writeDelimitedTo(output);
+    }
+    return output.toByteArray();
+  }
+
+  private static void applyGrants(Admin admin, InputStream input, Target target)
+      throws IOException {
+    while (input.available() > 0) {
+      UserPermission grant =
+          ShadedAccessControlUtil.toUserPermission(
+              AccessControlProtos.UserPermission.parseDelimitedFrom(input));
+      Permission.Builder renamed = null;
+      if (grant.getPermission() instanceof TablePermission permission) {
+        TableName table = target.findTable(permission.getTableName());
+        if (table != null) {
+          renamed =
+              Permission.newBuilder(table)
+                  .withFamily(permission.getFamily())
+                  .withQualifier(permission.getQualifier());
+        }
+      } else if (target.wholeNamespace()) {
+        renamed = Permission.newBuilder(target.namespace());
+      }
+      if (renamed != null) {
+        renamed.withActions(grant.getPermission().getActions());
+        admin.grant(new UserPermission(grant.getUser(), renamed.build()), false);
+      }
+    }
+  }
+}

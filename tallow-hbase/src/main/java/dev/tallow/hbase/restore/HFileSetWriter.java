@@ -1,0 +1,123 @@
+package dev.tallow.hbase.restore;
+
+import com.google.common.io.Closer;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.hbase.CellConverter;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.io.hfile.CacheConfig;
+import org.apache.hadoop.hbase.io.hfile.HFileContext;
+import org.apache.hadoop.hbase.io.hfile.HFileContextBuilder;
+import org.apache.hadoop.hbase.regionserver.HStoreFile;
+import org.apache.hadoop.hbase.regionserver.StoreFileWriter;
+import org.apache.hadoop.hbase.regionserver.StoreUtils;
+import org.apache.hadoop.hbase.security.EncryptionUtil;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
+
+/**
+ * Writes sorted cells as one HFile per region and family, in each family's format. Values of a MOB
+ * family are written inline: HBase reads them there and moves them to MOB files as it compacts.
+ */
+final class HFileSetWriter implements Closeable {
+  private final Configuration configuration;
+  private final FileSystem fileSystem;
+  private final Path directory;
+  private final TableDescriptor table;
+  private final TreeSet<byte[]> regionStartKeys = new TreeSet<>(Bytes.BYTES_COMPARATOR);
+  private final Map<byte[], StoreFileWriter> writers = new TreeMap<>(Bytes.BYTES_COMPARATOR);
+  private final Map<byte[], List<Path>> files = new TreeMap<>(Bytes.BYTES_COMPARATOR);
+  private KeyRange region = KeyRange.ALL;
+
+  HFileSetWriter(
+      Configuration configuration, Path directory, TableDescriptor table, byte[][] regionStartKeys)
+      throws IOException {
+    this.configuration = configuration;
+    this.fileSystem = directory.getFileSystem(configuration);
+    this.directory = directory;
+    this.table = table;
+    Collections.addAll(this.regionStartKeys, regionStartKeys);
+  }
+
+  void append(Cell cell) throws IOException {
+    if (writers.isEmpty() || !region.endsAfter(cell.row())) {
+      close();
+      byte[] end = regionStartKeys.higher(cell.row());
+      region = new KeyRange(cell.row(), end == null ? Cell.EMPTY : end);
+    }
+    StoreFileWriter writer = writers.get(cell.family());
+    if (writer == null) {
+      writer = createWriter(cell.family());
+      writers.put(cell.family(), writer);
+    }
+    writer.append(CellConverter.toHBase(cell));
+  }
+
+  /** Returns the files by family; they are complete after {@link #close}. */
+  Map<byte[], List<Path>> getFiles() {
+    return files;
+  }
+
+  private StoreFileWriter createWriter(byte[] familyName) throws IOException {
+    ColumnFamilyDescriptor family = table.getColumnFamily(familyName);
+    if (family == null) {
+      throw new IOException(
+          "table " + table.getTableName() + " has no family " + Bytes.toStringBinary(familyName));
+    }
+    Configuration storeConfiguration =
+        StoreUtils.createStoreConfiguration(configuration, table, family);
+    HFileContext context =
+        new HFileContextBuilder()
+            .withTableName(table.getTableName().getName())
+            .withColumnFamily(familyName)
+            .withCompression(family.getCompactionCompressionType())
+            .withDataBlockEncoding(family.getDataBlockEncoding())
+            .withBlockSize(family.getBlocksize())
+            .withIncludesTags(true)
+            .withCompressTags(family.isCompressTags())
+            .withChecksumType(StoreUtils.getChecksumType(storeConfiguration))
+            .withBytesPerCheckSum(StoreUtils.getBytesPerChecksum(storeConfiguration))
+            .withEncryptionContext(
+                EncryptionUtil.createEncryptionContext(storeConfiguration, family))
+            .withCreateTime(EnvironmentEdgeManager.currentTime())
+            .build();
+    StoreFileWriter writer =
+        new StoreFileWriter.Builder(storeConfiguration, CacheConfig.DISABLED, fileSystem)
+            .withOutputDir(new Path(directory, family.getNameAsString()))
+            .withBloomType(family.getBloomFilterType())
+            .withFileContext(context)
+            .build();
+    files.computeIfAbsent(familyName, key -> new ArrayList<>()).add(writer.getPath());
+    return writer;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (Closer closer = Closer.create()) {
+      writers.values().forEach(writer -> closer.register(() -> finishFile(writer)));
+      writers.clear();
+    }
+  }
+
+  private static void finishFile(StoreFileWriter writer) throws IOException {
+    try {
+      writer.appendFileInfo(
+          HStoreFile.BULKLOAD_TIME_KEY, Bytes.toBytes(EnvironmentEdgeManager.currentTime()));
+      writer.appendTrackedTimestampsToMetadata();
+    } finally {
+      writer.close();
+    }
+  }
+}

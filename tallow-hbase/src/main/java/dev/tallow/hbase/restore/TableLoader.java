@@ -1,0 +1,142 @@
+package dev.tallow.hbase.restore;
+
+import com.google.common.base.Throwables;
+import dev.tallow.core.image.VisibleRowCounter;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.hbase.HBaseSite;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.RegionLocator;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.tool.BulkLoadHFilesTool;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+
+/** Writes cells as HFiles and bulk-loads them. Thread-safe. */
+public final class TableLoader {
+  private final HBaseSite site;
+
+  /**
+   * What was loaded.
+   *
+   * @param rowCount the rows in which a scan finds a cell, if the cells are canonical
+   */
+  public record Totals(long rowCount, long rawBytes) {}
+
+  /** Opens the cells of one key range. */
+  @FunctionalInterface
+  public interface RangeReader {
+    CellCursor read(KeyRange range) throws IOException;
+  }
+
+  public TableLoader(HBaseSite site) {
+    this.site = site;
+  }
+
+  public void createTable(TableDescriptor descriptor, List<byte[]> splitKeys) throws IOException {
+    try (Admin admin = site.getConnection().getAdmin()) {
+      byte[][] keys = splitKeys.stream().filter(key -> key.length > 0).toArray(byte[][]::new);
+      admin.createTable(descriptor, keys.length == 0 ? null : keys);
+    }
+  }
+
+  /** Drops the table if it exists, and deletes the files of its unfinished loads. */
+  public void dropTable(TableName name) throws IOException {
+    try (Admin admin = site.getConnection().getAdmin()) {
+      if (admin.tableExists(name)) {
+        if (admin.isTableEnabled(name)) {
+          admin.disableTable(name);
+        }
+        admin.deleteTable(name);
+      }
+    }
+    deleteDirectory(getWorkDirectory(name));
+  }
+
+  /** Loads {@code ranges} in parallel on {@code executor}, which must not run the caller. */
+  public Totals load(
+      TableName name, List<KeyRange> ranges, RangeReader reader, ExecutorService executor)
+      throws IOException, InterruptedException {
+    List<Future<Totals>> loads = new ArrayList<>();
+    try {
+      ranges.forEach(range -> loads.add(executor.submit(() -> load(name, reader.read(range)))));
+      long rowCount = 0;
+      long rawBytes = 0;
+      for (Future<Totals> load : loads) {
+        rowCount += load.get().rowCount();
+        rawBytes += load.get().rawBytes();
+      }
+      return new Totals(rowCount, rawBytes);
+    } catch (ExecutionException e) {
+      Throwable cause = Objects.requireNonNull(e.getCause());
+      Throwables.throwIfInstanceOf(cause, IOException.class);
+      Throwables.throwIfUnchecked(cause);
+      throw new IOException("loading table " + name + " failed", e);
+    } finally {
+      loads.forEach(load -> load.cancel(true));
+    }
+  }
+
+  /**
+   * Loads and closes {@code cells}, whose keys must be distinct. They override existing cells with
+   * equal keys. After a failure some may be loaded; loading them again is harmless.
+   */
+  public Totals load(TableName name, CellCursor cells) throws IOException {
+    Connection connection = site.getConnection();
+    Path directory = new Path(getWorkDirectory(name), UUID.randomUUID().toString());
+    try (cells;
+        Admin admin = connection.getAdmin();
+        Table table = connection.getTable(name);
+        RegionLocator locator = connection.getRegionLocator(name)) {
+      TableDescriptor descriptor = table.getDescriptor();
+      HFileSetWriter writer =
+          new HFileSetWriter(
+              site.getConfiguration(), directory, descriptor, locator.getStartKeys());
+      VisibleRowCounter rows = new VisibleRowCounter();
+      long rawBytes = 0;
+      try (writer) {
+        for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
+          writer.append(cell);
+          rows.add(cell);
+          rawBytes += cell.rawSize();
+        }
+      }
+      if (rawBytes > 0) {
+        new BulkLoadHFilesTool(site.getConfiguration())
+            .doBulkLoad(writer.getFiles(), admin, table, locator, false, false);
+      }
+      return new Totals(rows.getCount(), rawBytes);
+    } finally {
+      deleteDirectory(directory);
+    }
+  }
+
+  /** The directory is on HBase's file system, so that a bulk load renames and does not copy. */
+  private Path getWorkDirectory(TableName name) throws IOException {
+    Configuration configuration = site.getConfiguration();
+    Path temporary =
+        new Path(
+            configuration.get(
+                HConstants.TEMPORARY_FS_DIRECTORY_KEY, HConstants.DEFAULT_TEMPORARY_HDFS_DIRECTORY),
+            "tallow-" + name.getNamespaceAsString() + "-" + name.getQualifierAsString());
+    return CommonFSUtils.getRootDirFileSystem(configuration).makeQualified(temporary);
+  }
+
+  private void deleteDirectory(Path directory) throws IOException {
+    directory.getFileSystem(site.getConfiguration()).delete(directory, true);
+  }
+}
