@@ -3,7 +3,7 @@ package dev.tallow.core.store;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 
-/** The checksum of every stored format: XXH3-64. */
+/** The checksum of a whole object, as in its reference: XXH3-64. */
 public final class Checksums {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 

@@ -1,0 +1,132 @@
+package dev.tallow.hbase.store;
+
+import dev.tallow.storage.store.StagedObjectStore;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.net.URI;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.CreateFlag;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.client.HdfsClientConfigKeys;
+
+/** Objects as HDFS files. A create takes four NameNode calls, and a read or a listing one. */
+final class HdfsObjectStore extends StagedObjectStore {
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private final DistributedFileSystem fileSystem;
+  private final Path root;
+
+  HdfsObjectStore(URI uri, Configuration siteConfiguration) throws IOException {
+    Configuration configuration = new Configuration(siteConfiguration);
+    // close() polls until a DataNode has reported the last block. The default first delay of
+    // 400 ms would dominate a commit; this backoff starts at 5 ms and still lasts 40 s in all.
+    configuration.setInt(
+        HdfsClientConfigKeys.BlockWrite.LOCATEFOLLOWINGBLOCK_INITIAL_DELAY_MS_KEY, 5);
+    configuration.setInt(HdfsClientConfigKeys.BlockWrite.LOCATEFOLLOWINGBLOCK_RETRIES_KEY, 13);
+    fileSystem = (DistributedFileSystem) FileSystem.newInstance(uri, configuration);
+    root = fileSystem.makeQualified(new Path(uri));
+  }
+
+  @Override
+  public boolean create(String name, byte[] content) throws IOException {
+    Path target = resolve(name);
+    // SYNC_BLOCK makes every DataNode fsync each block as it closes, the last one included.
+    Path staged = stage(content, EnumSet.of(CreateFlag.CREATE, CreateFlag.SYNC_BLOCK));
+    try {
+      publish(staged, target, Options.Rename.NONE);
+      return true;
+    } catch (FileAlreadyExistsException e) {
+      if (fileSystem.delete(staged, false)) {
+        return false;
+      }
+      // The staged file is gone, so the target may be the result of a retried rename.
+      throw new IOException("the outcome of creating " + target + " is unknown", e);
+    }
+  }
+
+  @Override
+  public void replace(String name, byte[] content) throws IOException {
+    Path target = resolve(name);
+    publish(stage(content, EnumSet.of(CreateFlag.CREATE)), target, Options.Rename.OVERWRITE);
+  }
+
+  private Path stage(byte[] content, EnumSet<CreateFlag> flags) throws IOException {
+    Path staged = resolve(newStagingName());
+    try (FSDataOutputStream output =
+        fileSystem.create(
+            staged,
+            FsPermission.getFileDefault(),
+            flags,
+            BUFFER_BYTES,
+            fileSystem.getDefaultReplication(staged),
+            fileSystem.getDefaultBlockSize(staged),
+            null)) {
+      output.write(content);
+    }
+    return staged;
+  }
+
+  private void publish(Path staged, Path target, Options.Rename option) throws IOException {
+    try {
+      fileSystem.rename(staged, target, option);
+    } catch (FileNotFoundException e) {
+      if (!fileSystem.exists(staged)) {
+        throw new IOException("the outcome of creating " + target + " is unknown", e);
+      }
+      fileSystem.mkdirs(target.getParent());
+      fileSystem.rename(staged, target, option);
+    }
+  }
+
+  @Override
+  public byte[] read(String name) throws IOException {
+    try (FSDataInputStream input = fileSystem.open(resolve(name))) {
+      return input.readAllBytes();
+    }
+  }
+
+  @Override
+  public byte[] read(String name, long offset, int length) throws IOException {
+    try (FSDataInputStream input = fileSystem.open(resolve(name))) {
+      byte[] content = new byte[length];
+      input.readFully(offset, content);
+      return content;
+    }
+  }
+
+  @Override
+  protected List<Entry> listUnsorted(String directory) throws IOException {
+    try {
+      return Stream.of(fileSystem.listStatus(directory.isEmpty() ? root : resolve(directory)))
+          .map(
+              status ->
+                  new Entry(
+                      status.getPath().getName(),
+                      status.isDirectory(),
+                      status.getLen(),
+                      status.getModificationTime()))
+          .toList();
+    } catch (FileNotFoundException e) {
+      return List.of();
+    }
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    fileSystem.delete(resolve(name), true);
+  }
+
+  private Path resolve(String name) {
+    return new Path(root + "/" + checkName(name));
+  }
+}

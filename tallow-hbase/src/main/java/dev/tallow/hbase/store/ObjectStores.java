@@ -1,0 +1,29 @@
+package dev.tallow.hbase.store;
+
+import dev.tallow.core.config.ConfigException;
+import dev.tallow.core.store.ObjectStore;
+import dev.tallow.storage.store.FileObjectStore;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Locale;
+import org.apache.hadoop.conf.Configuration;
+
+/** Opens the object store that a URI names. */
+public final class ObjectStores {
+  private ObjectStores() {}
+
+  public static ObjectStore open(URI uri, Configuration configuration) throws IOException {
+    String scheme = String.valueOf(uri.getScheme()).toLowerCase(Locale.ROOT);
+    if (uri.getPath() != null && uri.getPath().startsWith("/")) {
+      if (scheme.equals("hdfs")) {
+        return new HdfsObjectStore(uri, configuration);
+      }
+      if (scheme.equals("file") && uri.getAuthority() == null) {
+        return new FileObjectStore(Path.of(uri.getPath()));
+      }
+    }
+    throw new ConfigException(
+        "storage URI '" + uri + "' must be hdfs://NAMENODE/DIRECTORY or file:///DIRECTORY");
+  }
+}

@@ -1,0 +1,117 @@
+package dev.tallow.storage.format;
+
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.store.CorruptObjectException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** Reads what {@link ByteOutput} wrote. Every read is bounds-checked. */
+final class ByteInput {
+  private final String objectName;
+  private final byte[] buffer;
+  private final int limit;
+  private int position;
+
+  ByteInput(String objectName, byte[] buffer, int offset, int limit) {
+    this.objectName = objectName;
+    this.buffer = buffer;
+    this.position = offset;
+    this.limit = limit;
+  }
+
+  int getRemaining() {
+    return limit - position;
+  }
+
+  int getPosition() {
+    return position;
+  }
+
+  byte[] getBuffer() {
+    return buffer;
+  }
+
+  String getObjectName() {
+    return objectName;
+  }
+
+  int readByte() throws CorruptObjectException {
+    return buffer[skip(1)] & 0xFF;
+  }
+
+  int readFixedInt() throws CorruptObjectException {
+    return ByteBuffer.wrap(buffer).getInt(skip(Integer.BYTES));
+  }
+
+  byte[] readBytes(int length) throws CorruptObjectException {
+    int offset = skip(length);
+    return length == 0 ? Cell.EMPTY : Arrays.copyOfRange(buffer, offset, offset + length);
+  }
+
+  /** Advances by {@code length} bytes and returns the offset of the first. */
+  int skip(int length) throws CorruptObjectException {
+    if (length > limit - position) {
+      throw newError("a field of " + length + " bytes exceeds the remaining " + getRemaining());
+    }
+    position += length;
+    return position - length;
+  }
+
+  long readUnsigned() throws CorruptObjectException {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int next = readByte();
+      value |= (long) (next & 0x7F) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw newError("an integer is longer than 10 bytes");
+  }
+
+  long readSigned() throws CorruptObjectException {
+    long value = readUnsigned();
+    return (value >>> 1) ^ -(value & 1);
+  }
+
+  /** Reads an integer in {@code [0, maximum]}; {@code field} appears in the error message. */
+  int readBounded(String field, int maximum) throws CorruptObjectException {
+    long value = readUnsigned();
+    if (value < 0 || value > maximum) {
+      throw newError(field + " is " + Long.toUnsignedString(value) + ", over the limit " + maximum);
+    }
+    return (int) value;
+  }
+
+  /** Reads a prefix-coded key of at most {@code maxLength} bytes. */
+  byte[] readPrefixCoded(byte[] previous, int maxLength) throws CorruptObjectException {
+    int sharedLength = readBounded("shared prefix length", Math.min(previous.length, maxLength));
+    int suffixLength = readBounded("key suffix length", maxLength - sharedLength);
+    if (suffixLength == 0 && sharedLength == previous.length) {
+      return previous;
+    }
+    int offset = skip(suffixLength);
+    byte[] bytes = Arrays.copyOf(previous, sharedLength + suffixLength);
+    System.arraycopy(buffer, offset, bytes, sharedLength, suffixLength);
+    return bytes;
+  }
+
+  /** Consumes a two-byte magic number and a format version, which must equal {@code expected}. */
+  void expectHeader(byte[] expected, String formatName) throws CorruptObjectException {
+    if (getRemaining() < expected.length
+        || readByte() != expected[0]
+        || readByte() != expected[1]) {
+      throw newError("it does not have the magic number of a " + formatName);
+    }
+    int version = readByte();
+    if (version != expected[2]) {
+      throw newError(
+          "%s format version is %d and this release reads version %d; if a newer release wrote it, upgrade"
+              .formatted(formatName, version, expected[2]));
+    }
+  }
+
+  CorruptObjectException newError(String problem) {
+    return new CorruptObjectException(objectName, problem);
+  }
+}

@@ -1,0 +1,152 @@
+package dev.tallow.storage.format;
+
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.store.CorruptObjectException;
+import dev.tallow.core.store.RunFormat;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Holds a run's index and fetches blocks on demand. Thread-safe; its cursors are not. */
+final class RunReader implements RunFormat.Reader {
+  private final String name;
+  private final Source source;
+  private final List<RunFormat.Block> blocks;
+
+  /** The offset of each block, with one more for the end of the last. */
+  private final List<Long> offsets = new ArrayList<>(List.of(0L));
+
+  /** Random access to the run's bytes. */
+  @FunctionalInterface
+  interface Source {
+    byte[] read(long offset, int length) throws IOException;
+  }
+
+  /** Opens a run of {@code size} bytes that ends with {@code tail}. */
+  RunReader(String name, long size, byte[] tail, Source source) throws IOException {
+    this.name = name;
+    this.source = source;
+    int footerEnd = tail.length - Integer.BYTES;
+    int footerLength = footerEnd < 0 ? -1 : ByteBuffer.wrap(tail).getInt(footerEnd);
+    long footerOffset = size - Integer.BYTES - footerLength;
+    if (footerLength < 0 || footerLength > ColumnarRunFormat.MAX_INDEX_BYTES || footerOffset < 0) {
+      throw new CorruptObjectException(
+          name, "footer length " + footerLength + " is invalid for a run of " + size + " bytes");
+    }
+    byte[] footerBytes =
+        footerLength <= footerEnd
+            ? Arrays.copyOfRange(tail, footerEnd - footerLength, footerEnd)
+            : source.read(footerOffset, footerLength);
+    ByteInput footer = Crc.verify(name, "the footer", footerBytes);
+    footer.expectHeader(ColumnarRunFormat.HEADER, "run");
+    blocks = readIndex(StreamCodec.read(footer, ColumnarRunFormat.MAX_INDEX_BYTES), footerOffset);
+  }
+
+  private List<RunFormat.Block> readIndex(ByteInput index, long footerOffset)
+      throws CorruptObjectException {
+    List<RunFormat.Block> entries = new ArrayList<>();
+    byte[] table = Cell.EMPTY;
+    byte[] lastRow = Cell.EMPTY;
+    long offset = 0;
+    long keyBytes = 0;
+    while (index.getRemaining() > 0 && offset < footerOffset) {
+      table = index.readPrefixCoded(table, ColumnarRunFormat.MAX_ROW_LENGTH);
+      byte[] firstRow = index.readPrefixCoded(lastRow, ColumnarRunFormat.MAX_ROW_LENGTH);
+      lastRow = index.readPrefixCoded(firstRow, ColumnarRunFormat.MAX_ROW_LENGTH);
+      int rawBytes = index.readBounded("block raw size", ColumnarRunFormat.MAX_BLOCK_RAW_BYTES);
+      offset += index.readBounded("block length", 3 * rawBytes + 64);
+      keyBytes += 64 + table.length + firstRow.length + lastRow.length;
+      if (keyBytes > ColumnarRunFormat.MAX_INDEX_BYTES) {
+        throw index.newError("the index exceeds " + ColumnarRunFormat.MAX_INDEX_BYTES + " bytes");
+      }
+      entries.add(
+          new RunFormat.Block(
+              new String(table, StandardCharsets.UTF_8), firstRow, lastRow, rawBytes));
+      offsets.add(offset);
+    }
+    if (offset != footerOffset || index.getRemaining() > 0) {
+      throw index.newError("the index does not match the " + footerOffset + " bytes of blocks");
+    }
+    return List.copyOf(entries);
+  }
+
+  @Override
+  public List<RunFormat.Block> getBlocks() {
+    return blocks;
+  }
+
+  @Override
+  public CellCursor read(String table, KeyRange range) {
+    return new Cursor(table, range);
+  }
+
+  /** Returns the index of the first block that does not end before {@code row} of {@code table}. */
+  private int findBlock(String table, byte[] row) {
+    int low = 0;
+    int high = blocks.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      RunFormat.Block block = blocks.get(middle);
+      int order = block.table().compareTo(table);
+      if (order < 0 || (order == 0 && Arrays.compareUnsigned(block.lastRow(), row) < 0)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private BlockDecoder openBlock(int index) throws IOException {
+    long offset = offsets.get(index);
+    byte[] bytes = source.read(offset, (int) (offsets.get(index + 1) - offset));
+    return new BlockDecoder(Crc.verify(name, "block " + index, bytes), blocks.get(index));
+  }
+
+  private final class Cursor implements CellCursor {
+    private final String table;
+    private final KeyRange range;
+    private int nextBlockIndex;
+    private @Nullable BlockDecoder decoder;
+
+    Cursor(String table, KeyRange range) {
+      this.table = table;
+      this.range = range;
+      this.nextBlockIndex = findBlock(table, range.start());
+    }
+
+    @Override
+    public @Nullable Cell next() throws IOException {
+      while (true) {
+        Cell cell = decoder == null ? null : decoder.readCell(range.start());
+        if (cell != null && range.endsAfter(cell.row())) {
+          return cell;
+        }
+        if (cell != null || !hasNextBlock()) {
+          close();
+          return null;
+        }
+        decoder = openBlock(nextBlockIndex);
+        nextBlockIndex++;
+      }
+    }
+
+    private boolean hasNextBlock() {
+      return nextBlockIndex < blocks.size()
+          && blocks.get(nextBlockIndex).table().equals(table)
+          && range.endsAfter(blocks.get(nextBlockIndex).firstRow());
+    }
+
+    @Override
+    public void close() {
+      decoder = null;
+      nextBlockIndex = blocks.size();
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package dev.tallow.storage.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallow.core.catalog.Backup;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.NamespaceSettings;
+import dev.tallow.core.model.ObjectRef;
+import dev.tallow.core.model.Operation;
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.model.TimedOperation;
+import dev.tallow.core.store.CorruptObjectException;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class DocumentFormatTest {
+  private final CborDocumentFormat format = new CborDocumentFormat();
+
+  record Sample(Map<TenantId, Segment> segments, List<Backup> backups, Map<Long, TenantId> ids) {}
+
+  record Derived(int value) {
+    public boolean isPositive() {
+      return value > 0;
+    }
+
+    public int getDouble() {
+      return 2 * value;
+    }
+  }
+
+  private static Sample createSample() {
+    List<TimedOperation> operations =
+        List.of(
+            new TimedOperation(2, new Operation.DropNamespace()),
+            new TimedOperation(3, new Operation.DefineNamespace(NamespaceSettings.DEFAULT)),
+            new TimedOperation(
+                4, new Operation.PurgeTombstones("t", KeyRange.ALL, new byte[2], 9)));
+    Segment segment = new Segment(1, 5, List.of(new ObjectRef("a", 1, -2, 3)), operations, null);
+    Backup.Full full = new Backup.Full(Backup.Reason.BASELINE, true, null, false, false);
+    TenantId tenant = new TenantId("münchen", 17);
+    return new Sample(
+        Map.of(tenant, segment),
+        List.of(new Backup("b", Backup.State.RUNNING, null, "b", null, 1, null, 0, 0, full)),
+        Map.of(7L, tenant));
+  }
+
+  @Test
+  void roundTripsRecordsSealedTypesAndTenantKeys() throws IOException {
+    Sample decoded = format.decode("sample", format.encode(createSample()), Sample.class);
+    assertThat(decoded).usingRecursiveComparison().isEqualTo(createSample());
+  }
+
+  @Test
+  void roundTripsSealedTypeAtTheRoot() throws IOException {
+    Operation operation = new Operation.DropTable("t");
+    assertThat(format.decode("op", format.encode(operation), Operation.class)).isEqualTo(operation);
+  }
+
+  @Test
+  void serializesOnlyRecordComponents() throws IOException {
+    Object properties = format.decode("derived", format.encode(new Derived(3)), Object.class);
+    assertThat(properties).isEqualTo(Map.of("value", 3));
+  }
+
+  @Test
+  void rejectsEveryBitFlipAndTruncation() {
+    byte[] content = format.encode(createSample());
+    for (int bit = 0; bit < content.length * 8; bit++) {
+      byte[] damaged = content.clone();
+      damaged[bit / 8] ^= (byte) (1 << (bit % 8));
+      assertCorrupt(damaged, "checksum");
+      assertCorrupt(Arrays.copyOf(content, bit / 8), "");
+    }
+  }
+
+  @Test
+  void rejectsNewerVersionOversizedStreamAndDeepNesting() {
+    ByteOutput newer = new ByteOutput();
+    newer.writeBytes(new byte[] {'T', 'D', 2});
+    assertCorrupt(Crc.seal(newer), "version is 2");
+
+    ByteOutput oversized = new ByteOutput();
+    oversized.writeBytes(CborDocumentFormat.HEADER);
+    oversized.writeUnsigned((CborDocumentFormat.MAX_BYTES + 1L) << 3 | 1);
+    assertCorrupt(Crc.seal(oversized), "over the limit");
+
+    Object nested = List.of();
+    for (int depth = 0; depth < 100; depth++) {
+      nested = List.of(nested);
+    }
+    assertCorrupt(format.encode(nested), "nesting depth");
+  }
+
+  private void assertCorrupt(byte[] content, String expectedMessage) {
+    assertThatThrownBy(() -> format.decode("sample", content, Object.class))
+        .isInstanceOf(CorruptObjectException.class)
+        .hasMessageContaining("sample")
+        .hasMessageContaining(expectedMessage);
+  }
+}
