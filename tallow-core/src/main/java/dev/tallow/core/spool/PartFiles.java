@@ -110,7 +110,7 @@ final class PartFiles {
    */
   synchronized Set<String> findOrphans(List<ObjectStore.Entry> listing, SpoolState state) {
     pending.values().removeIf(part -> part.partEpoch() < state.partEpoch());
-    Set<String> referenced = listReferencedNames(state);
+    Set<String> referenced = listNames(state.queue());
     orphanSizes.clear();
     for (ObjectStore.Entry entry : listing) {
       if (!referenced.contains(entry.name()) && !pending.containsKey(entry.name())) {
@@ -124,8 +124,8 @@ final class PartFiles {
     return new TreeSet<>(pending.keySet());
   }
 
-  static Set<String> listReferencedNames(SpoolState state) {
-    return state.queue().stream()
+  static Set<String> listNames(List<SpoolState.Queued> queue) {
+ return queue.stream()
         .flatMap(queued -> queued.segment().parts().stream())
         .map(ObjectRef::name)
         .collect(Collectors.toSet());

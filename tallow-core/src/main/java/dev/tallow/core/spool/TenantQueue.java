@@ -146,7 +146,7 @@ public final class TenantQueue implements TenantSpool {
       files.markCommitted(parts);
     } else {
       // A create that the store retried may report a conflict with itself.
-      Set<String> referenced = PartFiles.listReferencedNames(getState());
+      Set<String> referenced = PartFiles.listNames(getState().queue());
       files.markCommitted(parts);
       files.delete(parts.stream().filter(part -> !referenced.contains(part.name())).toList());
     }

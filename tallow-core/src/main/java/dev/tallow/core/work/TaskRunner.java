@@ -1,6 +1,7 @@
 package dev.tallow.core.work;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs a process's periodic tasks. A failed pass is logged, and the next pass runs as usual. */
-public final class TaskRunner implements AutoCloseable {
+public final class TaskRunner implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(TaskRunner.class);
 
   private final List<ExecutorService> executors = Collections.synchronizedList(new ArrayList<>());

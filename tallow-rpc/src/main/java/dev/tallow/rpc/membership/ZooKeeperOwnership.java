@@ -1,7 +1,9 @@
 package dev.tallow.rpc.membership;
 
 import dev.tallow.core.work.Ownership;
-import java.time.Duration;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.config.SiteSettings;
+import java.io.Closeable;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +16,7 @@ import org.apache.curator.retry.RetryNTimes;
  * Membership through ephemeral ZooKeeper nodes. While ZooKeeper is unreachable, each process keeps
  * the members that it last saw, so work goes on.
  */
-public final class ZooKeeperOwnership implements Ownership, AutoCloseable {
+public final class ZooKeeperOwnership implements Ownership, Closeable {
   private static final int RETRY_COUNT = 3;
   private static final int RETRY_DELAY_MILLIS = 500;
   private static final int CONNECT_TIMEOUT_SECONDS = 10;
@@ -23,11 +25,11 @@ public final class ZooKeeperOwnership implements Ownership, AutoCloseable {
   private final CuratorFramework client;
   private final GroupMember group;
 
-  /** Joins {@code groupName} as {@code self}. */
-  public ZooKeeperOwnership(String quorum, String groupName, String self, Duration sessionTimeout)
+  /** Joins {@code groupName} under the configured node name. */
+  public ZooKeeperOwnership(String quorum, String groupName, Settings settings)
       throws InterruptedException {
-    this.self = self;
-    int timeoutMillis = Math.toIntExact(sessionTimeout.toMillis());
+    self = settings.get(SiteSettings.NODE_NAME);
+    int timeoutMillis = Math.toIntExact(settings.get(SiteSettings.SESSION_TIMEOUT).toMillis());
     client =
         CuratorFrameworkFactory.newClient(
             quorum, timeoutMillis, timeoutMillis, new RetryNTimes(RETRY_COUNT, RETRY_DELAY_MILLIS));

@@ -1,0 +1,64 @@
+package dev.tallow.agent;
+
+import dev.tallow.agent.spool.SpoolService;
+import dev.tallow.core.config.ConfigException;
+import dev.tallow.core.config.LinkSettings;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.config.SiteSettings;
+import dev.tallow.core.config.SpoolSettings;
+import dev.tallow.core.spool.CappedSpool;
+import dev.tallow.core.store.Storage;
+import dev.tallow.core.work.Ownership;
+import dev.tallow.core.work.TaskRunner;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.rpc.membership.ZooKeeperOwnership;
+import dev.tallow.storage.config.SettingsFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.time.InstantSource;
+import com.google.common.io.Closer;
+
+/** The source-site process: wires its services together and stops them. */
+public final class Agent implements Closeable {
+  private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
+
+  private final Closer resources = Closer.create();
+
+  private Agent() {}
+
+  /** Starts every service, or throws {@link ConfigException} before any has started. */
+  public static Agent start(SettingsFile file) throws IOException, InterruptedException {
+    file.get().get(SpoolSettings.CAP);
+    file.get().get(LinkSettings.BANDWIDTH);
+    Agent agent = new Agent();
+    try {
+      agent.startServices(file);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      agent.close();
+      throw e;
+    }
+    return agent;
+  }
+
+  private void startServices(SettingsFile file) throws IOException, InterruptedException {
+    Settings settings = file.get();
+    InstantSource clock = InstantSource.system();
+    HBaseSite site = resources.register(HBaseSite.load(settings, SiteSettings.SOURCE_HBASE_CONFIG));
+    URI spoolUri = settings.get(SiteSettings.SPOOL);
+    Storage storage = Storages.open(ObjectStores.open(spoolUri, site.getConfiguration()));
+    Ownership ownership = resources.register(new ZooKeeperOwnership(site.getZooKeeperQuorum(), "agents", settings));
+    TaskRunner tasks = resources.register(new TaskRunner());
+    CappedSpool spool = new CappedSpool(storage, file, clock);
+    AgentContext context = new AgentContext(file, clock, ownership, tasks, site, storage, spool);
+
+    tasks.repeat("configuration", () -> RELOAD_INTERVAL, file::reload);
+    SpoolService.start(context, spool);
+  }
+
+  @Override
+  public void close() throws IOException {
+    resources.close();
+  }
+}

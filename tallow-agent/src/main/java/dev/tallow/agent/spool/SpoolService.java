@@ -1,0 +1,26 @@
+package dev.tallow.agent.spool;
+
+import dev.tallow.agent.AgentContext;
+import dev.tallow.core.config.SpoolSettings;
+import dev.tallow.core.spool.BacklogMerger;
+import dev.tallow.core.spool.CappedSpool;
+import dev.tallow.core.spool.SpoolCollector;
+import dev.tallow.core.work.TaskRunner;
+import java.time.Duration;
+
+/** Merges the backlog and collects the leftovers of the tenants that this agent owns. */
+public final class SpoolService {
+  private static final Duration MERGE_INTERVAL = Duration.ofMillis(250);
+  private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(10);
+  private static final int COLLECTION_THREAD_COUNT = 2;
+
+  private SpoolService() {}
+
+  public static void start(AgentContext context, CappedSpool spool) {
+    TaskRunner.KeySource<String> tenants = () -> spool.listTenants().stream().filter(context.ownership()::owns).toList();
+    BacklogMerger merger = new BacklogMerger(spool, context.settings(), context.clock());
+    int mergeThreadCount = context.settings().get().get(SpoolSettings.MERGE_THREADS);
+    context.tasks().repeatForEach("backlog-merge", () -> MERGE_INTERVAL, mergeThreadCount, tenants, merger::runOnce);
+    context.tasks().repeatForEach("spool-collection", () -> COLLECTION_INTERVAL, COLLECTION_THREAD_COUNT, tenants, new SpoolCollector(spool)::runOnce);
+  }
+}

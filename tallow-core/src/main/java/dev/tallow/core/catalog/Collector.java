@@ -1,0 +1,95 @@
+package dev.tallow.core.catalog;
+
+import dev.tallow.core.config.CatalogSettings;
+import dev.tallow.core.config.PolicySettings;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.model.TenantId;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/**
+ * Applies a tenant's retention and frees its space. A name is deleted only after a commit has
+ * condemned it, and no commit refers to a condemned name, so a paused collector can do no harm.
+ */
+public final class Collector {
+  private final Repository repository;
+  private final Supplier<Settings> settings;
+  private final InstantSource clock;
+  private final Map<TenantId, Long> orphanScanTimes = new ConcurrentHashMap<>();
+
+  public Collector(Repository repository, Supplier<Settings> settings, InstantSource clock) {
+    this.repository = repository;
+    this.settings = settings;
+    this.clock = clock;
+  }
+
+  public void runOnce(TenantId tenant) throws IOException {
+    TenantRepository catalog = repository.open(tenant);
+    long retentionMillis = settings.get().get(PolicySettings.RETENTION, tenant.name()).toMillis();
+    long orphanAgeMillis = settings.get().get(CatalogSettings.ORPHAN_AGE).toMillis();
+    if (clock.millis() - orphanScanTimes.getOrDefault(tenant, 0L) >= orphanAgeMillis) {
+      condemnOrphans(catalog, clock.millis() - orphanAgeMillis);
+      orphanScanTimes.put(tenant, clock.millis());
+    }
+    CatalogState state =
+        catalog.commit(
+            update -> {
+              Retention.expireBefore(update, update.getTime() - retentionMillis);
+              Retention.condemnUnneeded(update);
+              Retention.forgetEndedBackups(update);
+              update.getState().garbage().pins().forEach((id, pin) -> {
+                if (pin.expiresAt() < update.getTime()) {
+                  update.add(new CatalogChange.SetPin(id, null));
+                }
+              });
+            });
+    deleteCondemned(catalog, state.garbage());
+  }
+
+  private static void deleteCondemned(TenantRepository catalog, Garbage garbage) throws IOException {
+    long oldestPinned = garbage.pins().values().stream().mapToLong(Garbage.Pin::generation).min().orElse(Long.MAX_VALUE);
+    Set<String> deleted = new TreeSet<>();
+    for (Map.Entry<String, Long> condemned : garbage.condemned().entrySet()) {
+      if (condemned.getValue() <= oldestPinned) {
+        catalog.getStorage().objects().delete(catalog.getDirectory() + "/" + condemned.getKey());
+        deleted.add(condemned.getKey());
+      }
+    }
+    if (!deleted.isEmpty()) {
+      catalog.commit(update -> update.add(new CatalogChange.ForgetCondemned(deleted)));
+    }
+  }
+
+  /** Condemns parts from before {@code floor} that no commit took, and leftovers of ended fulls. */
+  private static void condemnOrphans(TenantRepository catalog, long floor) throws IOException {
+    List<String> oldParts = listNames(catalog, RepositoryLayout.LOG_PARTS).stream().filter(name -> RepositoryLayout.parseCreationTime(name) < floor).toList();
+    List<String> fullDirectories = listNames(catalog, RepositoryLayout.FULLS);
+    // The listing precedes the state, so every directory's full is in the state unless forgotten.
+    catalog.refresh();
+    catalog.commit(
+        update -> {
+          CatalogState state = update.getState();
+          Set<String> orphans = new TreeSet<>(oldParts);
+          orphans.addAll(fullDirectories);
+          orphans.removeAll(CatalogUpdate.listPartNames(state.log()));
+          orphans.removeAll(state.garbage().condemned().keySet());
+          state.backups().stream()
+              .filter(backup -> backup.full() != null && !backup.full().collected())
+              .forEach(backup -> orphans.remove(RepositoryLayout.FULLS + "/" + backup.id()));
+          if (!orphans.isEmpty()) {
+            update.add(new CatalogChange.RaiseOrphanFloor(floor));
+            update.condemn(orphans);
+          }
+        });
+  }
+
+  private static List<String> listNames(TenantRepository catalog, String directory) throws IOException {
+    return catalog.getStorage().objects().list(catalog.getDirectory() + "/" + directory).stream().map(entry -> directory + "/" + entry.name()).toList();
+  }
+}

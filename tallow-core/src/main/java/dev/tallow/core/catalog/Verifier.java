@@ -1,0 +1,162 @@
+package dev.tallow.core.catalog;
+
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.Event;
+import dev.tallow.core.model.FullManifest;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.ObjectRef;
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.store.Checksums;
+import dev.tallow.core.store.CorruptObjectException;
+import dev.tallow.core.store.RunFormat;
+import dev.tallow.core.store.Storage;
+import java.io.EOFException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+
+/**
+ * Checks the objects that a tenant's catalog refers to. Damage is recorded in the catalog, which
+ * narrows the restorable windows and starts a repairing full if the newest chain is affected.
+ */
+public final class Verifier {
+  private static final Duration PIN_LEASE = Duration.ofHours(24);
+
+  private final Repository repository;
+
+  /** How much of each object is checked. */
+  public enum Depth {
+    /** Its size and checksum. */
+    CHECKSUM,
+    /** Its checksum, and that every cell decodes. */
+    DECODE
+  }
+
+  /**
+   * The result for one tenant.
+   *
+   * @param problems one message per damaged object, including damage that was found earlier and that
+   *     no newer full has made irrelevant to the recovery point
+   * @param windows what is restorable afterwards
+   */
+  public record Report(TenantId tenant, long objectCount, long byteCount, List<String> problems, List<Window> windows) {}
+
+  public Verifier(Repository repository) {
+    this.repository = repository;
+  }
+
+  public Report verify(TenantId tenant, Depth depth) throws IOException {
+    TenantRepository catalog = repository.open(tenant);
+    Pass pass = new Pass(catalog, depth);
+    String pinId = "verify-" + UUID.randomUUID();
+    CatalogState pinned = catalog.pin(pinId, PIN_LEASE);
+    try {
+      for (Chains.Chain chain : Chains.listChains(pinned)) {
+        pass.checkFull(chain.anchor());
+      }
+      pass.checkSegments(pinned.log());
+    } finally {
+      catalog.unpin(pinId);
+    }
+    CatalogState state = catalog.refresh();
+    if (pass.problems.isEmpty() && Chains.findLiveChain(state).isEmpty()) {
+      pass.problems.addAll(listUnrepairedDamage(state));
+    }
+    return new Report(tenant, pass.objectCount, pass.byteCount, pass.problems, Chains.listWindows(state));
+  }
+
+  /** Finds and records the damage behind a failed read of {@code segments}. */
+  void verifySegments(TenantId tenant, List<Segment> segments) throws IOException {
+    new Pass(repository.open(tenant), Depth.DECODE).checkSegments(segments);
+  }
+
+  private static List<String> listUnrepairedDamage(CatalogState state) {
+    long newestAnchorTime = Chains.listChains(state).stream().mapToLong(chain -> Objects.requireNonNullElse(chain.anchor().completed(), 0L)).max().orElse(0);
+    return state.events().stream().filter(event -> event.type().equals("corruption") && event.time() >= newestAnchorTime).map(Event::message).toList();
+  }
+
+  private static final class Pass {
+    private final TenantRepository catalog;
+    private final Storage storage;
+    private final Depth depth;
+    private final List<String> problems = new ArrayList<>();
+    private long objectCount;
+    private long byteCount;
+
+    Pass(TenantRepository catalog, Depth depth) {
+      this.catalog = catalog;
+      this.storage = catalog.getStorage();
+      this.depth = depth;
+    }
+
+    void checkFull(Backup full) throws IOException {
+      String directory = catalog.getFullDirectory(full.id());
+      String path = directory + "/" + full.findStored().orElseThrow().manifest();
+      FullManifest manifest;
+      try {
+        objectCount++;
+        manifest = storage.readDocument(path, FullManifest.class);
+      } catch (FileNotFoundException | CorruptObjectException e) {
+        report(path, e);
+        return;
+      }
+      for (FullManifest.TableBaseline table : manifest.tables()) {
+        for (FullManifest.Chunk chunk : table.chunks()) {
+          checkRuns(directory, chunk.runs());
+        }
+      }
+    }
+
+    void checkSegments(List<Segment> segments) throws IOException {
+      for (Segment segment : segments) {
+        checkRuns(catalog.getDirectory(), segment.parts());
+      }
+    }
+
+    private void checkRuns(String directory, List<ObjectRef> runs) throws IOException {
+      for (ObjectRef run : runs) {
+        String path = directory + "/" + run.name();
+        objectCount++;
+        byteCount += run.size();
+        try {
+          checkContent(path, run, storage.objects().read(path));
+        } catch (FileNotFoundException | EOFException | CorruptObjectException e) {
+          report(path, e);
+        }
+      }
+    }
+
+    private void checkContent(String path, ObjectRef run, byte[] content) throws IOException {
+      if (content.length != run.size() || Checksums.compute(content) != run.checksum()) {
+        throw new CorruptObjectException(path, "its size or checksum differs from the catalog's");
+      }
+      if (depth == Depth.DECODE && countRawBytes(storage.getRunFormat(catalog.getTenant()).open(path, content)) != run.rawBytes()) {
+        throw new CorruptObjectException(path, "its cells do not add up to " + run.rawBytes() + " bytes");
+      }
+    }
+
+    private static long countRawBytes(RunFormat.Reader reader) throws IOException {
+      long rawBytes = 0;
+      for (String table : reader.getTables()) {
+        try (CellCursor cells = reader.read(table, KeyRange.ALL)) {
+          for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
+            rawBytes += cell.rawSize();
+          }
+        }
+      }
+      return rawBytes;
+    }
+
+    private void report(String path, IOException cause) throws IOException {
+      String problem = cause instanceof FileNotFoundException ? "it is missing" : String.valueOf(cause.getMessage());
+      problems.add(cause instanceof FileNotFoundException ? "object " + path + " is missing" : problem);
+      catalog.reportDamage(path, problem);
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.tallow.core.store;
+
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.CellCursors;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.ObjectRef;
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.model.TimedOperation;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Merges consecutive segments into one, whose parts have disjoint key ranges. Keeps every cell. */
+public final class SegmentMerger {
+  private final ObjectStore store;
+  private final String directory;
+  private final RunFormat format;
+
+  /** Stores a part of the merged segment, and returns its reference. */
+  @FunctionalInterface
+  public interface PartSink {
+    ObjectRef store(RunFormat.Encoded part) throws IOException;
+  }
+
+  /** Reads the segments' parts from {@code directory}. */
+  public SegmentMerger(ObjectStore store, String directory, RunFormat format) {
+    this.store = store;
+    this.directory = directory;
+    this.format = format;
+  }
+
+  /** Merges contiguous segments, none of them a gap, into parts of about {@code maxPartBytes}. */
+  public Segment merge(List<Segment> segments, RunFormat.Effort effort, long maxPartBytes, PartSink sink) throws IOException {
+    List<ObjectRef> parts = new ArrayList<>();
+    RunFormat.Writer writer = format.newWriter(effort);
+    for (Map.Entry<String, List<RunMerge.Input>> table : listInputsByTable(segments).entrySet()) {
+      try (CellCursor cells = new RunMerge(table.getValue())) {
+        for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
+          writer.append(table.getKey(), cell);
+          if (writer.getRawBytes() >= maxPartBytes) {
+            parts.add(sink.store(writer.finish()));
+            writer = format.newWriter(effort);
+          }
+        }
+      }
+    }
+    if (writer.getRawBytes() > 0) {
+      parts.add(sink.store(writer.finish()));
+    }
+    List<TimedOperation> operations = segments.stream().flatMap(segment -> segment.operations().stream()).toList();
+    return new Segment(segments.get(0).from(), segments.get(segments.size() - 1).to(), parts, operations, null);
+  }
+
+  private Map<String, List<RunMerge.Input>> listInputsByTable(List<Segment> segments) throws IOException {
+    Map<String, List<RunMerge.Input>> inputs = new TreeMap<>();
+    for (Segment segment : segments) {
+      for (ObjectRef part : segment.parts()) {
+        RunFormat.Reader reader = format.open(store, directory, part);
+        Set<String> tables = new HashSet<>();
+        for (RunFormat.Block block : reader.getBlocks()) {
+          if (tables.add(block.table())) {
+            RunMerge.Opener opener = () -> CellCursors.filter(reader.read(block.table(), KeyRange.ALL), cell -> cell.commitTime() > segment.from());
+            inputs.computeIfAbsent(block.table(), table -> new ArrayList<>()).add(new RunMerge.Input(block.firstRow(), opener));
+          }
+        }
+      }
+    }
+    return inputs;
+  }
+}

@@ -1,0 +1,58 @@
+package dev.tallow.server;
+
+import dev.tallow.core.catalog.Repository;
+import dev.tallow.core.config.ConfigException;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.config.SiteSettings;
+import dev.tallow.core.store.Storage;
+import dev.tallow.core.work.Ownership;
+import dev.tallow.core.work.TaskRunner;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.rpc.membership.ZooKeeperOwnership;
+import dev.tallow.server.chain.ChainService;
+import dev.tallow.storage.config.SettingsFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import com.google.common.io.Closer;
+
+/** The remote-site process: wires its services together and stops them. */
+public final class Server implements Closeable {
+  private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
+
+  private final Closer resources = Closer.create();
+
+  private Server() {}
+
+  /** Starts every service, or throws {@link ConfigException} and stops those that had started. */
+  public static Server start(SettingsFile file) throws IOException, InterruptedException {
+    Server server = new Server();
+    try {
+      server.startServices(file);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+    return server;
+  }
+
+  private void startServices(SettingsFile file) throws IOException, InterruptedException {
+    Settings settings = file.get();
+    InstantSource clock = InstantSource.system();
+    HBaseSite site = resources.register(HBaseSite.load(settings, SiteSettings.REMOTE_HBASE_CONFIG));
+    Storage storage = Storages.open(ObjectStores.open(settings.get(SiteSettings.REPOSITORY), site.getConfiguration()));
+    Ownership ownership = resources.register(new ZooKeeperOwnership(site.getZooKeeperQuorum(), "servers", settings));
+    TaskRunner tasks = resources.register(new TaskRunner());
+    Repository repository = new Repository(storage, clock);
+    ServerContext context = new ServerContext(file, clock, ownership, tasks, site, storage, repository);
+
+    tasks.repeat("configuration", () -> RELOAD_INTERVAL, file::reload);
+    ChainService.start(context, repository);
+  }
+
+  @Override
+  public void close() throws IOException {
+    resources.close();
+  }
+}
