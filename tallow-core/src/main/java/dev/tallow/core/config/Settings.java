@@ -1,4 +1,6 @@
 package dev.tallow.core.config;
+import java.util.HashSet;
+import java.util.Set;
 
 import java.lang.reflect.Field;
 import java.util.Collection;
@@ -42,10 +44,13 @@ public final class Settings {
         values.put(setting.key(), setting.parser().apply(setting.defaultValue()));
       }
     }
-    texts.forEach(
+    Set<String> seenKeys = new HashSet<>();
+texts.forEach(
         (key, text) -> {
           Matcher override = TENANT_KEY.matcher(key);
-          if (override.matches()) {
+          String canonicalKey = override.matches() ? override.group(1) + "/" + override.group(2).toLowerCase(Locale.ROOT) : key.toLowerCase(Locale.ROOT);
+if (!seenKeys.add(canonicalKey)) { throw new ConfigException("configuration key " + key + " is set twice"); }
+if (override.matches()) {
             Map<String, Object> target =
                 tenantValues.computeIfAbsent(override.group(1), name -> new HashMap<>());
             parseInto(target, "policy." + override.group(2), key, text);

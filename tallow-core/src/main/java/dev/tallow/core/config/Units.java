@@ -20,7 +20,10 @@ public final class Units {
   /** Parses {@code 15m}, {@code 15 min} or {@code 1.5 hours}. */
   public static Duration parseDuration(String text) {
     Matcher quantity = matchQuantity(text, "a duration such as 30s, 15m, 36h or 7d");
-    long unitMillis =
+    if (quantity.group(2).equals("M")) {
+throw new IllegalArgumentException("M is ambiguous; write min for minutes, or months in days");
+}
+long unitMillis =
         switch (quantity.group(2).toLowerCase(Locale.ROOT)) {
           case "ms", "millisecond", "milliseconds" -> 1;
           case "s", "sec", "secs", "second", "seconds" -> 1_000;
@@ -36,8 +39,7 @@ public final class Units {
   /** Parses a byte count: {@code 10TB} is decimal and {@code 10 TiB} is binary. */
   public static long parseSize(String text) {
     Matcher quantity = matchQuantity(text, "a size such as 500MB or 10 TiB");
-    String unitText = quantity.group(2).toLowerCase(Locale.ROOT);
-    Matcher unit = SIZE_UNIT.matcher(unitText.isEmpty() ? "b" : unitText);
+    Matcher unit = SIZE_UNIT.matcher(quantity.group(2).toLowerCase(Locale.ROOT));
     if (!unit.matches()) {
       throw new IllegalArgumentException("expected a unit such as MB, GB, TB, MiB, GiB or TiB");
     }

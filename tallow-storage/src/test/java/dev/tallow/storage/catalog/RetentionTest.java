@@ -1,0 +1,146 @@
+package dev.tallow.storage.catalog;
+
+import dev.tallow.core.catalog.Backup;
+import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.catalog.Chains;
+import dev.tallow.core.catalog.LogCompactor;
+import dev.tallow.core.catalog.RestorePlan;
+import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.model.ObjectRef;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.store.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static dev.tallow.storage.catalog.RepositoryFixture.TENANT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class RetentionTest {
+  @Property(tries = 40)
+  void expiryInAnyOrderBreaksNoRetainedBackupOrPinnedRestore(@ForAll long seed) throws IOException {
+    Path directory = Files.createTempDirectory("retention");
+    try {
+      runRandomHistory(new RepositoryFixture(directory), new Random(seed));
+    } finally {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  private static void runRandomHistory(RepositoryFixture fixture, Random random) throws IOException {
+    TenantCatalog catalog = fixture.catalog;
+    LogCompactor compactor = new LogCompactor(fixture.repository, () -> new Settings(Map.of()));
+    fixture.completeFull();
+    RestorePlan pinnedPlan = Chains.planLatest(TENANT, catalog.pin("restore", Duration.ofDays(1)));
+    String runningFull = null;
+    long runningFrom = 0;
+    for (int step = 0; step < 60; step++) {
+      fixture.appendRow();
+      switch (random.nextInt(6)) {
+        case 0 -> catalog.commitIncremental();
+        case 1 -> {
+          if (runningFull == null) {
+            runningFull = catalog.startFull(Backup.Reason.OPERATOR, false).id();
+            runningFrom = fixture.appendRow();
+          } else {
+            fixture.storeFull(runningFull, runningFrom, runningFrom + 1_000);
+            assertThat(fixture.getBackup(runningFull).state()).isEqualTo(Backup.State.COMPLETE);
+            runningFull = null;
+          }
+        }
+        case 2, 3 -> expireRandomBackup(catalog, random);
+        case 4 -> compactor.runOnce(TENANT);
+        default -> {
+          catalog.unpin("restore");
+          pinnedPlan = Chains.planLatest(TENANT, catalog.pin("restore", Duration.ofDays(1)));
+        }
+      }
+      fixture.collect(Map.of("policy.retention", "40s"));
+      assertComplete(fixture, pinnedPlan);
+    }
+    CatalogState state = catalog.refresh();
+    for (Backup backup : listComplete(state)) {
+      assertComplete(fixture, Chains.planBackup(TENANT, state, backup.id()));
+    }
+  }
+
+  private static void expireRandomBackup(TenantCatalog catalog, Random random) throws IOException {
+    List<Backup> complete = listComplete(catalog.refresh());
+    Backup backup = complete.get(random.nextInt(complete.size()));
+    if (backup.id().equals(Chains.findLiveChain(catalog.refresh()).orElseThrow().anchor().id())) {
+      assertThatThrownBy(() -> catalog.expire(backup.id())).isInstanceOf(RefusedException.class);
+    } else {
+      catalog.expire(backup.id());
+    }
+  }
+
+  private static List<Backup> listComplete(CatalogState state) {
+    return state.backups().stream().filter(backup -> backup.state() == Backup.State.COMPLETE).toList();
+  }
+
+  private static void assertComplete(RepositoryFixture fixture, RestorePlan plan) throws IOException {
+    long logFrom = plan.anchor().findStored().orElseThrow().logFrom();
+    assertThat(fixture.readLog(plan))
+        .containsExactlyInAnyOrderElementsOf(LongStream.iterate(logFrom + 1_000, time -> time <= plan.cut(), time -> time + 1_000).boxed().toList());
+  }
+
+  @Test
+  void expiredChainFreesItsFullAndLogOnceUnpinned(@TempDir Path directory) throws IOException {
+    RepositoryFixture fixture = new RepositoryFixture(directory);
+    Backup old = fixture.completeFull();
+    fixture.appendRow();
+    Backup current = fixture.completeFull();
+    fixture.catalog.pin("restore", Duration.ofHours(1));
+    fixture.catalog.expire(old.id());
+    fixture.collect(Map.of());
+    assertThat(fixture.list("fulls")).hasSize(2);
+
+    fixture.catalog.unpin("restore");
+    fixture.collect(Map.of());
+    assertThat(fixture.list("fulls")).extracting(ObjectStore.Entry::name).containsExactly(current.id());
+    assertThat(fixture.list("log")).hasSize(1);
+  }
+
+  @Test
+  void pausedWriterCannotCommitAPartThatWasCollected(@TempDir Path directory) throws IOException {
+    RepositoryFixture fixture = new RepositoryFixture(directory);
+    long logEnd = fixture.appendRow();
+    ObjectRef orphan = fixture.storeRow(logEnd + 1);
+    fixture.time.addAndGet(Duration.ofDays(1).toMillis());
+    fixture.collect(Map.of());
+
+    assertThat(fixture.list("log")).hasSize(1);
+    List<Segment> late = List.of(new Segment(logEnd, logEnd + 1, List.of(orphan), List.of(), null));
+    assertThatThrownBy(() -> fixture.catalog.appendSegments(late, 0)).isInstanceOf(RefusedException.class);
+  }
+
+  @Test
+  void compactionKeepsTheObjectCountFlatOver700Incrementals(@TempDir Path directory) throws IOException {
+    RepositoryFixture fixture = new RepositoryFixture(directory);
+    LogCompactor compactor = new LogCompactor(fixture.repository, () -> new Settings(Map.of()));
+    fixture.completeFull();
+    for (int i = 0; i < 700; i++) {
+      fixture.appendRow();
+      fixture.catalog.commitIncremental();
+      compactor.runOnce(TENANT);
+    }
+    fixture.collect(Map.of());
+
+    assertThat(fixture.list("log")).hasSizeLessThan(20);
+    assertComplete(fixture, Chains.planLatest(TENANT, fixture.catalog.refresh()));
+  }
+}

@@ -1,0 +1,76 @@
+package dev.tallow.storage.config;
+
+import dev.tallow.core.config.ConfigException;
+import dev.tallow.core.config.LinkSettings;
+import dev.tallow.core.config.PolicySettings;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.config.SpoolSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SettingsFileTest {
+  @TempDir private Path directory;
+
+  private SettingsFile load(String text) throws IOException {
+    return new SettingsFile(Files.writeString(directory.resolve("tallow.yaml"), text), Map.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "log.cap: 10TB\nlink.bandwidth: 800Mbps\ntenants.Acme.target: 15m\n",
+        "\uFEFFlog:\r\n  cap: 10 tb\r\nLink:\r\n  Bandwidth: 800 Mbit/s\r\ntenants:\r\n  Acme:\r\n    target: 15 min\r\n",
+        "log.cap: 10000 GB\nlink.bandwidth: 100MB/s\ntenants.Acme.policy.target: 0.25 Hours # comment\n"
+      })
+  void equivalentSpellingsGiveTheSameValues(String text) throws IOException {
+    Settings settings = load(text).get();
+
+    assertThat(settings.get(SpoolSettings.CAP)).isEqualTo(10_000_000_000_000L);
+    assertThat(settings.get(LinkSettings.BANDWIDTH)).isEqualTo(100_000_000L);
+    assertThat(settings.get(PolicySettings.TARGET, "Acme")).isEqualTo(Duration.ofMinutes(15));
+    assertThat(settings.get(PolicySettings.TARGET, "acme")).isEqualTo(Duration.ofMinutes(60));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "log.capp: 1TB | unknown configuration key log.capp",
+        "tenants.acme.bandwidth: 1Mbps | unknown configuration key tenants.acme.bandwidth",
+        "policy.target: 15 | expected a unit",
+        "log.cap: 0GB | above zero",
+        "log.cap: 4000 | expected a unit",
+        "link.bandwidth: 100MBps | ambiguous",
+        "policy.retention: 3M | ambiguous",
+        "log.cap: | has no value",
+        "{log.cap: 1TB, log: {cap: 2TB}} | set twice",
+        "{log.cap: 1TB, Log.Cap: 2TB} | set twice",
+        "log.cap: [ | not valid YAML"
+      })
+  void badFileNamesTheCause(String text, String expectedMessage) {
+    assertThatThrownBy(() -> load(text)).isInstanceOf(ConfigException.class).hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void reloadAppliesValidChangesAndIgnoresInvalidOnes() throws IOException {
+    SettingsFile file = load("log.cap: 1 TiB");
+    for (String text : List.of("log.cap: 2 TiB", "log.cap: much", "policy.target: 1h")) {
+      
+      Files.writeString(directory.resolve("tallow.yaml"), text);
+      file.reload();
+      assertThat(file.get().get(SpoolSettings.CAP)).isEqualTo(2L << 40);
+    }
+  }
+}
