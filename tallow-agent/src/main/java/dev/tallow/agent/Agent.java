@@ -1,5 +1,6 @@
 package dev.tallow.agent;
 
+import com.google.common.io.Closer;
 import dev.tallow.agent.spool.SpoolService;
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.LinkSettings;
@@ -11,14 +12,15 @@ import dev.tallow.core.store.Storage;
 import dev.tallow.core.work.Ownership;
 import dev.tallow.core.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.store.ObjectStores;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
+import dev.tallow.storage.Storages;
 import dev.tallow.storage.config.SettingsFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.InstantSource;
-import com.google.common.io.Closer;
 
 /** The source-site process: wires its services together and stops them. */
 public final class Agent implements Closeable {
@@ -48,7 +50,8 @@ public final class Agent implements Closeable {
     HBaseSite site = resources.register(HBaseSite.load(settings, SiteSettings.SOURCE_HBASE_CONFIG));
     URI spoolUri = settings.get(SiteSettings.SPOOL);
     Storage storage = Storages.open(ObjectStores.open(spoolUri, site.getConfiguration()));
-    Ownership ownership = resources.register(new ZooKeeperOwnership(site.getZooKeeperQuorum(), "agents", settings));
+    Ownership ownership =
+        resources.register(new ZooKeeperOwnership(site.getZooKeeperQuorum(), "agents", settings));
     TaskRunner tasks = resources.register(new TaskRunner());
     CappedSpool spool = new CappedSpool(storage, file, clock);
     AgentContext context = new AgentContext(file, clock, ownership, tasks, site, storage, spool);

@@ -1,5 +1,6 @@
 package dev.tallow.server;
 
+import com.google.common.io.Closer;
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.Settings;
@@ -8,14 +9,15 @@ import dev.tallow.core.store.Storage;
 import dev.tallow.core.work.Ownership;
 import dev.tallow.core.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.store.ObjectStores;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
 import dev.tallow.server.chain.ChainService;
+import dev.tallow.storage.Storages;
 import dev.tallow.storage.config.SettingsFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
-import com.google.common.io.Closer;
 
 /** The remote-site process: wires its services together and stops them. */
 public final class Server implements Closeable {
@@ -41,11 +43,15 @@ public final class Server implements Closeable {
     Settings settings = file.get();
     InstantSource clock = InstantSource.system();
     HBaseSite site = resources.register(HBaseSite.load(settings, SiteSettings.REMOTE_HBASE_CONFIG));
-    Storage storage = Storages.open(ObjectStores.open(settings.get(SiteSettings.REPOSITORY), site.getConfiguration()));
-    Ownership ownership = resources.register(new ZooKeeperOwnership(site.getZooKeeperQuorum(), "servers", settings));
+    Storage storage =
+        Storages.open(
+            ObjectStores.open(settings.get(SiteSettings.REPOSITORY), site.getConfiguration()));
+    Ownership ownership =
+        resources.register(new ZooKeeperOwnership(site.getZooKeeperQuorum(), "servers", settings));
     TaskRunner tasks = resources.register(new TaskRunner());
     Repository repository = new Repository(storage, clock);
-    ServerContext context = new ServerContext(file, clock, ownership, tasks, site, storage, repository);
+    ServerContext context =
+        new ServerContext(file, clock, ownership, tasks, site, storage, repository);
 
     tasks.repeat("configuration", () -> RELOAD_INTERVAL, file::reload);
     ChainService.start(context, repository);

@@ -17,10 +17,21 @@ public final class SpoolService {
   private SpoolService() {}
 
   public static void start(AgentContext context, CappedSpool spool) {
-    TaskRunner.KeySource<String> tenants = () -> spool.listTenants().stream().filter(context.ownership()::owns).toList();
+    TaskRunner.KeySource<String> tenants =
+        () -> spool.listTenants().stream().filter(context.ownership()::owns).toList();
     BacklogMerger merger = new BacklogMerger(spool, context.settings(), context.clock());
     int mergeThreadCount = context.settings().get().get(SpoolSettings.MERGE_THREADS);
-    context.tasks().repeatForEach("backlog-merge", () -> MERGE_INTERVAL, mergeThreadCount, tenants, merger::runOnce);
-    context.tasks().repeatForEach("spool-collection", () -> COLLECTION_INTERVAL, COLLECTION_THREAD_COUNT, tenants, new SpoolCollector(spool)::runOnce);
+    context
+        .tasks()
+        .repeatForEach(
+            "backlog-merge", () -> MERGE_INTERVAL, mergeThreadCount, tenants, merger::runOnce);
+    context
+        .tasks()
+        .repeatForEach(
+            "spool-collection",
+            () -> COLLECTION_INTERVAL,
+            COLLECTION_THREAD_COUNT,
+            tenants,
+            new SpoolCollector(spool)::runOnce);
   }
 }

@@ -43,17 +43,27 @@ public final class Collector {
               Retention.expireBefore(update, update.getTime() - retentionMillis);
               Retention.condemnUnneeded(update);
               Retention.forgetEndedBackups(update);
-              update.getState().garbage().pins().forEach((id, pin) -> {
-                if (pin.expiresAt() < update.getTime()) {
-                  update.add(new CatalogChange.SetPin(id, null));
-                }
-              });
+              update
+                  .getState()
+                  .garbage()
+                  .pins()
+                  .forEach(
+                      (id, pin) -> {
+                        if (pin.expiresAt() < update.getTime()) {
+                          update.add(new CatalogChange.SetPin(id, null));
+                        }
+                      });
             });
     deleteCondemned(catalog, state.garbage());
   }
 
-  private static void deleteCondemned(TenantRepository catalog, Garbage garbage) throws IOException {
-    long oldestPinned = garbage.pins().values().stream().mapToLong(Garbage.Pin::generation).min().orElse(Long.MAX_VALUE);
+  private static void deleteCondemned(TenantRepository catalog, Garbage garbage)
+      throws IOException {
+    long oldestPinned =
+        garbage.pins().values().stream()
+            .mapToLong(Garbage.Pin::generation)
+            .min()
+            .orElse(Long.MAX_VALUE);
     Set<String> deleted = new TreeSet<>();
     for (Map.Entry<String, Long> condemned : garbage.condemned().entrySet()) {
       if (condemned.getValue() <= oldestPinned) {
@@ -68,7 +78,10 @@ public final class Collector {
 
   /** Condemns parts from before {@code floor} that no commit took, and leftovers of ended fulls. */
   private static void condemnOrphans(TenantRepository catalog, long floor) throws IOException {
-    List<String> oldParts = listNames(catalog, RepositoryLayout.LOG_PARTS).stream().filter(name -> RepositoryLayout.parseCreationTime(name) < floor).toList();
+    List<String> oldParts =
+        listNames(catalog, RepositoryLayout.LOG_PARTS).stream()
+            .filter(name -> RepositoryLayout.parseCreationTime(name) < floor)
+            .toList();
     List<String> fullDirectories = listNames(catalog, RepositoryLayout.FULLS);
     // The listing precedes the state, so every directory's full is in the state unless forgotten.
     catalog.refresh();
@@ -89,7 +102,10 @@ public final class Collector {
         });
   }
 
-  private static List<String> listNames(TenantRepository catalog, String directory) throws IOException {
-    return catalog.getStorage().objects().list(catalog.getDirectory() + "/" + directory).stream().map(entry -> directory + "/" + entry.name()).toList();
+  private static List<String> listNames(TenantRepository catalog, String directory)
+      throws IOException {
+    return catalog.getStorage().objects().list(catalog.getDirectory() + "/" + directory).stream()
+        .map(entry -> directory + "/" + entry.name())
+        .toList();
   }
 }

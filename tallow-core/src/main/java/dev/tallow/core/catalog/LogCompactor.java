@@ -18,8 +18,8 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /**
- * Merges a tenant's small segments in tiers, so that the number of objects that a restore reads grows
- * with the logarithm of the chain's length. Every cell and commit time is kept.
+ * Merges a tenant's small segments in tiers, so that the number of objects that a restore reads
+ * grows with the logarithm of the chain's length. Every cell and commit time is kept.
  */
 public final class LogCompactor {
   private static final int MIN_GROUP_SIZE = 12;
@@ -40,15 +40,21 @@ public final class LogCompactor {
   /** Merges one group of segments, and returns whether there was one. */
   public boolean runOnce(TenantId tenant) throws IOException {
     TenantRepository catalog = repository.open(tenant);
-    List<Segment> group = selectGroup(catalog.getState(), settings.get().get(CatalogSettings.COMPACTED_SEGMENT_SIZE));
+    List<Segment> group =
+        selectGroup(catalog.getState(), settings.get().get(CatalogSettings.COMPACTED_SEGMENT_SIZE));
     if (group.isEmpty()) {
       return false;
     }
     Storage storage = catalog.getStorage();
     Segment merged;
     try {
-      merged = new SegmentMerger(storage.objects(), catalog.getDirectory(), storage.getRunFormat(tenant))
-          .merge(group, RunFormat.Effort.LINK, MAX_PART_BYTES, part -> catalog.storePart(part.object(), part.content()));
+      merged =
+          new SegmentMerger(storage.objects(), catalog.getDirectory(), storage.getRunFormat(tenant))
+              .merge(
+                  group,
+                  RunFormat.Effort.LINK,
+                  MAX_PART_BYTES,
+                  part -> catalog.storePart(part.object(), part.content()));
     } catch (CorruptObjectException | FileNotFoundException | EOFException e) {
       new Verifier(repository).verifySegments(tenant, group);
       throw e;
@@ -57,10 +63,12 @@ public final class LogCompactor {
     catalog.commit(
         update -> {
           List<Segment> current = update.getState().listSegments(merged.from(), merged.to());
-          if (current.size() == group.size() && CatalogUpdate.listPartNames(current).equals(inputNames)) {
+          if (current.size() == group.size()
+              && CatalogUpdate.listPartNames(current).equals(inputNames)) {
             update.requireLiveParts(merged);
             update.replaceLog(current, List.of(merged));
-          } else if (!CatalogUpdate.listPartNames(current).equals(CatalogUpdate.listPartNames(List.of(merged)))) {
+          } else if (!CatalogUpdate.listPartNames(current)
+              .equals(CatalogUpdate.listPartNames(List.of(merged)))) {
             update.condemn(CatalogUpdate.listPartNames(List.of(merged)));
           }
         });
@@ -69,16 +77,24 @@ public final class LogCompactor {
 
   /**
    * Groups end at each chain's start, so that expiry frees whole segments, and at the standby's
-   * watermark, so that the standby does not read log that it has applied. The last segment may still
-   * grow, so it joins no group.
+   * watermark, so that the standby does not read log that it has applied. The last segment may
+   * still grow, so it joins no group.
    */
   static List<Segment> selectGroup(CatalogState state, long maxBytes) {
     TreeSet<Long> boundaries = new TreeSet<>();
-    state.backups().forEach(backup -> backup.findStored().filter(stored -> backup.state() == Backup.State.COMPLETE).ifPresent(stored -> boundaries.add(stored.logFrom())));
+    state
+        .backups()
+        .forEach(
+            backup ->
+                backup
+                    .findStored()
+                    .filter(stored -> backup.state() == Backup.State.COMPLETE)
+                    .ifPresent(stored -> boundaries.add(stored.logFrom())));
     boundaries.add(state.standby().watermark());
     List<Segment> candidates = new ArrayList<>();
     for (Segment segment : state.log().subList(0, Math.max(0, state.log().size() - 1))) {
-      boolean mergeable = segment.gap() == null && segment.getRawBytes() < maxBytes / MIN_GROUP_SIZE;
+      boolean mergeable =
+          segment.gap() == null && segment.getRawBytes() < maxBytes / MIN_GROUP_SIZE;
       if (mergeable) {
         candidates.add(segment);
       }
@@ -99,7 +115,9 @@ public final class LogCompactor {
       long totalBytes = 0;
       long largestBytes = 0;
       int groupEnd = start;
-      for (int end = start; end < Math.min(candidates.size(), start + MAX_GROUP_SIZE) && totalBytes < maxBytes; end++) {
+      for (int end = start;
+          end < Math.min(candidates.size(), start + MAX_GROUP_SIZE) && totalBytes < maxBytes;
+          end++) {
         totalBytes += candidates.get(end).getRawBytes();
         largestBytes = Math.max(largestBytes, candidates.get(end).getRawBytes());
         if (largestBytes <= Math.max(SMALL_SEGMENT_BYTES, totalBytes / 3)) {

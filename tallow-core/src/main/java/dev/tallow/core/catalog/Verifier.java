@@ -41,11 +41,16 @@ public final class Verifier {
   /**
    * The result for one tenant.
    *
-   * @param problems one message per damaged object, including damage that was found earlier and that
-   *     no newer full has made irrelevant to the recovery point
+   * @param problems one message per damaged object, including damage that was found earlier and
+   *     that no newer full has made irrelevant to the recovery point
    * @param windows what is restorable afterwards
    */
-  public record Report(TenantId tenant, long objectCount, long byteCount, List<String> problems, List<Window> windows) {}
+  public record Report(
+      TenantId tenant,
+      long objectCount,
+      long byteCount,
+      List<String> problems,
+      List<Window> windows) {}
 
   public Verifier(Repository repository) {
     this.repository = repository;
@@ -68,7 +73,8 @@ public final class Verifier {
     if (pass.problems.isEmpty() && Chains.findLiveChain(state).isEmpty()) {
       pass.problems.addAll(listUnrepairedDamage(state));
     }
-    return new Report(tenant, pass.objectCount, pass.byteCount, pass.problems, Chains.listWindows(state));
+    return new Report(
+        tenant, pass.objectCount, pass.byteCount, pass.problems, Chains.listWindows(state));
   }
 
   /** Finds and records the damage behind a failed read of {@code segments}. */
@@ -77,8 +83,15 @@ public final class Verifier {
   }
 
   private static List<String> listUnrepairedDamage(CatalogState state) {
-    long newestAnchorTime = Chains.listChains(state).stream().mapToLong(chain -> Objects.requireNonNullElse(chain.anchor().completed(), 0L)).max().orElse(0);
-    return state.events().stream().filter(event -> event.type().equals("corruption") && event.time() >= newestAnchorTime).map(Event::message).toList();
+    long newestAnchorTime =
+        Chains.listChains(state).stream()
+            .mapToLong(chain -> Objects.requireNonNullElse(chain.anchor().completed(), 0L))
+            .max()
+            .orElse(0);
+    return state.events().stream()
+        .filter(event -> event.type().equals("corruption") && event.time() >= newestAnchorTime)
+        .map(Event::message)
+        .toList();
   }
 
   private static final class Pass {
@@ -136,8 +149,11 @@ public final class Verifier {
       if (content.length != run.size() || Checksums.compute(content) != run.checksum()) {
         throw new CorruptObjectException(path, "its size or checksum differs from the catalog's");
       }
-      if (depth == Depth.DECODE && countRawBytes(storage.getRunFormat(catalog.getTenant()).open(path, content)) != run.rawBytes()) {
-        throw new CorruptObjectException(path, "its cells do not add up to " + run.rawBytes() + " bytes");
+      if (depth == Depth.DECODE
+          && countRawBytes(storage.getRunFormat(catalog.getTenant()).open(path, content))
+              != run.rawBytes()) {
+        throw new CorruptObjectException(
+            path, "its cells do not add up to " + run.rawBytes() + " bytes");
       }
     }
 
@@ -154,8 +170,12 @@ public final class Verifier {
     }
 
     private void report(String path, IOException cause) throws IOException {
-      String problem = cause instanceof FileNotFoundException ? "it is missing" : String.valueOf(cause.getMessage());
-      problems.add(cause instanceof FileNotFoundException ? "object " + path + " is missing" : problem);
+      String problem =
+          cause instanceof FileNotFoundException
+              ? "it is missing"
+              : String.valueOf(cause.getMessage());
+      problems.add(
+          cause instanceof FileNotFoundException ? "object " + path + " is missing" : problem);
       catalog.reportDamage(path, problem);
     }
   }

@@ -1,14 +1,14 @@
 package dev.tallow.core.config;
-import java.util.HashSet;
-import java.util.Set;
 
 import java.lang.reflect.Field;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -45,12 +45,17 @@ public final class Settings {
       }
     }
     Set<String> seenKeys = new HashSet<>();
-texts.forEach(
+    texts.forEach(
         (key, text) -> {
           Matcher override = TENANT_KEY.matcher(key);
-          String canonicalKey = override.matches() ? override.group(1) + "/" + override.group(2).toLowerCase(Locale.ROOT) : key.toLowerCase(Locale.ROOT);
-if (!seenKeys.add(canonicalKey)) { throw new ConfigException("configuration key " + key + " is set twice"); }
-if (override.matches()) {
+          String canonicalKey =
+              override.matches()
+                  ? override.group(1) + "/" + override.group(2).toLowerCase(Locale.ROOT)
+                  : key.toLowerCase(Locale.ROOT);
+          if (!seenKeys.add(canonicalKey)) {
+            throw new ConfigException("configuration key " + key + " is set twice");
+          }
+          if (override.matches()) {
             Map<String, Object> target =
                 tenantValues.computeIfAbsent(override.group(1), name -> new HashMap<>());
             parseInto(target, "policy." + override.group(2), key, text);

@@ -21,9 +21,10 @@ public final class Units {
   public static Duration parseDuration(String text) {
     Matcher quantity = matchQuantity(text, "a duration such as 30s, 15m, 36h or 7d");
     if (quantity.group(2).equals("M")) {
-throw new IllegalArgumentException("M is ambiguous; write min for minutes, or months in days");
-}
-long unitMillis =
+      throw new IllegalArgumentException(
+          "M is ambiguous; write min for minutes, or months in days");
+    }
+    long unitMillis =
         switch (quantity.group(2).toLowerCase(Locale.ROOT)) {
           case "ms", "millisecond", "milliseconds" -> 1;
           case "s", "sec", "secs", "second", "seconds" -> 1_000;

@@ -65,20 +65,34 @@ public final class BacklogMerger {
       throw e;
     }
     int level = group.stream().mapToInt(SpoolState.Queued::mergeLevel).max().orElse(0) + 1;
-    SpoolChange replace = new SpoolChange.Replace(new SpoolState.Queued(group.get(0).tenant(), merged, level));
+    SpoolChange replace =
+        new SpoolChange.Replace(new SpoolState.Queued(group.get(0).tenant(), merged, level));
     Set<String> inputNames = PartFiles.listNames(group);
-    if (queue.commitParts(parts, current -> isQueued(current, group, inputNames) ? List.of(replace) : List.of())) {
-      queue.getFiles().delete(group.stream().flatMap(queued -> queued.segment().parts().stream()).toList());
+    if (queue.commitParts(
+        parts, current -> isQueued(current, group, inputNames) ? List.of(replace) : List.of())) {
+      queue
+          .getFiles()
+          .delete(group.stream().flatMap(queued -> queued.segment().parts().stream()).toList());
     }
   }
 
-  private static boolean isQueued(SpoolState state, List<SpoolState.Queued> group, Set<String> partNames) {
-    return state.releasedTo() <= group.get(0).segment().from() && PartFiles.listNames(state.queue()).containsAll(partNames);
+  private static boolean isQueued(
+      SpoolState state, List<SpoolState.Queued> group, Set<String> partNames) {
+    return state.releasedTo() <= group.get(0).segment().from()
+        && PartFiles.listNames(state.queue()).containsAll(partNames);
   }
 
-  private Segment merge(TenantQueue queue, List<SpoolState.Queued> group, long maxPartBytes, List<ObjectRef> storedParts) throws IOException {
+  private Segment merge(
+      TenantQueue queue,
+      List<SpoolState.Queued> group,
+      long maxPartBytes,
+      List<ObjectRef> storedParts)
+      throws IOException {
     Storage storage = spool.getStorage();
-    return new SegmentMerger(storage.objects(), queue.getFiles().getDirectory(), storage.getRunFormat(group.get(0).tenant()))
+    return new SegmentMerger(
+            storage.objects(),
+            queue.getFiles().getDirectory(),
+            storage.getRunFormat(group.get(0).tenant()))
         .merge(
             group.stream().map(SpoolState.Queued::segment).toList(),
             RunFormat.Effort.MAXIMUM,
@@ -95,8 +109,16 @@ public final class BacklogMerger {
   /** Returns the segments that the shipper will not reach soon. */
   private List<SpoolState.Queued> listWaiting(String tenant, SpoolState state) {
     long now = clock.millis();
-    Progress progress = progressByTenant.merge(tenant, new Progress(state.releasedTo(), now), (old, current) -> old.releasedTo() == current.releasedTo() && !state.queue().isEmpty() ? old : current);
-    if (now - progress.since() > STALLED_INTERVAL_COUNT * settings.get().get(CaptureSettings.SEAL_INTERVAL).toMillis()) {
+    Progress progress =
+        progressByTenant.merge(
+            tenant,
+            new Progress(state.releasedTo(), now),
+            (old, current) ->
+                old.releasedTo() == current.releasedTo() && !state.queue().isEmpty()
+                    ? old
+                    : current);
+    if (now - progress.since()
+        > STALLED_INTERVAL_COUNT * settings.get().get(CaptureSettings.SEAL_INTERVAL).toMillis()) {
       // The first segment may be partly sent, and its transfer resumes only if it stays.
       return state.queue().stream().skip(1).toList();
     }
@@ -109,16 +131,21 @@ public final class BacklogMerger {
   }
 
   /**
-   * Returns the oldest run of segments of one level that is long enough, or that fills a part and has
-   * not been encoded at the highest effort yet.
+   * Returns the oldest run of segments of one level that is long enough, or that fills a part and
+   * has not been encoded at the highest effort yet.
    */
-  private static List<SpoolState.Queued> selectGroup(List<SpoolState.Queued> waiting, long maxPartBytes) {
+  private static List<SpoolState.Queued> selectGroup(
+      List<SpoolState.Queued> waiting, long maxPartBytes) {
     List<SpoolState.Queued> group = new ArrayList<>();
     long rawBytes = 0;
     for (SpoolState.Queued queued : waiting) {
       Segment segment = queued.segment();
-      boolean mergeable = segment.gap() == null && !segment.dropsNamespace() && !segment.parts().isEmpty()
-          && segment.getRawBytes() <= (queued.mergeLevel() == 0 ? 2 * maxPartBytes : maxPartBytes / MIN_GROUP_SIZE);
+      boolean mergeable =
+          segment.gap() == null
+              && !segment.dropsNamespace()
+              && !segment.parts().isEmpty()
+              && segment.getRawBytes()
+                  <= (queued.mergeLevel() == 0 ? 2 * maxPartBytes : maxPartBytes / MIN_GROUP_SIZE);
       if (!mergeable || (!group.isEmpty() && queued.mergeLevel() != group.get(0).mergeLevel())) {
         if (group.size() >= MIN_GROUP_SIZE) {
           return group;

@@ -125,7 +125,7 @@ final class PartFiles {
   }
 
   static Set<String> listNames(List<SpoolState.Queued> queue) {
- return queue.stream()
+    return queue.stream()
         .flatMap(queued -> queued.segment().parts().stream())
         .map(ObjectRef::name)
         .collect(Collectors.toSet());

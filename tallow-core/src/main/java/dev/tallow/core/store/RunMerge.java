@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RunMerge implements CellCursor {
   private final Deque<Input> waiting;
-  private final PriorityQueue<Head> heads = new PriorityQueue<>(Comparator.comparing(Head::cell, Cell.ORDER));
+  private final PriorityQueue<Head> heads =
+      new PriorityQueue<>(Comparator.comparing(Head::cell, Cell.ORDER));
 
   /** Opens a cursor. */
   @FunctionalInterface
@@ -32,12 +33,18 @@ public final class RunMerge implements CellCursor {
   private record Head(Cell cell, CellCursor cursor) {}
 
   public RunMerge(Collection<Input> inputs) {
-    waiting = inputs.stream().sorted(Comparator.comparing(Input::firstRow, Arrays::compareUnsigned)).collect(Collectors.toCollection(ArrayDeque::new));
+    waiting =
+        inputs.stream()
+            .sorted(Comparator.comparing(Input::firstRow, Arrays::compareUnsigned))
+            .collect(Collectors.toCollection(ArrayDeque::new));
   }
 
   @Override
   public @Nullable Cell next() throws IOException {
-    while (!waiting.isEmpty() && (heads.isEmpty() || Arrays.compareUnsigned(waiting.element().firstRow(), heads.element().cell().row()) <= 0)) {
+    while (!waiting.isEmpty()
+        && (heads.isEmpty()
+            || Arrays.compareUnsigned(waiting.element().firstRow(), heads.element().cell().row())
+                <= 0)) {
       advance(waiting.remove().opener().open());
     }
     Head head = heads.poll();

@@ -35,7 +35,9 @@ public final class SegmentMerger {
   }
 
   /** Merges contiguous segments, none of them a gap, into parts of about {@code maxPartBytes}. */
-  public Segment merge(List<Segment> segments, RunFormat.Effort effort, long maxPartBytes, PartSink sink) throws IOException {
+  public Segment merge(
+      List<Segment> segments, RunFormat.Effort effort, long maxPartBytes, PartSink sink)
+      throws IOException {
     List<ObjectRef> parts = new ArrayList<>();
     RunFormat.Writer writer = format.newWriter(effort);
     for (Map.Entry<String, List<RunMerge.Input>> table : listInputsByTable(segments).entrySet()) {
@@ -52,11 +54,14 @@ public final class SegmentMerger {
     if (writer.getRawBytes() > 0) {
       parts.add(sink.store(writer.finish()));
     }
-    List<TimedOperation> operations = segments.stream().flatMap(segment -> segment.operations().stream()).toList();
-    return new Segment(segments.get(0).from(), segments.get(segments.size() - 1).to(), parts, operations, null);
+    List<TimedOperation> operations =
+        segments.stream().flatMap(segment -> segment.operations().stream()).toList();
+    return new Segment(
+        segments.get(0).from(), segments.get(segments.size() - 1).to(), parts, operations, null);
   }
 
-  private Map<String, List<RunMerge.Input>> listInputsByTable(List<Segment> segments) throws IOException {
+  private Map<String, List<RunMerge.Input>> listInputsByTable(List<Segment> segments)
+      throws IOException {
     Map<String, List<RunMerge.Input>> inputs = new TreeMap<>();
     for (Segment segment : segments) {
       for (ObjectRef part : segment.parts()) {
@@ -64,8 +69,14 @@ public final class SegmentMerger {
         Set<String> tables = new HashSet<>();
         for (RunFormat.Block block : reader.getBlocks()) {
           if (tables.add(block.table())) {
-            RunMerge.Opener opener = () -> CellCursors.filter(reader.read(block.table(), KeyRange.ALL), cell -> cell.commitTime() > segment.from());
-            inputs.computeIfAbsent(block.table(), table -> new ArrayList<>()).add(new RunMerge.Input(block.firstRow(), opener));
+            RunMerge.Opener opener =
+                () ->
+                    CellCursors.filter(
+                        reader.read(block.table(), KeyRange.ALL),
+                        cell -> cell.commitTime() > segment.from());
+            inputs
+                .computeIfAbsent(block.table(), table -> new ArrayList<>())
+                .add(new RunMerge.Input(block.firstRow(), opener));
           }
         }
       }

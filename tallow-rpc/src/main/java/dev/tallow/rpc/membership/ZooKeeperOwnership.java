@@ -1,8 +1,8 @@
 package dev.tallow.rpc.membership;
 
-import dev.tallow.core.work.Ownership;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SiteSettings;
+import dev.tallow.core.work.Ownership;
 import java.io.Closeable;
 import java.util.List;
 import java.util.UUID;

@@ -18,14 +18,26 @@ public final class ChainService {
   private ChainService() {}
 
   public static void start(ServerContext context, Repository repository) {
-    Supplier<Duration> interval = () -> context.settings().get().get(CatalogSettings.MAINTENANCE_INTERVAL);
+    Supplier<Duration> interval =
+        () -> context.settings().get().get(CatalogSettings.MAINTENANCE_INTERVAL);
     ChainScheduler scheduler = new ChainScheduler(repository, context.settings());
     Collector collector = new Collector(repository, context.settings(), context.clock());
     LogCompactor compactor = new LogCompactor(repository, context.settings());
     TaskRunner tasks = context.tasks();
-    tasks.repeatForEach("schedule", () -> SCHEDULE_INTERVAL, THREAD_COUNT, context::listOwnedTenants, scheduler::runOnce);
-    tasks.repeatForEach("collection", interval, THREAD_COUNT, context::listOwnedTenants, collector::runOnce);
+    tasks.repeatForEach(
+        "schedule",
+        () -> SCHEDULE_INTERVAL,
+        THREAD_COUNT,
+        context::listOwnedTenants,
+        scheduler::runOnce);
+    tasks.repeatForEach(
+        "collection", interval, THREAD_COUNT, context::listOwnedTenants, collector::runOnce);
     int compactionThreadCount = context.settings().get().get(CatalogSettings.COMPACTION_THREADS);
-    tasks.repeatForEach("compaction", interval, compactionThreadCount, context::listOwnedTenants, compactor::runOnce);
+    tasks.repeatForEach(
+        "compaction",
+        interval,
+        compactionThreadCount,
+        context::listOwnedTenants,
+        compactor::runOnce);
   }
 }

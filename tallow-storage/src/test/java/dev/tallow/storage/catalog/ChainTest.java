@@ -1,5 +1,9 @@
 package dev.tallow.storage.catalog;
 
+import static dev.tallow.storage.catalog.RepositoryFixture.TENANT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.ChainScheduler;
@@ -19,9 +23,6 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static dev.tallow.storage.catalog.RepositoryFixture.TENANT;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class ChainTest {
   private RepositoryFixture fixture;
@@ -40,7 +41,8 @@ class ChainTest {
     long cut = fixture.appendRow();
 
     assertThatThrownBy(catalog::commitIncremental).isInstanceOf(RefusedException.class);
-    assertThatThrownBy(() -> Chains.planRestore(TENANT, catalog.refresh(), cut)).hasMessageContaining("no full is complete");
+    assertThatThrownBy(() -> Chains.planRestore(TENANT, catalog.refresh(), cut))
+        .hasMessageContaining("no full is complete");
   }
 
   @Test
@@ -57,7 +59,8 @@ class ChainTest {
 
     assertThat(fixture.getBackup(overlapping.id()).parent()).isEqualTo(first.id());
     assertThat(later.parent()).isEqualTo(second);
-    assertThat(fixture.readLog(Chains.planBackup(TENANT, catalog.refresh(), later.id()))).containsExactly(cut, overlapping.cut(), later.cut());
+    assertThat(fixture.readLog(Chains.planBackup(TENANT, catalog.refresh(), later.id())))
+        .containsExactly(cut, overlapping.cut(), later.cut());
   }
 
   @Test
@@ -87,24 +90,35 @@ class ChainTest {
     long gapEnd = fixture.appendGap();
     long afterGap = fixture.appendRow();
     new ChainScheduler(fixture.repository, () -> new Settings(Map.of())).runOnce(TENANT);
-    assertThat(catalog.refresh().findRunningFull().orElseThrow().full().reason()).isEqualTo(Backup.Reason.BASELINE);
+    assertThat(catalog.refresh().findRunningFull().orElseThrow().full().reason())
+        .isEqualTo(Backup.Reason.BASELINE);
     Backup second = fixture.completeFull();
 
     CatalogState state = catalog.refresh();
-    assertThat(Chains.listWindows(state)).containsExactly(new Window(first.cut(), first.cut()), new Window(second.cut(), second.cut()));
-    assertThatThrownBy(() -> Chains.planRestore(TENANT, state, gapEnd)).hasMessageContaining("cap reached");
-    assertThatThrownBy(() -> Chains.planRestore(TENANT, state, afterGap)).hasMessageContaining("gap");
-    assertThat(state.events()).extracting(Event::type).containsExactly("cap_breach", "rebaseline_complete");
+    assertThat(Chains.listWindows(state))
+        .containsExactly(
+            new Window(first.cut(), first.cut()), new Window(second.cut(), second.cut()));
+    assertThatThrownBy(() -> Chains.planRestore(TENANT, state, gapEnd))
+        .hasMessageContaining("cap reached");
+    assertThatThrownBy(() -> Chains.planRestore(TENANT, state, afterGap))
+        .hasMessageContaining("gap");
+    assertThat(state.events())
+        .extracting(Event::type)
+        .containsExactly("cap_breach", "rebaseline_complete");
   }
 
   @Test
   void idleRangeThatWasReportedRestorableSurvivesALaterGap() throws IOException {
     long sealedTo = fixture.completeFull().cut();
     fixture.repository.recordIdleRanges(Map.of(TENANT, Segment.ofIdle(sealedTo, sealedTo + 400)));
-    assertThat(Chains.findNewestWindow(catalog.refresh()).orElseThrow().to()).isEqualTo(sealedTo + 400);
+    assertThat(Chains.findNewestWindow(catalog.refresh()).orElseThrow().to())
+        .isEqualTo(sealedTo + 400);
 
-    catalog.appendSegments(List.of(Segment.ofGap(sealedTo, sealedTo + 900, new Gap(Gap.Cause.CAP_BREACH, "cap"))), sealedTo);
-    assertThat(Chains.findNewestWindow(catalog.refresh()).orElseThrow().to()).isEqualTo(sealedTo + 400);
+    catalog.appendSegments(
+        List.of(Segment.ofGap(sealedTo, sealedTo + 900, new Gap(Gap.Cause.CAP_BREACH, "cap"))),
+        sealedTo);
+    assertThat(Chains.findNewestWindow(catalog.refresh()).orElseThrow().to())
+        .isEqualTo(sealedTo + 400);
   }
 
   @Test
@@ -113,13 +127,16 @@ class ChainTest {
     catalog.appendSegments(List.of(Segment.ofIdle(logEnd + 5_000, logEnd + 6_000)), logEnd + 5_000);
 
     assertThat(Chains.findLiveChain(catalog.refresh())).isEmpty();
-    assertThat(catalog.refresh().events()).extracting(Event::type).containsExactly("repository_loss");
+    assertThat(catalog.refresh().events())
+        .extracting(Event::type)
+        .containsExactly("repository_loss");
   }
 
   @Test
   void segmentThatSkipsLogIsNotAppended() throws IOException {
     long logEnd = fixture.appendRow();
-    assertThat(catalog.appendSegments(List.of(Segment.ofIdle(logEnd + 1, logEnd + 2)), logEnd)).isEqualTo(logEnd);
+    assertThat(catalog.appendSegments(List.of(Segment.ofIdle(logEnd + 1, logEnd + 2)), logEnd))
+        .isEqualTo(logEnd);
   }
 
   @Test
@@ -132,14 +149,16 @@ class ChainTest {
     Backup next = catalog.commitIncremental();
 
     assertThat(next.parent()).isEqualTo(full.id());
-    assertThat(fixture.readLog(Chains.planBackup(TENANT, catalog.refresh(), next.id()))).contains(expiredCut);
+    assertThat(fixture.readLog(Chains.planBackup(TENANT, catalog.refresh(), next.id())))
+        .contains(expiredCut);
     assertThatThrownBy(() -> catalog.expire(full.id())).hasMessageContaining("newest chain");
   }
 
   @Test
   void schedulerCommitsOneIncrementalPerIntervalAndOneFullPerSlot() throws IOException {
     fixture.completeFull();
-    Settings settings = new Settings(Map.of("policy.incremental-interval", "5s", "policy.full-interval", "20s"));
+    Settings settings =
+        new Settings(Map.of("policy.incremental-interval", "5s", "policy.full-interval", "20s"));
     ChainScheduler scheduler = new ChainScheduler(fixture.repository, () -> settings);
     for (int i = 0; i < 30; i++) {
       fixture.appendRow();
@@ -148,7 +167,8 @@ class ChainTest {
     }
 
     assertThat(catalog.refresh().backups()).filteredOn(backup -> !backup.isFull()).hasSize(6);
-    assertThat(catalog.refresh().findRunningFull().orElseThrow().full().reason()).isEqualTo(Backup.Reason.SCHEDULED);
+    assertThat(catalog.refresh().findRunningFull().orElseThrow().full().reason())
+        .isEqualTo(Backup.Reason.SCHEDULED);
   }
 
   @Test
@@ -158,7 +178,8 @@ class ChainTest {
     fixture.appendRow();
     fixture.appendRow();
     Backup affected = catalog.commitIncremental();
-    String lost = catalog.refresh().listSegments(intactTo, intactTo + 1).get(0).parts().get(0).name();
+    String lost =
+        catalog.refresh().listSegments(intactTo, intactTo + 1).get(0).parts().get(0).name();
     fixture.storage.objects().delete(catalog.getDirectory() + "/" + lost);
     Verifier verifier = new Verifier(fixture.repository);
 

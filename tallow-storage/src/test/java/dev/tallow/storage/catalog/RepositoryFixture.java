@@ -19,6 +19,8 @@ import dev.tallow.core.model.TenantId;
 import dev.tallow.core.store.ObjectStore;
 import dev.tallow.core.store.RunFormat;
 import dev.tallow.core.store.Storage;
+import dev.tallow.storage.Storages;
+import dev.tallow.storage.store.FileObjectStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -50,25 +52,43 @@ final class RepositoryFixture {
   long appendRow() throws IOException {
     long to = time.addAndGet(1_000);
     ObjectRef part = storeRow(to);
-    return catalog.appendSegments(List.of(new Segment(catalog.refresh().logEnd(), to, List.of(part), List.of(), null)), 0);
+    return catalog.appendSegments(
+        List.of(new Segment(catalog.refresh().logEnd(), to, List.of(part), List.of(), null)), 0);
   }
 
   ObjectRef storeRow(long commitTime) throws IOException {
     RunFormat.Writer writer = storage.getRunFormat(TENANT).newWriter(RunFormat.Effort.FAST);
     byte[] row = Long.toString(commitTime).getBytes(StandardCharsets.UTF_8);
-    writer.append(TABLE, new Cell(row, new byte[] {'f'}, Cell.EMPTY, commitTime, CellType.PUT, row, Cell.EMPTY, commitTime, commitTime));
+    writer.append(
+        TABLE,
+        new Cell(
+            row,
+            new byte[] {'f'},
+            Cell.EMPTY,
+            commitTime,
+            CellType.PUT,
+            row,
+            Cell.EMPTY,
+            commitTime,
+            commitTime));
     RunFormat.Encoded part = writer.finish();
     return catalog.storePart(part.object(), part.content());
   }
 
   long appendGap() throws IOException {
-    Segment gap = Segment.ofGap(catalog.refresh().logEnd(), time.addAndGet(1_000), new Gap(Gap.Cause.CAP_BREACH, "cap reached"));
+    Segment gap =
+        Segment.ofGap(
+            catalog.refresh().logEnd(),
+            time.addAndGet(1_000),
+            new Gap(Gap.Cause.CAP_BREACH, "cap reached"));
     return catalog.appendSegments(List.of(gap), 0);
   }
 
   void storeFull(String id, long logFrom, long cut) throws IOException {
     FullManifest manifest = new FullManifest(logFrom, cut, NamespaceSettings.DEFAULT, List.of());
-    storage.objects().create(catalog.getFullDirectory(id) + "/manifest", storage.documents().encode(manifest));
+    storage
+        .objects()
+        .create(catalog.getFullDirectory(id) + "/manifest", storage.documents().encode(manifest));
     catalog.storeFull(id, new Backup.Stored("manifest", logFrom, cut), 1, 1);
   }
 
@@ -84,11 +104,17 @@ final class RepositoryFixture {
 
   /** Reads every object of the plan, and returns the commit times of its log cells. */
   List<Long> readLog(RestorePlan plan) throws IOException {
-    FullManifest manifest = storage.readDocument(catalog.getFullDirectory(plan.anchor().id()) + "/manifest", FullManifest.class);
+    FullManifest manifest =
+        storage.readDocument(
+            catalog.getFullDirectory(plan.anchor().id()) + "/manifest", FullManifest.class);
     List<Long> times = new ArrayList<>();
     for (Segment segment : plan.log()) {
       for (ObjectRef part : segment.parts()) {
-        try (CellCursor cells = storage.getRunFormat(TENANT).open(storage.objects(), catalog.getDirectory(), part).read(TABLE, KeyRange.ALL)) {
+        try (CellCursor cells =
+            storage
+                .getRunFormat(TENANT)
+                .open(storage.objects(), catalog.getDirectory(), part)
+                .read(TABLE, KeyRange.ALL)) {
           for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
             if (cell.commitTime() > manifest.logFrom() && cell.commitTime() <= plan.cut()) {
               times.add(cell.commitTime());

@@ -1,5 +1,11 @@
 package dev.tallow.storage.catalog;
 
+import static dev.tallow.storage.catalog.RepositoryFixture.TENANT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.Chains;
@@ -19,16 +25,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import static dev.tallow.storage.catalog.RepositoryFixture.TENANT;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class RetentionTest {
   @Property(tries = 40)
@@ -41,7 +41,8 @@ class RetentionTest {
     }
   }
 
-  private static void runRandomHistory(RepositoryFixture fixture, Random random) throws IOException {
+  private static void runRandomHistory(RepositoryFixture fixture, Random random)
+      throws IOException {
     TenantCatalog catalog = fixture.catalog;
     LogCompactor compactor = new LogCompactor(fixture.repository, () -> new Settings(Map.of()));
     fixture.completeFull();
@@ -89,13 +90,19 @@ class RetentionTest {
   }
 
   private static List<Backup> listComplete(CatalogState state) {
-    return state.backups().stream().filter(backup -> backup.state() == Backup.State.COMPLETE).toList();
+    return state.backups().stream()
+        .filter(backup -> backup.state() == Backup.State.COMPLETE)
+        .toList();
   }
 
-  private static void assertComplete(RepositoryFixture fixture, RestorePlan plan) throws IOException {
+  private static void assertComplete(RepositoryFixture fixture, RestorePlan plan)
+      throws IOException {
     long logFrom = plan.anchor().findStored().orElseThrow().logFrom();
     assertThat(fixture.readLog(plan))
-        .containsExactlyInAnyOrderElementsOf(LongStream.iterate(logFrom + 1_000, time -> time <= plan.cut(), time -> time + 1_000).boxed().toList());
+        .containsExactlyInAnyOrderElementsOf(
+            LongStream.iterate(logFrom + 1_000, time -> time <= plan.cut(), time -> time + 1_000)
+                .boxed()
+                .toList());
   }
 
   @Test
@@ -111,7 +118,9 @@ class RetentionTest {
 
     fixture.catalog.unpin("restore");
     fixture.collect(Map.of());
-    assertThat(fixture.list("fulls")).extracting(ObjectStore.Entry::name).containsExactly(current.id());
+    assertThat(fixture.list("fulls"))
+        .extracting(ObjectStore.Entry::name)
+        .containsExactly(current.id());
     assertThat(fixture.list("log")).hasSize(1);
   }
 
@@ -125,11 +134,13 @@ class RetentionTest {
 
     assertThat(fixture.list("log")).hasSize(1);
     List<Segment> late = List.of(new Segment(logEnd, logEnd + 1, List.of(orphan), List.of(), null));
-    assertThatThrownBy(() -> fixture.catalog.appendSegments(late, 0)).isInstanceOf(RefusedException.class);
+    assertThatThrownBy(() -> fixture.catalog.appendSegments(late, 0))
+        .isInstanceOf(RefusedException.class);
   }
 
   @Test
-  void compactionKeepsTheObjectCountFlatOver700Incrementals(@TempDir Path directory) throws IOException {
+  void compactionKeepsTheObjectCountFlatOver700Incrementals(@TempDir Path directory)
+      throws IOException {
     RepositoryFixture fixture = new RepositoryFixture(directory);
     LogCompactor compactor = new LogCompactor(fixture.repository, () -> new Settings(Map.of()));
     fixture.completeFull();

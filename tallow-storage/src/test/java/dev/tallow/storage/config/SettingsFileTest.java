@@ -1,5 +1,8 @@
 package dev.tallow.storage.config;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.LinkSettings;
 import dev.tallow.core.config.PolicySettings;
@@ -13,9 +16,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,14 +60,16 @@ class SettingsFileTest {
         "log.cap: [ | not valid YAML"
       })
   void badFileNamesTheCause(String text, String expectedMessage) {
-    assertThatThrownBy(() -> load(text)).isInstanceOf(ConfigException.class).hasMessageContaining(expectedMessage);
+    assertThatThrownBy(() -> load(text))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(expectedMessage);
   }
 
   @Test
   void reloadAppliesValidChangesAndIgnoresInvalidOnes() throws IOException {
     SettingsFile file = load("log.cap: 1 TiB");
     for (String text : List.of("log.cap: 2 TiB", "log.cap: much", "policy.target: 1h")) {
-      
+
       Files.writeString(directory.resolve("tallow.yaml"), text);
       file.reload();
       assertThat(file.get().get(SpoolSettings.CAP)).isEqualTo(2L << 40);

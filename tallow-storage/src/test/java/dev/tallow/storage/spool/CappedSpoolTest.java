@@ -1,5 +1,7 @@
 package dev.tallow.storage.spool;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellType;
@@ -15,6 +17,8 @@ import dev.tallow.core.spool.TenantSpool;
 import dev.tallow.core.store.ObjectStore;
 import dev.tallow.core.store.RunFormat;
 import dev.tallow.core.store.Storage;
+import dev.tallow.storage.Storages;
+import dev.tallow.storage.store.FileObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -29,7 +33,6 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class CappedSpoolTest {
   private static final long CAP_BYTES = 2_000_000;
@@ -38,7 +41,8 @@ class CappedSpoolTest {
   private final AtomicLong time = new AtomicLong(1_000_000);
   private final InstantSource clock = () -> Instant.ofEpochMilli(time.get());
   private final Random random = new Random(1);
-  private final Map<String, String> texts = new HashMap<>(Map.of("log.cap", CAP_BYTES + "B", "link.bandwidth", "8Mbps"));
+  private final Map<String, String> texts =
+      new HashMap<>(Map.of("log.cap", CAP_BYTES + "B", "link.bandwidth", "8Mbps"));
   private final Supplier<Settings> settings = () -> new Settings(texts);
   @TempDir private Path directory;
   private Storage storage;
@@ -58,7 +62,18 @@ class CappedSpoolTest {
     byte[] value = new byte[VALUE_BYTES];
     random.nextBytes(value);
     RunFormat.Writer writer = storage.getRunFormat(tenant).newWriter(RunFormat.Effort.FAST);
-    writer.append("t", new Cell(Arrays.copyOf(value, 8), new byte[] {'f'}, Cell.EMPTY, 1, CellType.PUT, value, Cell.EMPTY, commitTime, 1));
+    writer.append(
+        "t",
+        new Cell(
+            Arrays.copyOf(value, 8),
+            new byte[] {'f'},
+            Cell.EMPTY,
+            1,
+            CellType.PUT,
+            value,
+            Cell.EMPTY,
+            commitTime,
+            1));
     return writer.finish();
   }
 
@@ -76,7 +91,10 @@ class CappedSpoolTest {
   private long measurePartBytes() throws IOException {
     long bytes = 0;
     for (ObjectStore.Entry tenant : storage.objects().list("tenants")) {
-      bytes += storage.objects().list("tenants/" + tenant.name() + "/parts").stream().mapToLong(ObjectStore.Entry::size).sum();
+      bytes +=
+          storage.objects().list("tenants/" + tenant.name() + "/parts").stream()
+              .mapToLong(ObjectStore.Entry::size)
+              .sum();
     }
     return bytes;
   }
@@ -94,10 +112,15 @@ class CappedSpoolTest {
     }
 
     assertThat(peakBytes).isBetween(CAP_BYTES / 2, new CapBudget(CAP_BYTES).getSegmentBytes());
-    assertThat(spool.open("small").refresh().queue()).hasSize(140).allMatch(queued -> queued.segment().gap() == null);
+    assertThat(spool.open("small").refresh().queue())
+        .hasSize(140)
+        .allMatch(queued -> queued.segment().gap() == null);
     SpoolState large = spool.open("large").refresh();
     assertThat(large.isDiscarding()).isTrue();
-    assertThat(large.events()).singleElement().extracting(Event::type, Event::gapFrom, Event::gapTo).containsExactly("cap_breach", 0L, large.sealedTo());
+    assertThat(large.events())
+        .singleElement()
+        .extracting(Event::type, Event::gapFrom, Event::gapTo)
+        .containsExactly("cap_breach", 0L, large.sealedTo());
   }
 
   @Test
@@ -127,7 +150,9 @@ class CappedSpoolTest {
 
     queue.admitBaseline();
     seal(queue);
-    assertThat(queue.getState().queue()).extracting(queued -> queued.segment().gap() != null).containsExactly(true, false);
+    assertThat(queue.getState().queue())
+        .extracting(queued -> queued.segment().gap() != null)
+        .containsExactly(true, false);
   }
 
   @Test
@@ -155,7 +180,8 @@ class CappedSpoolTest {
 
     SpoolState state = queue.refresh();
     assertThat(state.queue()).hasSizeLessThan(25);
-    assertThat(state.queue().stream().mapToLong(queued -> queued.segment().getRawBytes()).sum()).isEqualTo(200 * encodeRow(state.tenant(), 1).object().rawBytes());
+    assertThat(state.queue().stream().mapToLong(queued -> queued.segment().getRawBytes()).sum())
+        .isEqualTo(200 * encodeRow(state.tenant(), 1).object().rawBytes());
     assertThat(measurePartBytes()).isEqualTo(state.getRetainedBytes());
     queue.release(state.tenant(), state.sealedTo());
     assertThat(measurePartBytes()).isZero();
@@ -173,6 +199,8 @@ class CappedSpoolTest {
     SpoolState state = queue.getState();
     assertThat(state.tenant()).isGreaterThan(first);
     assertThat(state.mode()).isEqualTo(SpoolState.Mode.ACTIVE);
-    assertThat(state.queue()).extracting(queued -> queued.segment().dropsNamespace()).containsExactly(false, true, false);
+    assertThat(state.queue())
+        .extracting(queued -> queued.segment().dropsNamespace())
+        .containsExactly(false, true, false);
   }
 }
