@@ -11,6 +11,7 @@ import dev.tallow.core.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.store.ObjectStores;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
+import dev.tallow.server.api.ServerApi;
 import dev.tallow.server.chain.ChainService;
 import dev.tallow.storage.Storages;
 import dev.tallow.storage.config.SettingsFile;
@@ -55,6 +56,7 @@ public final class Server implements Closeable {
 
     tasks.repeat("configuration", () -> RELOAD_INTERVAL, file::reload);
     ChainService.start(context, repository);
+    resources.register(ServerApi.start(context));
   }
 
   @Override

@@ -1,0 +1,16 @@
+package dev.tallow.cli;
+
+import dev.tallow.agent.Agent;
+import dev.tallow.storage.config.SettingsFile;
+import java.io.Closeable;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+
+/** {@code tallow agent}. */
+@Command(description = "Run the source site's daemon.")
+final class AgentCommand extends DaemonCommand {
+  @Override
+  Closeable startDaemon(SettingsFile file) throws IOException, InterruptedException {
+    return Agent.start(file);
+  }
+}

@@ -1,0 +1,16 @@
+package dev.tallow.cli;
+
+import dev.tallow.server.Server;
+import dev.tallow.storage.config.SettingsFile;
+import java.io.Closeable;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+
+/** {@code tallow server}. */
+@Command(description = "Run the remote site's daemon.")
+final class ServerCommand extends DaemonCommand {
+  @Override
+  Closeable startDaemon(SettingsFile file) throws IOException, InterruptedException {
+    return Server.start(file);
+  }
+}

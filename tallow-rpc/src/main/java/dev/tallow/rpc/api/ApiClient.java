@@ -1,0 +1,157 @@
+package dev.tallow.rpc.api;
+
+import dev.tallow.core.config.ConfigException;
+import dev.tallow.core.config.Setting;
+import dev.tallow.core.config.Settings;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls one site's HTTP API through any process that answers. An error response throws {@link
+ * ApiException}, and an unreachable site {@link IOException}.
+ */
+public final class ApiClient {
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+  private static final long PROBE_STAGGER_MILLIS = 150;
+  private static final ExecutorService THREADS =
+      Executors.newCachedThreadPool(
+          task -> {
+            Thread thread = new Thread(task, "api-client");
+            thread.setDaemon(true);
+            return thread;
+          });
+
+  private final String key;
+  private final List<String> urls;
+  private volatile @Nullable String selectedUrl;
+
+  public ApiClient(Settings settings, Setting<List<String>> setting) {
+    this.key = setting.key();
+    this.urls = settings.get(setting).stream().map(url -> url.replaceFirst("/+$", "")).toList();
+    for (String url : urls) {
+      if (!url.matches("https?://[\\w.:\\[\\]-]+(/[\\w./-]*)?")) {
+        throw new ConfigException(
+            key + " lists '" + url + "'; expected a URL such as http://host:7421");
+      }
+    }
+  }
+
+  /** Returns the daemon threads on which requests run concurrently. */
+  static ExecutorService getThreads() {
+    return THREADS;
+  }
+
+  /** Substitutes URL-encoded {@code values} for each {@code %s}. */
+  public static String formatPath(String template, Object... values) {
+    return template.formatted(
+        Stream.of(values)
+            .map(value -> URLEncoder.encode(value.toString(), StandardCharsets.UTF_8))
+            .toArray());
+  }
+
+  public <T> T get(String path, Class<T> type) throws IOException, InterruptedException {
+    return call(path, null, DEFAULT_TIMEOUT, type);
+  }
+
+  /** Sends a change once. After an {@link IOException} its outcome is unknown. */
+  public <T> T post(String path, Object body, Duration timeout, Class<T> type)
+      throws IOException, InterruptedException {
+    return call(path, ApiJson.MAPPER.writeValueAsBytes(body), timeout, type);
+  }
+
+  private <T> T call(String path, byte @Nullable [] body, Duration timeout, Class<T> type)
+      throws IOException, InterruptedException {
+    String url = selectedUrl;
+    if (url == null || body != null) {
+      url = selectUrl();
+      selectedUrl = url;
+    }
+    try {
+      return ApiJson.MAPPER.readValue(send(url + path, body, timeout), type);
+    } catch (IOException e) {
+      selectedUrl = null;
+      throw new IOException("the request to " + url + path + " failed: " + e.getMessage(), e);
+    }
+  }
+
+  /** Probes the processes at staggered times, because a paused one accepts connections. */
+  private String selectUrl() throws IOException, InterruptedException {
+    if (urls.isEmpty()) {
+      throw new IOException(key + " lists no URL; add one to the configuration");
+    }
+    CompletionService<String> probes = new ExecutorCompletionService<>(THREADS);
+    int startedCount = 0;
+    for (int failureCount = 0; ; ) {
+      if (startedCount < urls.size()) {
+        String url = urls.get(startedCount++);
+        probes.submit(
+            () -> {
+              send(url + ApiServer.HEALTH_PATH, null, PROBE_TIMEOUT);
+              return url;
+            });
+      }
+      Future<String> probe = probes.poll(PROBE_STAGGER_MILLIS, TimeUnit.MILLISECONDS);
+      try {
+        if (probe != null) {
+          return probe.get();
+        }
+      } catch (ExecutionException e) {
+        if (++failureCount == urls.size()) {
+          throw new IOException(
+              "no process in %s %s answers (%s); check that one is running"
+                  .formatted(key, urls, Objects.requireNonNullElse(e.getCause(), e).getMessage()),
+              e);
+        }
+      }
+    }
+  }
+
+  private static byte[] send(String url, byte @Nullable [] body, Duration timeout)
+      throws IOException {
+    HttpURLConnection connection =
+        (HttpURLConnection) URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
+    connection.setConnectTimeout((int) PROBE_TIMEOUT.toMillis());
+    connection.setReadTimeout((int) Math.min(Integer.MAX_VALUE, timeout.toMillis()));
+    if (body != null) {
+      connection.setRequestProperty("Content-Type", "application/json");
+      connection.setDoOutput(true);
+      // In streaming mode the connection never sends a POST a second time.
+      connection.setFixedLengthStreamingMode(body.length);
+      try (OutputStream output = connection.getOutputStream()) {
+        output.write(body);
+      }
+    }
+    int statusCode = connection.getResponseCode();
+    try (InputStream input =
+        statusCode == 200 ? connection.getInputStream() : connection.getErrorStream()) {
+      if (input == null) {
+        throw new IOException("HTTP status " + statusCode);
+      }
+      if (statusCode != 200) {
+        throw new ApiException(
+            statusCode, ApiJson.MAPPER.readValue(input, ApiException.Body.class).error());
+      }
+      return input.readAllBytes();
+    }
+  }
+}

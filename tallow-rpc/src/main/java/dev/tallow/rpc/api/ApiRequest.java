@@ -1,0 +1,67 @@
+package dev.tallow.rpc.api;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import dev.tallow.core.config.ConfigException;
+import dev.tallow.core.config.Units;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The parameters of a request, from its path and its query, and its body. */
+public final class ApiRequest {
+  private final Map<String, String> parameters;
+  private final byte[] body;
+
+  ApiRequest(Map<String, String> parameters, byte[] body) {
+    this.parameters = parameters;
+    this.body = body;
+  }
+
+  public @Nullable String findParameter(String name) {
+    return parameters.get(name);
+  }
+
+  /** Returns a parameter of the route's path. */
+  public String getParameter(String name) {
+    return Objects.requireNonNull(parameters.get(name), name);
+  }
+
+  public <T> T parseParameter(String name, Function<String, T> parser, T defaultValue) {
+    String text = parameters.get(name);
+    try {
+      return text == null ? defaultValue : parser.apply(text);
+    } catch (IllegalArgumentException e) {
+      throw new ApiException(
+          ApiException.BAD_REQUEST,
+          "parameter " + name + " has the value '" + text + "': " + e.getMessage());
+    }
+  }
+
+  public boolean isSet(String name) {
+    return parseParameter(name, Units::parseBoolean, false);
+  }
+
+  /** Parses the body, in which an unknown field is an error. */
+  public <T> T parseBody(Class<T> type) throws IOException {
+    try {
+      T value =
+          ApiJson.MAPPER
+              .readerFor(type)
+              .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+              .readValue(body);
+      if (value == null) {
+        throw new ApiException(
+            ApiException.BAD_REQUEST, "the request body is null; expected an object");
+      }
+      return value;
+    } catch (JacksonException e) {
+      Throwable cause = e.getCause();
+      String message =
+          cause instanceof ConfigException ? cause.getMessage() : e.getOriginalMessage();
+      throw new ApiException(ApiException.BAD_REQUEST, "invalid request: " + message);
+    }
+  }
+}

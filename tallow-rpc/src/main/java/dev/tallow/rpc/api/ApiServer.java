@@ -1,0 +1,159 @@
+package dev.tallow.rpc.api;
+
+import com.google.common.base.Splitter;
+import com.google.common.net.HostAndPort;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.tallow.core.config.ConfigException;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.work.TaskRunner;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves a table of routes. Every request passes through {@link #dispatch}. */
+public final class ApiServer implements Closeable {
+  static final String HEALTH_PATH = "/v1/health";
+
+  private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
+  private static final int THREAD_COUNT = 128;
+  private static final int MAX_BODY_BYTES = 64 * 1024;
+
+  static {
+    System.setProperty("sun.net.httpserver.nodelay", "true");
+  }
+
+  private final HttpServer server;
+  private final List<Route> routes = new ArrayList<>();
+
+  /** Starts serving on {@code address}, which is {@code host:port}. */
+  public ApiServer(String address, List<Route> siteRoutes, TaskRunner tasks) throws IOException {
+    routes.add(Route.ofGet(HEALTH_PATH, request -> Map.of("ok", true)));
+    routes.addAll(siteRoutes);
+    try {
+      HostAndPort listen = HostAndPort.fromString(address);
+      server = HttpServer.create(new InetSocketAddress(listen.getHost(), listen.getPort()), 0);
+    } catch (IllegalArgumentException | IllegalStateException e) {
+      throw new ConfigException("api.listen is '" + address + "'; expected host:port");
+    } catch (IOException e) {
+      throw new IOException("cannot listen on api.listen " + address + ": " + e.getMessage(), e);
+    }
+    server.setExecutor(tasks.newExecutor("api", THREAD_COUNT));
+    server.createContext("/", this::respond);
+    server.start();
+  }
+
+  public int getPort() {
+    return server.getAddress().getPort();
+  }
+
+  private void respond(HttpExchange exchange) throws IOException {
+    int statusCode = 200;
+    Object response;
+    try {
+      response = dispatch(exchange);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      statusCode = getStatusCode(e);
+      if (statusCode >= 500) {
+        LOG.warn("{} {} failed", exchange.getRequestMethod(), exchange.getRequestURI(), e);
+      }
+      boolean isExplained = statusCode < 500 || e instanceof ApiException;
+      response = new ApiException.Body(isExplained ? String.valueOf(e.getMessage()) : e.toString());
+    }
+    try (exchange) {
+      byte[] body = ApiJson.MAPPER.writeValueAsBytes(response);
+      exchange.getResponseHeaders().set("Content-Type", "application/json");
+      exchange.sendResponseHeaders(statusCode, body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+
+  private static int getStatusCode(Exception failure) {
+    if (failure instanceof ApiException api) {
+      return api.getStatusCode();
+    }
+    if (failure instanceof ConfigException) {
+      return ApiException.BAD_REQUEST;
+    }
+    if (failure instanceof RefusedException) {
+      return ApiException.REFUSED;
+    }
+    return failure instanceof RuntimeException ? 500 : ApiException.UNAVAILABLE;
+  }
+
+  private Object dispatch(HttpExchange exchange) throws IOException, InterruptedException {
+    URI uri = exchange.getRequestURI();
+    List<String> segments =
+        Splitter.on('/').splitToStream(uri.getRawPath()).map(ApiServer::decode).toList();
+    for (Route route : routes) {
+      Map<String, String> parameters = route.matchPath(segments).orElse(null);
+      if (parameters != null && route.method().equals(exchange.getRequestMethod())) {
+        parameters.putAll(parseQuery(route, uri.getRawQuery()));
+        byte[] body = route.method().equals("GET") ? new byte[0] : admitChange(exchange);
+        return route.handler().handle(new ApiRequest(parameters, body));
+      }
+    }
+    throw new ApiException(
+        ApiException.NOT_FOUND,
+        "this process has no route "
+            + exchange.getRequestMethod()
+            + " "
+            + uri.getPath()
+            + "; see docs/api.md");
+  }
+
+  /** Checks and logs a request that may change something, and returns its body. */
+  private static byte[] admitChange(HttpExchange exchange) throws IOException {
+    // A page on another origin cannot send this content type without a preflight request.
+    String contentType = exchange.getRequestHeaders().getFirst("Content-Type");
+    if (contentType == null
+        || !contentType.toLowerCase(Locale.ROOT).startsWith("application/json")) {
+      throw new ApiException(415, "a POST needs the header Content-Type: application/json");
+    }
+    byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
+    if (body.length > MAX_BODY_BYTES) {
+      throw new ApiException(413, "the request body exceeds " + MAX_BODY_BYTES + " bytes");
+    }
+    LOG.info("POST {} from {}", exchange.getRequestURI(), exchange.getRemoteAddress());
+    return body;
+  }
+
+  private static Map<String, String> parseQuery(Route route, @Nullable String query) {
+    Map<String, String> parameters = new HashMap<>();
+    for (String pair : Splitter.on('&').omitEmptyStrings().split(query == null ? "" : query)) {
+      String[] parts = pair.split("=", 2);
+      String name = decode(parts[0]);
+      if (!route.queryParameters().contains(name)) {
+        throw new ApiException(
+            ApiException.BAD_REQUEST,
+            "unknown query parameter "
+                + name
+                + "; expected any of "
+                + new TreeSet<>(route.queryParameters()));
+      }
+      parameters.put(name, parts.length == 1 ? "true" : decode(parts[1]));
+    }
+    return parameters;
+  }
+
+  private static String decode(String text) {
+    return URLDecoder.decode(text, StandardCharsets.UTF_8);
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}

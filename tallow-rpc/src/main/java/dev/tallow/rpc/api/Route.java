@@ -1,0 +1,48 @@
+package dev.tallow.rpc.api;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * One operation of the HTTP API. A GET changes nothing; everything else is a POST.
+ *
+ * @param path its segments of the form {@code {name}} are parameters
+ * @param queryParameters any other query parameter is refused, so a misspelt {@code dry_run} has no
+ *     effect
+ */
+public record Route(String method, String path, Set<String> queryParameters, Handler handler) {
+  /** Returns the response, which is sent as JSON. */
+  @FunctionalInterface
+  public interface Handler {
+    Object handle(ApiRequest request) throws IOException, InterruptedException;
+  }
+
+  public static Route ofGet(String path, Handler handler, String... queryParameters) {
+    return new Route("GET", path, Set.of(queryParameters), handler);
+  }
+
+  public static Route ofPost(String path, Handler handler, String... queryParameters) {
+    return new Route("POST", path, Set.of(queryParameters), handler);
+  }
+
+  /** Returns the path parameters if the decoded {@code segments} match this route. */
+  Optional<Map<String, String>> matchPath(List<String> segments) {
+    String[] expected = path.split("/", -1);
+    if (expected.length != segments.size()) {
+      return Optional.empty();
+    }
+    Map<String, String> parameters = new HashMap<>();
+    for (int i = 0; i < expected.length; i++) {
+      if (expected[i].startsWith("{")) {
+        parameters.put(expected[i].substring(1, expected[i].length() - 1), segments.get(i));
+      } else if (!expected[i].equals(segments.get(i))) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(parameters);
+  }
+}
