@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Combines and filters cursors. A returned cursor closes its inputs. */
@@ -14,6 +15,22 @@ public final class CellCursors {
   /** Merges sorted cursors into one in {@link Cell#ORDER}. */
   public static CellCursor merge(List<CellCursor> inputs) {
     return inputs.size() == 1 ? inputs.get(0) : new MergingCursor(inputs);
+  }
+
+  /** Replaces each cell; {@code function} must not change the order. */
+  public static CellCursor map(CellCursor input, UnaryOperator<Cell> function) {
+    return new CellCursor() {
+      @Override
+      public @Nullable Cell next() throws IOException {
+        Cell cell = input.next();
+        return cell == null ? null : function.apply(cell);
+      }
+
+      @Override
+      public void close() throws IOException {
+        input.close();
+      }
+    };
   }
 
   public static CellCursor filter(CellCursor input, Predicate<Cell> predicate) {

@@ -1,6 +1,5 @@
 package dev.tallow.hbase.restore;
 
-import com.google.common.base.Throwables;
 import dev.tallow.core.image.VisibleRowCounter;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
@@ -9,11 +8,8 @@ import dev.tallow.hbase.HBaseSite;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Future;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.HConstants;
@@ -70,25 +66,13 @@ public final class TableLoader {
   /** Loads {@code ranges} in parallel on {@code executor}, which must not run the caller. */
   public Totals load(
       TableName name, List<KeyRange> ranges, RangeReader reader, ExecutorService executor)
-      throws IOException, InterruptedException {
-    List<Future<Totals>> loads = new ArrayList<>();
-    try {
-      ranges.forEach(range -> loads.add(executor.submit(() -> load(name, reader.read(range)))));
-      long rowCount = 0;
-      long rawBytes = 0;
-      for (Future<Totals> load : loads) {
-        rowCount += load.get().rowCount();
-        rawBytes += load.get().rawBytes();
-      }
-      return new Totals(rowCount, rawBytes);
-    } catch (ExecutionException e) {
-      Throwable cause = Objects.requireNonNull(e.getCause());
-      Throwables.throwIfInstanceOf(cause, IOException.class);
-      Throwables.throwIfUnchecked(cause);
-      throw new IOException("loading table " + name + " failed", e);
-    } finally {
-      loads.forEach(load -> load.cancel(true));
-    }
+      throws IOException {
+    List<ParallelCalls.Call<Totals>> calls = new ArrayList<>();
+    ranges.forEach(range -> calls.add(() -> load(name, reader.read(range))));
+    List<Totals> totals = ParallelCalls.callAll(executor, calls);
+    return new Totals(
+        totals.stream().mapToLong(Totals::rowCount).sum(),
+        totals.stream().mapToLong(Totals::rawBytes).sum());
   }
 
   /**

@@ -1,0 +1,18 @@
+package dev.tallow.core.restore;
+
+import dev.tallow.core.catalog.Catalog;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.store.Storage;
+import dev.tallow.core.work.Ownership;
+import java.time.InstantSource;
+import java.util.function.Supplier;
+
+/** What the classes that run restores share. */
+public record RestoreContext(
+    Supplier<Settings> settings,
+    InstantSource clock,
+    Ownership ownership,
+    Storage storage,
+    Catalog catalog,
+    RestoreStore store,
+    RestoreTarget target) {}

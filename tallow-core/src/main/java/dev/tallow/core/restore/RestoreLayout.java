@@ -1,0 +1,72 @@
+package dev.tallow.core.restore;
+
+import dev.tallow.core.image.TenantImage;
+import dev.tallow.core.model.KeyRange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeSet;
+
+/**
+ * How a restore is divided. It is stored once, so that every server numbers the ranges alike.
+ *
+ * @param splitKeys the region boundaries of each table of the spec
+ */
+public record RestoreLayout(List<List<byte[]>> splitKeys, List<Range> ranges) {
+  private static final long MIN_RANGE_BYTES = 8 << 20;
+  private static final int RANGES_PER_THREAD = 4;
+
+  /** Keeps a region's store files under HBase's default limit for blocking writes. */
+  private static final int MAX_RANGES_PER_REGION = 14;
+
+  /** The unit of work. */
+  public record Range(int tableIndex, KeyRange rows) {}
+
+  /** Divides {@code rows} of each table, finely enough to keep {@code threadCount} threads busy. */
+  static RestoreLayout divide(
+      List<TenantImage.TableImage> tables, KeyRange rows, long maxRangeBytes, int threadCount)
+      throws IOException {
+    long totalBytes = 0;
+    for (TenantImage.TableImage table : tables) {
+      totalBytes += MIN_RANGE_BYTES * listRanges(table, rows, MIN_RANGE_BYTES).size();
+    }
+    long rangeBytes =
+        Math.min(
+            maxRangeBytes, Math.max(MIN_RANGE_BYTES, totalBytes / threadCount / RANGES_PER_THREAD));
+    List<List<byte[]>> splitKeys = new ArrayList<>();
+    List<Range> ranges = new ArrayList<>();
+    for (int index = 0; index < tables.size(); index++) {
+      List<KeyRange> tableRanges = listRanges(tables.get(index), rows, rangeBytes);
+      for (KeyRange range : tableRanges) {
+        ranges.add(new Range(index, range));
+      }
+      splitKeys.add(selectSplitKeys(tables.get(index).getSplitKeys(), rows, tableRanges));
+    }
+    return new RestoreLayout(splitKeys, ranges);
+  }
+
+  private static List<KeyRange> listRanges(
+      TenantImage.TableImage table, KeyRange rows, long rangeBytes) throws IOException {
+    return table.divide(rangeBytes).stream().filter(rows::overlaps).map(rows::intersect).toList();
+  }
+
+  /** Keeps the source's boundaries, and adds more where a region has grown since they were read. */
+  private static List<byte[]> selectSplitKeys(
+      List<byte[]> sourceKeys, KeyRange rows, List<KeyRange> ranges) {
+    TreeSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+    sourceKeys.stream().filter(rows::contains).forEach(keys::add);
+    int rangeCount = 0;
+    for (KeyRange range : ranges) {
+      byte[] boundary = keys.ceiling(range.start());
+      if (boundary != null && range.contains(boundary)) {
+        rangeCount = 0;
+      } else if (rangeCount == MAX_RANGES_PER_REGION) {
+        keys.add(range.start());
+        rangeCount = 0;
+      }
+      rangeCount++;
+    }
+    return List.copyOf(keys);
+  }
+}

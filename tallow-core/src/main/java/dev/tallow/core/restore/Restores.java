@@ -1,0 +1,210 @@
+package dev.tallow.core.restore;
+
+import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.catalog.Chains;
+import dev.tallow.core.catalog.RestorePlan;
+import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.image.TenantImage;
+import dev.tallow.core.image.TenantImages;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.model.TableSchema;
+import dev.tallow.core.model.TenantId;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The operator's requests. Any server may answer any of them. */
+public final class Restores {
+  /** Long enough for a job to outlast an outage of every server. */
+  static final Duration PIN_LEASE = Duration.ofDays(2);
+
+  private static final int MAX_LISTED_JOBS = 200;
+
+  private final RestoreContext context;
+
+  public Restores(RestoreContext context) {
+    this.context = context;
+  }
+
+  /** Records a job and returns without waiting for it; refuses a request that cannot succeed. */
+  public RestoreStatus submit(RestoreRequest request) throws IOException {
+    TenantCatalog catalog = context.catalog().open(requireTenant(request.tenant()));
+    long started = context.clock().millis();
+    String id = RestoreStore.createId(started);
+    CatalogState state = catalog.pin(id, PIN_LEASE);
+    RestorePlan plan;
+    RestoreSpec spec;
+    try {
+      plan = planRestore(catalog.getTenant(), state, request);
+      try (TenantImage image = TenantImages.open(context.storage(), catalog, plan)) {
+        spec = createSpec(id, started, request, plan, selectTables(image, request, plan));
+      }
+    } catch (IOException | RuntimeException e) {
+      catalog.unpin(id);
+      throw e;
+    }
+    context.store().create(spec, plan);
+    return RestoreJob.MACHINE.initialState().toStatus(spec, started);
+  }
+
+  public RestoreStatus getJob(String id) throws IOException {
+    return getStatus(requireSpec(id));
+  }
+
+  /** Lists the running jobs and the most recent finished ones, oldest first. */
+  public List<RestoreStatus> listJobs() throws IOException {
+    List<String> all = context.store().listAll();
+    Set<String> ids = new TreeSet<>(context.store().listActive());
+    ids.addAll(all.subList(Math.max(0, all.size() - MAX_LISTED_JOBS), all.size()));
+    List<RestoreStatus> jobs = new ArrayList<>();
+    for (String id : ids) {
+      Optional<RestoreSpec> spec = context.store().findSpec(id);
+      if (spec.isPresent()) {
+        jobs.add(getStatus(spec.get()));
+      }
+    }
+    return jobs;
+  }
+
+  /** Cancels a job, unless its tables are being published or it has ended otherwise. */
+  public RestoreStatus cancel(String id) throws IOException {
+    RestoreSpec spec = requireSpec(id);
+    long now = context.clock().millis();
+    RestoreJob job =
+        context
+            .store()
+            .commit(
+                id,
+                current ->
+                    current.phase() == RestoreJob.Phase.PUBLISHING
+                        ? Optional.empty()
+                        : Optional.of(
+                            new RestoreJob.Finish(
+                                current.phase(),
+                                RestoreStatus.State.CANCELLED,
+                                now,
+                                List.of(),
+                                null)));
+    if (job.state() != RestoreStatus.State.CANCELLED) {
+      String state = job.finish() == null ? "publishing its tables" : job.state().name();
+      throw new RefusedException(
+          "restore %s is %s and cannot be cancelled".formatted(id, state.toLowerCase(Locale.ROOT)));
+    }
+    return job.toStatus(spec, now);
+  }
+
+  public List<DestructiveOperation> listDestructiveOperations(String tenant) throws IOException {
+    return DestructiveOperation.listOperations(
+        context.catalog().open(requireTenant(tenant)).refresh());
+  }
+
+  private RestoreStatus getStatus(RestoreSpec spec) throws IOException {
+    return context.store().readJob(spec.id()).toStatus(spec, context.clock().millis());
+  }
+
+  private RestoreSpec requireSpec(String id) throws IOException {
+    return context
+        .store()
+        .findSpec(id)
+        .orElseThrow(() -> new RefusedException("there is no restore with the id " + id));
+  }
+
+  private TenantId requireTenant(String tenant) throws IOException {
+    return context
+        .catalog()
+        .findTenant(tenant)
+        .orElseThrow(
+            () ->
+                new RefusedException(
+                    "the repository has no tenant " + tenant + "; run 'tallow status' for a list"));
+  }
+
+  private static RestorePlan planRestore(
+      TenantId tenant, CatalogState state, RestoreRequest request) {
+    if (request.backupId() != null) {
+      return Chains.planBackup(tenant, state, request.backupId());
+    }
+    if (request.time() != null) {
+      return Chains.planRestore(tenant, state, request.time());
+    }
+    return Chains.planLatest(tenant, state);
+  }
+
+  private static List<TenantImage.TableImage> selectTables(
+      TenantImage image, RestoreRequest request, RestorePlan plan) {
+    String name = request.table();
+    if (name == null) {
+      return image.getTables();
+    }
+    String prefix = plan.tenant().name() + ":";
+    return List.of(
+        image
+            .findTable(name.startsWith(prefix) ? name.substring(prefix.length()) : name)
+            .orElseThrow(
+                () ->
+                    new RefusedException(
+                        "tenant %s had no table %s at %s; its tables were %s"
+                            .formatted(
+                                plan.tenant().name(),
+                                name,
+                                Instant.ofEpochMilli(plan.cut()),
+                                image.getTables().stream()
+                                    .map(table -> table.getSchema().name())
+                                    .toList()))));
+  }
+
+  private RestoreSpec createSpec(
+      String id,
+      long started,
+      RestoreRequest request,
+      RestorePlan plan,
+      List<TenantImage.TableImage> images)
+      throws IOException {
+    List<RestoreSpec.Table> tables = new ArrayList<>();
+    List<String> warnings = new ArrayList<>();
+    for (TenantImage.TableImage image : images) {
+      String source = image.getSchema().name();
+      String target = Objects.requireNonNullElse(request.toTable(), source);
+      tables.add(new RestoreSpec.Table(source, target));
+      addWarnings(image, target, request, warnings);
+    }
+    if (tables.isEmpty()) {
+      warnings.add("the tenant had no tables at the cut; after a drop, restore an earlier time");
+    }
+    boolean namespaceExists =
+        context
+            .target()
+            .checkTarget(
+                request.toNamespace(), tables.stream().map(RestoreSpec.Table::target).toList());
+    return new RestoreSpec(
+        id, request, plan.tenant(), plan.cut(), started, !namespaceExists, tables, warnings);
+  }
+
+  private static void addWarnings(
+      TenantImage.TableImage image, String target, RestoreRequest request, List<String> warnings) {
+    if (!image.isEnabled()) {
+      warnings.add("table " + target + " was disabled at the cut, and is restored disabled");
+    }
+    for (TableSchema.Family family : image.getSchema().families()) {
+      if (family.ttlSeconds() != Integer.MAX_VALUE) {
+        warnings.add(
+            "family %s of table %s %s"
+                .formatted(
+                    new String(family.name(), StandardCharsets.UTF_8),
+                    target,
+                    (request.keepTtl()
+                            ? "keeps its TTL of %d s, which hides cells that expired after the cut"
+                            : "had a TTL of %d s, which is removed so that the table shows what the source showed at the cut; --keep-ttl keeps it")
+                        .formatted(family.ttlSeconds())));
+      }
+    }
+  }
+}

@@ -1,0 +1,292 @@
+package dev.tallow.hbase.restore;
+
+import dev.tallow.core.image.TenantImage;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.NamespaceSettings;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.restore.RestoreSpec;
+import dev.tallow.core.restore.RestoreTarget;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.NamespaceSettingsConverter;
+import dev.tallow.hbase.SchemaConverter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.RegionInfo;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.constraint.ConstraintException;
+import org.apache.hadoop.hbase.quotas.QuotaExceededException;
+import org.apache.hadoop.hbase.security.AccessDeniedException;
+import org.apache.hadoop.hbase.util.Bytes;
+
+/**
+ * Builds each table in a staging namespace and clones its snapshot to the target name, because
+ * HBase cannot rename a table. Staging tables never split: a clone of a split parent can lose its
+ * files.
+ */
+public final class HBaseRestoreTarget implements RestoreTarget {
+  private static final String STAGING_PREFIX = "tallow_restore_";
+
+  private final HBaseSite site;
+  private final TableLoader loader;
+  private final ExecutorService executor;
+
+  @FunctionalInterface
+  private interface TableAction {
+    void run(Admin admin, int tableIndex) throws IOException;
+  }
+
+  /** Runs the DDL of a job's tables in parallel on {@code executor}. */
+  public HBaseRestoreTarget(HBaseSite site, ExecutorService executor) {
+    this.site = site;
+    this.loader = new TableLoader(site);
+    this.executor = executor;
+  }
+
+  @Override
+  public boolean checkTarget(String namespace, List<String> tables) throws IOException {
+    if (namespace.equals(NamespaceDescriptor.SYSTEM_NAMESPACE_NAME_STR)
+        || namespace.startsWith(STAGING_PREFIX)) {
+      throw new RefusedException("the namespace " + namespace + " is reserved; choose another");
+    }
+    List<TableName> names;
+    try {
+      TableName.isLegalNamespaceName(Bytes.toBytes(namespace));
+      names = tables.stream().map(table -> TableName.valueOf(namespace, table)).toList();
+    } catch (IllegalArgumentException e) {
+      throw new RefusedException(
+          "cannot restore %s to the namespace '%s': %s"
+              .formatted(tables, namespace, e.getMessage()));
+    }
+    try (Admin admin = site.getConnection().getAdmin()) {
+      for (TableName name : names) {
+        if (admin.tableExists(name)) {
+          throw refuseOverwrite(name);
+        }
+      }
+      return NamespaceSettingsConverter.hasNamespace(admin, namespace);
+    }
+  }
+
+  @Override
+  public void prepare(
+      RestoreSpec spec, List<TenantImage.TableImage> tables, List<List<byte[]>> splitKeys)
+      throws IOException {
+    try (Admin admin = site.getConnection().getAdmin()) {
+      NamespaceSettingsConverter.createNamespace(admin, getStagingNamespace(spec), Map.of());
+    }
+    forEachTable(
+        spec,
+        (admin, index) -> {
+          TableName staging = getStagingName(spec, index);
+          if (!admin.tableExists(staging)) {
+            loader.createTable(
+                TableDescriptorBuilder.newBuilder(toDescriptor(spec, staging, tables.get(index)))
+                    .setSplitEnabled(false)
+                    .setMergeEnabled(false)
+                    .setCompactionEnabled(false)
+                    .setReadOnly(false)
+                    .build(),
+                splitKeys.get(index));
+          }
+        });
+  }
+
+  @Override
+  public Totals load(RestoreSpec spec, int tableIndex, CellCursor cells) throws IOException {
+    TableLoader.Totals totals = loader.load(getStagingName(spec, tableIndex), cells);
+    return new Totals(totals.rowCount(), totals.rawBytes());
+  }
+
+  @Override
+  public void seal(RestoreSpec spec, List<TenantImage.TableImage> tables) throws IOException {
+    forEachTable(
+        spec,
+        (admin, index) -> {
+          TableName staging = getStagingName(spec, index);
+          if (!hasSnapshot(admin, spec, index)) {
+            if (!admin.isTableDisabled(staging)) {
+              admin.disableTable(staging);
+            }
+            admin.modifyTable(toDescriptor(spec, staging, tables.get(index)));
+            admin.snapshot(getSnapshotName(spec, index), staging);
+          }
+        });
+  }
+
+  @Override
+  public List<String> publish(
+      RestoreSpec spec, List<TenantImage.TableImage> tables, NamespaceSettings settings)
+      throws IOException {
+    String namespace = spec.request().toNamespace();
+    try (Admin admin = site.getConnection().getAdmin()) {
+      NamespaceSettingsConverter.createNamespace(admin, namespace, settings.properties());
+      forEachTable(
+          spec,
+          (tableAdmin, index) ->
+              publishTable(tableAdmin, spec, index, tables.get(index).isEnabled()));
+      Map<String, String> tableNames =
+          spec.tables().stream()
+              .collect(Collectors.toMap(RestoreSpec.Table::source, RestoreSpec.Table::target));
+      return NamespaceSettingsConverter.applyQuotasAndGrants(
+          admin,
+          settings,
+          new NamespaceSettingsConverter.Target(namespace, tableNames, spec.createsNamespace()));
+    }
+  }
+
+  private static void publishTable(Admin admin, RestoreSpec spec, int index, boolean enabled)
+      throws IOException {
+    TableName target = getTargetName(spec, index);
+    if (!admin.tableExists(target)) {
+      admin.cloneSnapshot(getSnapshotName(spec, index), target);
+    } else if (admin.getRegions(target).isEmpty()) {
+      throw new IOException("table " + target + " is being created");
+    } else if (!isPublished(admin, spec, index)) {
+      throw refuseOverwrite(target);
+    } else if (!admin.isTableDisabled(target) && !admin.isTableEnabled(target)) {
+      throw new IOException("the clone to table " + target + " is still running");
+    }
+    if (!enabled && !admin.isTableDisabled(target)) {
+      admin.disableTable(target);
+    }
+  }
+
+  /**
+   * A clone keeps the region ids of its snapshot, which tells it from a table of another origin.
+   */
+  private static boolean isPublished(Admin admin, RestoreSpec spec, int index) throws IOException {
+    return !Collections.disjoint(
+        listRegionIds(admin, getStagingName(spec, index)),
+        listRegionIds(admin, getTargetName(spec, index)));
+  }
+
+  private static Set<Long> listRegionIds(Admin admin, TableName table) throws IOException {
+    return admin.getRegions(table).stream()
+        .map(RegionInfo::getRegionId)
+        .collect(Collectors.toSet());
+  }
+
+  @Override
+  public void unpublish(RestoreSpec spec) throws IOException {
+    forEachTable(
+        spec,
+        (admin, index) -> {
+          if (isPublished(admin, spec, index)) {
+            loader.dropTable(getTargetName(spec, index));
+          }
+        });
+    if (spec.createsNamespace()) {
+      deleteEmptyNamespace(spec.request().toNamespace());
+    }
+  }
+
+  @Override
+  public void deleteStaging(RestoreSpec spec) throws IOException {
+    forEachTable(
+        spec,
+        (admin, index) -> {
+          if (hasSnapshot(admin, spec, index)) {
+            admin.deleteSnapshot(getSnapshotName(spec, index));
+          }
+          loader.dropTable(getStagingName(spec, index));
+        });
+    deleteEmptyNamespace(getStagingNamespace(spec));
+  }
+
+  private void deleteEmptyNamespace(String namespace) throws IOException {
+    try (Admin admin = site.getConnection().getAdmin()) {
+      if (NamespaceSettingsConverter.hasNamespace(admin, namespace)
+          && admin.listTableNamesByNamespace(namespace).length == 0) {
+        admin.deleteNamespace(namespace);
+      }
+    }
+  }
+
+  private void forEachTable(RestoreSpec spec, TableAction action) throws IOException {
+    List<ParallelCalls.Call<Integer>> calls = new ArrayList<>();
+    for (int index : IntStream.range(0, spec.tables().size()).toArray()) {
+      calls.add(
+          () -> {
+            try (Admin admin = site.getConnection().getAdmin()) {
+              action.run(admin, index);
+              return index;
+            } catch (DoNotRetryIOException e) {
+              if (isPermanent(e)) {
+                throw new RefusedException(
+                    "HBase refuses table %s: %s"
+                        .formatted(
+                            getTargetName(spec, index),
+                            String.valueOf(e.getMessage()).lines().findFirst().orElse("")));
+              }
+              throw e;
+            }
+          });
+    }
+    ParallelCalls.callAll(executor, calls);
+  }
+
+  /** Other subclasses, such as TableExistsException, also result from a concurrent attempt. */
+  private static boolean isPermanent(DoNotRetryIOException failure) {
+    return failure.getClass() == DoNotRetryIOException.class
+        || failure instanceof AccessDeniedException
+        || failure instanceof ConstraintException
+        || failure instanceof QuotaExceededException;
+  }
+
+  private static TableDescriptor toDescriptor(
+      RestoreSpec spec, TableName name, TenantImage.TableImage table) throws IOException {
+    TableDescriptor source = SchemaConverter.toHBase(table.getSchema(), name);
+    TableDescriptorBuilder builder = TableDescriptorBuilder.newBuilder(source);
+    for (ColumnFamilyDescriptor family : source.getColumnFamilies()) {
+      if (!spec.request().keepTtl() && family.getTimeToLive() != HConstants.FOREVER) {
+        builder.modifyColumnFamily(
+            ColumnFamilyDescriptorBuilder.newBuilder(family)
+                .setTimeToLive(HConstants.FOREVER)
+                .build());
+      }
+    }
+    return builder.build();
+  }
+
+  private static RefusedException refuseOverwrite(TableName name) {
+    return new RefusedException(
+        "table %s already exists and a restore never overwrites; drop it, or choose another namespace or table name"
+            .formatted(name));
+  }
+
+  private static boolean hasSnapshot(Admin admin, RestoreSpec spec, int index) throws IOException {
+    return !admin.listSnapshots(Pattern.compile(getSnapshotName(spec, index))).isEmpty();
+  }
+
+  private static String getStagingNamespace(RestoreSpec spec) {
+    return STAGING_PREFIX + spec.id();
+  }
+
+  private static TableName getStagingName(RestoreSpec spec, int index) {
+    return TableName.valueOf(getStagingNamespace(spec), spec.tables().get(index).target());
+  }
+
+  private static TableName getTargetName(RestoreSpec spec, int index) {
+    return TableName.valueOf(spec.request().toNamespace(), spec.tables().get(index).target());
+  }
+
+  private static String getSnapshotName(RestoreSpec spec, int index) {
+    return getStagingNamespace(spec) + "_" + index;
+  }
+}

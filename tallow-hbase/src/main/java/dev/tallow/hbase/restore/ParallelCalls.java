@@ -1,0 +1,42 @@
+package dev.tallow.hbase.restore;
+
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+
+/** Runs calls that may throw {@link IOException} in parallel. */
+final class ParallelCalls {
+  private ParallelCalls() {}
+
+  @FunctionalInterface
+  interface Call<T> extends Callable<T> {
+    @Override
+    T call() throws IOException;
+  }
+
+  /** Returns the results in order, or throws the first failure once every call has ended. */
+  static <T> List<T> callAll(ExecutorService executor, List<Call<T>> calls) throws IOException {
+    try {
+      List<T> results = new ArrayList<>();
+      for (Future<T> result : executor.invokeAll(calls)) {
+        results.add(result.get());
+      }
+      return results;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for " + calls.size() + " calls");
+    } catch (ExecutionException e) {
+      Throwable cause = Objects.requireNonNull(e.getCause());
+      Throwables.throwIfInstanceOf(cause, IOException.class);
+      Throwables.throwIfUnchecked(cause);
+      throw new IOException(cause);
+    }
+  }
+}

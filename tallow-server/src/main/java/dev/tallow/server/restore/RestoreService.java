@@ -1,0 +1,82 @@
+package dev.tallow.server.restore;
+
+import dev.tallow.core.config.RestoreSettings;
+import dev.tallow.core.restore.DestructiveOperation;
+import dev.tallow.core.restore.RestoreContext;
+import dev.tallow.core.restore.RestoreRequest;
+import dev.tallow.core.restore.RestoreRunner;
+import dev.tallow.core.restore.RestoreStatus;
+import dev.tallow.core.restore.RestoreStore;
+import dev.tallow.core.restore.Restores;
+import dev.tallow.core.work.TaskRunner;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.restore.HBaseRestoreTarget;
+import dev.tallow.server.ServerContext;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Runs this server's share of the restore jobs, and answers requests about all of them. */
+public final class RestoreService {
+  private static final Duration BUSY_INTERVAL = Duration.ofMillis(50);
+  private static final Duration IDLE_INTERVAL = Duration.ofMillis(250);
+  private static final int JOB_THREADS = 16;
+  private static final int DDL_THREADS = 32;
+
+  private final Restores restores;
+
+  private RestoreService(Restores restores) {
+    this.restores = restores;
+  }
+
+  /** Starts restoring to the server's own site. */
+  public static RestoreService start(ServerContext context) {
+    return start(context, context.site());
+  }
+
+  /** Starts restoring to {@code site}. */
+  public static RestoreService start(ServerContext context, HBaseSite site) {
+    TaskRunner tasks = context.tasks();
+    RestoreContext restoreContext =
+        new RestoreContext(
+            context.settings(),
+            context.clock(),
+            context.ownership(),
+            context.storage(),
+            context.catalog(),
+            new RestoreStore(context.storage()),
+            new HBaseRestoreTarget(site, tasks.newExecutor("restore-ddl", DDL_THREADS)));
+    RestoreRunner runner = new RestoreRunner(restoreContext);
+    Supplier<Duration> interval = () -> runner.isBusy() ? BUSY_INTERVAL : IDLE_INTERVAL;
+    tasks.repeatForEach(
+        "restore", interval, JOB_THREADS, runner::listOwnedJobs, runner::advanceJob);
+    tasks.repeatForEach(
+        "restore-range",
+        interval,
+        context.settings().get().get(RestoreSettings.THREADS),
+        runner::listOwnedRanges,
+        runner::loadRange);
+    return new RestoreService(new Restores(restoreContext));
+  }
+
+  public RestoreStatus submit(RestoreRequest request) throws IOException {
+    return restores.submit(request);
+  }
+
+  public RestoreStatus getJob(String id) throws IOException {
+    return restores.getJob(id);
+  }
+
+  public List<RestoreStatus> listJobs() throws IOException {
+    return restores.listJobs();
+  }
+
+  public RestoreStatus cancel(String id) throws IOException {
+    return restores.cancel(id);
+  }
+
+  public List<DestructiveOperation> listDestructiveOperations(String tenant) throws IOException {
+    return restores.listDestructiveOperations(tenant);
+  }
+}
