@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tallow</groupId>
-      <artifactId>tallow-core</artifactId>
+      <artifactId>tallow-storage</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.tallow</groupId>

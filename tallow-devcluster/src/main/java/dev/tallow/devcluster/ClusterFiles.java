@@ -1,6 +1,7 @@
 package dev.tallow.devcluster;
 
 import dev.tallow.core.config.Settings;
+import dev.tallow.storage.crypto.MasterKeys;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
@@ -71,7 +72,14 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
         .collect(Collectors.joining(","));
   }
 
+  private Path getKeyFile() {
+    return directory.resolve("repository.key");
+  }
+
   void writeAll(Installation installation) throws IOException {
+    if (!Files.exists(getKeyFile())) {
+      MasterKeys.generate().write(getKeyFile());
+    }
     writeTallowConfig();
     JsonFiles.writeJson(getLinkFile(), new LinkConditions(true, true, spec.getLinkMbps(), 0));
     JsonFiles.writeJson(
@@ -105,6 +113,7 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
     values.put("link.servers", joinAddresses(Site.REMOTE, "", Node::getProxiedLinkPort));
     values.put("api.source", joinAddresses(Site.SOURCE, "http://", Node::port));
     values.put("api.remote", joinAddresses(Site.REMOTE, "http://", Node::port));
+    values.put("repository.key-file", getKeyFile().toString());
     values.put("log.cap", "10GB");
     values.put("capture.interval", "500ms");
     values.put("log.seal-interval", "2s");

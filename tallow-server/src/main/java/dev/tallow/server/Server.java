@@ -9,11 +9,10 @@ import dev.tallow.core.store.Storage;
 import dev.tallow.core.work.Ownership;
 import dev.tallow.core.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
-import dev.tallow.hbase.store.ObjectStores;
+import dev.tallow.hbase.store.RepositoryStore;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
 import dev.tallow.server.api.ServerApi;
 import dev.tallow.server.chain.ChainService;
-import dev.tallow.storage.Storages;
 import dev.tallow.storage.config.SettingsFile;
 import java.io.Closeable;
 import java.io.IOException;
@@ -44,9 +43,7 @@ public final class Server implements Closeable {
     Settings settings = file.get();
     InstantSource clock = InstantSource.system();
     HBaseSite site = resources.register(HBaseSite.load(settings, SiteSettings.REMOTE_HBASE_CONFIG));
-    Storage storage =
-        Storages.open(
-            ObjectStores.open(settings.get(SiteSettings.REPOSITORY), site.getConfiguration()));
+    Storage storage = RepositoryStore.open(settings, site.getConfiguration()).storage();
     Ownership ownership =
         resources.register(new ZooKeeperOwnership(site.getZooKeeperQuorum(), "servers", settings));
     TaskRunner tasks = resources.register(new TaskRunner());

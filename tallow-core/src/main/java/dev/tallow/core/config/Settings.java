@@ -26,6 +26,7 @@ public final class Settings {
           LinkSettings.class,
           FullSettings.class,
           CatalogSettings.class,
+          RepositorySettings.class,
           RestoreSettings.class,
           StandbySettings.class,
           ApiSettings.class);

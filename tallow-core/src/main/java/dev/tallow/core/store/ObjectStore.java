@@ -1,6 +1,8 @@
 package dev.tallow.core.store;
 
+import java.io.EOFException;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -22,8 +24,28 @@ public interface ObjectStore {
   /** Reads a whole object, or throws {@link java.io.FileNotFoundException}. */
   byte[] read(String name) throws IOException;
 
-  /** Reads exactly {@code length} bytes, or throws {@link java.io.EOFException}. */
-  byte[] read(String name, long offset, int length) throws IOException;
+  /** Reads exactly {@code length} bytes, or throws {@link EOFException}. */
+  default byte[] read(String name, long offset, int length) throws IOException {
+    byte[] content = readUpTo(name, offset, length);
+    if (content.length < length) {
+      throw new EOFException(
+          "object %s ends before offset=%d + length=%d".formatted(name, offset, length));
+    }
+    return content;
+  }
+
+  /** Reads {@code maxLength} bytes, or fewer if the object ends first. */
+  default byte[] readUpTo(String name, long offset, int maxLength) throws IOException {
+    return slice(read(name), offset, maxLength);
+  }
+
+  /** Returns the bytes of a range that {@code content} has, which may be {@code content} itself. */
+  static byte[] slice(byte[] content, long offset, int maxLength) {
+    int end = (int) Math.min(content.length, offset + maxLength);
+    return offset == 0 && end == content.length
+        ? content
+        : Arrays.copyOfRange(content, (int) Math.min(offset, end), end);
+  }
 
   /** Lists the direct children of {@code directory} by name; empty if it does not exist. */
   List<Entry> list(String directory) throws IOException;

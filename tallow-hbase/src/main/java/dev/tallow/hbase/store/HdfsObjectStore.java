@@ -18,6 +18,7 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.client.HdfsClientConfigKeys;
+import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 
 /** Objects as HDFS files. A create takes four NameNode calls, and a read or a listing one. */
 final class HdfsObjectStore extends StagedObjectStore {
@@ -96,9 +97,10 @@ final class HdfsObjectStore extends StagedObjectStore {
   }
 
   @Override
-  public byte[] read(String name, long offset, int length) throws IOException {
+  public byte[] readUpTo(String name, long offset, int maxLength) throws IOException {
     try (FSDataInputStream input = fileSystem.open(resolve(name))) {
-      byte[] content = new byte[length];
+      long size = ((HdfsDataInputStream) input).getVisibleLength();
+      byte[] content = new byte[(int) Math.max(0, Math.min(maxLength, size - offset))];
       input.readFully(offset, content);
       return content;
     }

@@ -24,6 +24,8 @@ public final class ObjectStores {
       }
     }
     throw new ConfigException(
-        "storage URI '" + uri + "' must be hdfs://NAMENODE/DIRECTORY or file:///DIRECTORY");
+        "storage URI '"
+            + uri
+            + "' must be hdfs://NAMENODE/DIRECTORY or file:///DIRECTORY; a repository may also be s3://BUCKET/PREFIX");
   }
 }

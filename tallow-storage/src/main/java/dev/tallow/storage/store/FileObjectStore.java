@@ -93,13 +93,13 @@ public final class FileObjectStore extends StagedObjectStore {
   }
 
   @Override
-  public byte[] read(String name, long offset, int length) throws IOException {
+  public byte[] readUpTo(String name, long offset, int maxLength) throws IOException {
     try (FileChannel channel = FileChannel.open(resolve(name))) {
-      ByteBuffer buffer = ByteBuffer.allocate(length);
+      ByteBuffer buffer =
+          ByteBuffer.allocate((int) Math.max(0, Math.min(maxLength, channel.size() - offset)));
       while (buffer.hasRemaining()) {
         if (channel.read(buffer, offset + buffer.position()) < 0) {
-          throw new EOFException(
-              "object %s ends before offset=%d + length=%d".formatted(name, offset, length));
+          throw new EOFException("object " + name + " was truncated while it was read");
         }
       }
       return buffer.array();

@@ -1,4 +1,4 @@
-package dev.tallow.core.store;
+package dev.tallow.core.image;
 
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
@@ -7,13 +7,14 @@ import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.model.Segment;
 import dev.tallow.core.model.TimedOperation;
+import dev.tallow.core.store.ObjectStore;
+import dev.tallow.core.store.RunFormat;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Merges consecutive segments into one, whose parts have disjoint key ranges. Keeps every cell. */
 public final class SegmentMerger {
@@ -40,8 +41,12 @@ public final class SegmentMerger {
       throws IOException {
     List<ObjectRef> parts = new ArrayList<>();
     RunFormat.Writer writer = format.newWriter(effort);
-    for (Map.Entry<String, List<RunMerge.Input>> table : listInputsByTable(segments).entrySet()) {
-      try (CellCursor cells = new RunMerge(table.getValue())) {
+    for (Map.Entry<String, List<SortedRun.Piece>> table : listPiecesByTable(segments).entrySet()) {
+      try (CellCursor cells =
+          CellCursors.merge(
+              SortedRun.arrange(table.getValue()).stream()
+                  .map(run -> run.read(KeyRange.ALL))
+                  .toList())) {
         for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
           writer.append(table.getKey(), cell);
           if (writer.getRawBytes() >= maxPartBytes) {
@@ -60,25 +65,21 @@ public final class SegmentMerger {
         segments.get(0).from(), segments.get(segments.size() - 1).to(), parts, operations, null);
   }
 
-  private Map<String, List<RunMerge.Input>> listInputsByTable(List<Segment> segments)
+  private Map<String, List<SortedRun.Piece>> listPiecesByTable(List<Segment> segments)
       throws IOException {
-    Map<String, List<RunMerge.Input>> inputs = new TreeMap<>();
+    Map<String, List<SortedRun.Piece>> inputs = new TreeMap<>();
     for (Segment segment : segments) {
       for (ObjectRef part : segment.parts()) {
         RunFormat.Reader reader = format.open(store, directory, part);
-        Set<String> tables = new HashSet<>();
-        for (RunFormat.Block block : reader.getBlocks()) {
-          if (tables.add(block.table())) {
-            RunMerge.Opener opener =
-                () ->
-                    CellCursors.filter(
-                        reader.read(block.table(), KeyRange.ALL),
-                        cell -> cell.commitTime() > segment.from());
-            inputs
-                .computeIfAbsent(block.table(), table -> new ArrayList<>())
-                .add(new RunMerge.Input(block.firstRow(), opener));
-          }
-        }
+        reader.getBlocks().stream()
+            .collect(Collectors.groupingBy(RunFormat.Block::table))
+            .forEach(
+                (table, blocks) ->
+                    inputs
+                        .computeIfAbsent(table, key -> new ArrayList<>())
+                        .add(
+                            new LogIndex.Part(reader, blocks, segment.from(), segment.to())
+                                .toPiece()));
       }
     }
     return inputs;

@@ -1,0 +1,39 @@
+package dev.tallow.hbase.store;
+
+import dev.tallow.core.config.ConfigException;
+import dev.tallow.core.config.RepositorySettings;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.config.SiteSettings;
+import dev.tallow.core.store.ObjectStore;
+import dev.tallow.core.store.Storage;
+import dev.tallow.storage.Storages;
+import dev.tallow.storage.crypto.EncryptedObjectStore;
+import dev.tallow.storage.crypto.KeyRing;
+import dev.tallow.storage.crypto.MasterKeys;
+import dev.tallow.storage.store.S3ObjectStore;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import org.apache.hadoop.conf.Configuration;
+
+/**
+ * The repository that a configuration names.
+ *
+ * @param storage encrypts what it writes
+ */
+public record RepositoryStore(Storage storage, KeyRing keys) {
+
+  /** Opens the repository, or throws {@link ConfigException} if its key file is unusable. */
+  public static RepositoryStore open(Settings settings, Configuration configuration)
+      throws IOException {
+    Path keyFile = Path.of(settings.get(RepositorySettings.KEY_FILE));
+    MasterKeys.read(keyFile);
+    URI uri = settings.get(SiteSettings.REPOSITORY);
+    ObjectStore store =
+        "s3".equalsIgnoreCase(uri.getScheme()) && uri.getAuthority() != null
+            ? new S3ObjectStore(uri, settings)
+            : ObjectStores.open(uri, configuration);
+    KeyRing keys = new KeyRing(store, () -> MasterKeys.read(keyFile));
+    return new RepositoryStore(Storages.open(new EncryptedObjectStore(store, keys)), keys);
+  }
+}

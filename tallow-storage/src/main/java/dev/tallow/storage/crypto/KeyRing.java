@@ -1,0 +1,149 @@
+package dev.tallow.storage.crypto;
+
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.store.CachedValue;
+import dev.tallow.core.store.ObjectStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/**
+ * One data key per tenant, and one for the objects that tenants share. Each is stored in the
+ * repository, wrapped by a master key, in two copies so that one damaged object loses nothing.
+ */
+public final class KeyRing {
+  static final String SHARED_SCOPE = "shared";
+  private static final String DIRECTORY = "keys";
+  private static final int COPY_COUNT = 2;
+  private static final Duration CACHE_AGE = Duration.ofSeconds(30);
+
+  private final ObjectStore store;
+  private final Supplier<MasterKeys> masterKeys;
+  private final Map<String, CachedValue<Optional<byte[]>>> keys = new ConcurrentHashMap<>();
+
+  /** Reads {@code masterKeys} again whenever a key is loaded, so they rotate without a restart. */
+  public KeyRing(ObjectStore store, Supplier<MasterKeys> masterKeys) {
+    this.store = store;
+    this.masterKeys = masterKeys;
+  }
+
+  /** Returns the scope's key; empty if it has none or was erased. */
+  Optional<byte[]> findKey(String scope) throws IOException {
+    CachedValue<Optional<byte[]>> cached =
+        keys.computeIfAbsent(
+            scope,
+            name -> new CachedValue<>(InstantSource.system(), CACHE_AGE, () -> loadKey(name)));
+    Optional<byte[]> key = cached.get();
+    return key.isPresent() ? key : cached.refresh();
+  }
+
+  /** Drops the cached key, and returns whether the stored one differs from {@code key}. */
+  boolean hasKeyChanged(String scope, byte[] key) throws IOException {
+    keys.remove(scope);
+    return findKey(scope).filter(stored -> !Arrays.equals(stored, key)).isPresent();
+  }
+
+  byte[] getOrCreateKey(String scope) throws IOException {
+    Optional<byte[]> existing = findKey(scope);
+    if (existing.isPresent()) {
+      return existing.get();
+    }
+    if (!scope.equals(SHARED_SCOPE)) {
+      // Proves that this process has the master key that the other processes use.
+      getOrCreateKey(SHARED_SCOPE);
+    }
+    // Copy 0 elects the key. A stale creator loses to the copies with greater indexes.
+    store.create(formatName(scope, 0), masterKeys.get().wrap(MasterKeys.newKey(), scope));
+    byte[] key =
+        findKey(scope).orElseThrow(() -> new IOException("the key of " + scope + " was erased"));
+    store.create(formatName(scope, 1), masterKeys.get().wrap(key, scope));
+    return key;
+  }
+
+  /** Lists the scopes whose key the master keys cannot unwrap. */
+  public List<String> listUnreadableScopes() throws IOException {
+    List<String> scopes = new ArrayList<>();
+    for (ObjectStore.Entry scope : store.list(DIRECTORY)) {
+      List<ObjectStore.Entry> copies = listCopies(scope.name());
+      if (!copies.isEmpty() && unwrapNewest(scope.name(), copies).isEmpty()) {
+        scopes.add(scope.name());
+      }
+    }
+    return scopes;
+  }
+
+  /**
+   * Wraps every key with the first master key, then deletes the older copies. Returns the count.
+   */
+  public int rewrapKeys() throws IOException {
+    int keyCount = 0;
+    for (ObjectStore.Entry entry : store.list(DIRECTORY)) {
+      String scope = entry.name();
+      List<ObjectStore.Entry> copies = listCopies(scope);
+      Optional<byte[]> key = loadKey(scope);
+      if (key.isPresent()) {
+        int newestIndex = Integer.parseInt(copies.get(copies.size() - 1).name());
+        for (int copy = 1; copy <= COPY_COUNT; copy++) {
+          if (!store.create(
+              formatName(scope, newestIndex + copy), masterKeys.get().wrap(key.get(), scope))) {
+            throw new IOException(
+                "another process is wrapping the key of " + scope + "; try again");
+          }
+        }
+        for (ObjectStore.Entry copy : copies) {
+          store.delete(DIRECTORY + "/" + scope + "/" + copy.name());
+        }
+        keyCount++;
+      }
+    }
+    return keyCount;
+  }
+
+  /** Deletes a tenant's key, which makes every object that it encrypted unreadable. */
+  public void eraseKey(TenantId tenant) throws IOException {
+    store.delete(DIRECTORY + "/" + tenant);
+    keys.remove(tenant.toString());
+  }
+
+  private Optional<byte[]> loadKey(String scope) throws IOException {
+    List<ObjectStore.Entry> copies = listCopies(scope);
+    Optional<byte[]> key = unwrapNewest(scope, copies);
+    if (key.isEmpty() && !copies.isEmpty()) {
+      throw new IOException(
+          "no master key in repository.key-file unwraps the key of "
+              + scope
+              + "; add the repository's keys with 'tallow keys import'");
+    }
+    return key;
+  }
+
+  private Optional<byte[]> unwrapNewest(String scope, List<ObjectStore.Entry> copies)
+      throws IOException {
+    for (int index = copies.size() - 1; index >= 0; index--) {
+      Optional<byte[]> key =
+          masterKeys
+              .get()
+              .unwrap(store.read(DIRECTORY + "/" + scope + "/" + copies.get(index).name()), scope);
+      if (key.isPresent()) {
+        return key;
+      }
+    }
+    return Optional.empty();
+  }
+
+  private List<ObjectStore.Entry> listCopies(String scope) throws IOException {
+    return store.list(DIRECTORY + "/" + scope);
+  }
+
+  private static String formatName(String scope, int index) {
+    return String.format(Locale.ROOT, "%s/%s/%06d", DIRECTORY, scope, index);
+  }
+}

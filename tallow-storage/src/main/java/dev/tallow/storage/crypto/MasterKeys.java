@@ -1,0 +1,124 @@
+package dev.tallow.storage.crypto;
+
+import com.google.crypto.tink.subtle.AesGcmJce;
+import dev.tallow.core.config.ConfigException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The keys that wrap the tenants' keys. The first wraps, and all of them unwrap. Their file is a
+ * version line followed by one Base64 key per line.
+ */
+public final class MasterKeys {
+  static final int KEY_BYTES = 32;
+  private static final String VERSION_LINE = "tallow-master-keys 1";
+
+  private final List<String> encodedKeys;
+
+  private MasterKeys(List<String> encodedKeys) {
+    this.encodedKeys = encodedKeys;
+  }
+
+  public static MasterKeys generate() {
+    return new MasterKeys(List.of(Base64.getEncoder().encodeToString(newKey())));
+  }
+
+  static byte[] newKey() {
+    return com.google.crypto.tink.subtle.Random.randBytes(KEY_BYTES);
+  }
+
+  /** Reads a key file, or throws {@link ConfigException}. */
+  public static MasterKeys read(Path file) {
+    List<String> lines;
+    try {
+      lines =
+          Files.readString(file)
+              .replace("\uFEFF", "")
+              .lines()
+              .map(String::strip)
+              .filter(line -> !line.isEmpty())
+              .toList();
+    } catch (IOException e) {
+      throw new ConfigException(
+          "cannot read key file "
+              + file
+              + " ("
+              + e.getClass().getSimpleName()
+              + "); restore it with 'tallow keys import'");
+    }
+    if (lines.size() < 2
+        || !lines.get(0).equals(VERSION_LINE)
+        || !lines.stream().skip(1).allMatch(line -> line.matches("[A-Za-z0-9+/]{43}="))) {
+      throw new ConfigException(
+          "key file "
+              + file
+              + " must hold the line '"
+              + VERSION_LINE
+              + "' and then 256-bit Base64 keys");
+    }
+    return new MasterKeys(lines.subList(1, lines.size()));
+  }
+
+  /** Replaces {@code file} atomically and durably. Only its owner can read it. */
+  public void write(Path file) throws IOException {
+    Path staged =
+        Files.createTempFile(
+            file.toAbsolutePath().getParent(),
+            ".keys",
+            null,
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.writeString(
+        staged,
+        VERSION_LINE + "\n" + String.join("\n", encodedKeys) + "\n",
+        StandardOpenOption.SYNC);
+    Files.move(staged, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Returns these keys followed by those of {@code other} that are not among them. */
+  public MasterKeys concat(MasterKeys other) {
+    return new MasterKeys(
+        Stream.concat(encodedKeys.stream(), other.encodedKeys.stream()).distinct().toList());
+  }
+
+  public MasterKeys retainFirst() {
+    return new MasterKeys(encodedKeys.subList(0, 1));
+  }
+
+  public int getKeyCount() {
+    return encodedKeys.size();
+  }
+
+  byte[] wrap(byte[] key, String scope) throws IOException {
+    try {
+      return new AesGcmJce(Base64.getDecoder().decode(encodedKeys.get(0)))
+          .encrypt(key, scope.getBytes(StandardCharsets.UTF_8));
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot wrap the key of " + scope, e);
+    }
+  }
+
+  /** Returns empty if {@code wrapped} is damaged or none of these keys wrapped it. */
+  Optional<byte[]> unwrap(byte[] wrapped, String scope) {
+    return encodedKeys.stream().flatMap(key -> unwrap(key, wrapped, scope).stream()).findFirst();
+  }
+
+  private static Optional<byte[]> unwrap(String encodedKey, byte[] wrapped, String scope) {
+    try {
+      return Optional.of(
+          new AesGcmJce(Base64.getDecoder().decode(encodedKey))
+              .decrypt(wrapped, scope.getBytes(StandardCharsets.UTF_8)));
+    } catch (GeneralSecurityException e) {
+      return Optional.empty();
+    }
+  }
+}

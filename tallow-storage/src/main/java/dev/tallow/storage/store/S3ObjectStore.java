@@ -1,0 +1,214 @@
+package dev.tallow.storage.store;
+
+import dev.tallow.core.config.ConfigException;
+import dev.tallow.core.config.RepositorySettings;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.store.ObjectStore;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/** Objects in an S3 bucket. Create-if-absent is a PUT with {@code If-None-Match: *}. */
+public final class S3ObjectStore implements ObjectStore {
+  private static final int PRECONDITION_FAILED = 412;
+  private static final int RANGE_NOT_SATISFIABLE = 416;
+
+  private final S3Client client;
+  private final String bucket;
+  private final String prefix;
+
+  @FunctionalInterface
+  private interface Request<T> {
+    T send();
+  }
+
+  /** Opens {@code s3://BUCKET/PREFIX} with the configured credentials, region and endpoint only. */
+  public S3ObjectStore(URI uri, Settings settings) {
+    Path credentialsFile = Path.of(settings.get(RepositorySettings.S3_CREDENTIALS_FILE));
+    if (!Files.isReadable(credentialsFile)) {
+      throw new ConfigException(
+          RepositorySettings.S3_CREDENTIALS_FILE.key()
+              + " is "
+              + credentialsFile
+              + ", which is not readable");
+    }
+    ProfileFile credentials =
+        ProfileFile.builder().content(credentialsFile).type(ProfileFile.Type.CREDENTIALS).build();
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .httpClientBuilder(UrlConnectionHttpClient.builder())
+            .credentialsProvider(
+                ProfileCredentialsProvider.builder()
+                    .profileFile(credentials)
+                    .profileName("default")
+                    .build())
+            .region(Region.of(settings.get(RepositorySettings.S3_REGION)))
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
+    settings
+        .find(RepositorySettings.S3_ENDPOINT)
+        .ifPresent(endpoint -> builder.endpointOverride(endpoint).forcePathStyle(true));
+    client = builder.build();
+    bucket = uri.getAuthority();
+    prefix =
+        Stream.of(uri.getPath().split("/"))
+            .filter(component -> !component.isEmpty())
+            .map(component -> component + "/")
+            .collect(Collectors.joining());
+  }
+
+  @Override
+  public boolean create(String name, byte[] content) throws IOException {
+    return send(
+        name,
+        () -> {
+          try {
+            client.putObject(
+                request -> request.bucket(bucket).key(toKey(name)).ifNoneMatch("*"),
+                RequestBody.fromBytes(content));
+            return true;
+          } catch (S3Exception e) {
+            // After a retry, the object that exists may be the one that the first attempt wrote.
+            if (e.statusCode() == PRECONDITION_FAILED
+                && Objects.requireNonNullElse(e.numAttempts(), 1) <= 1) {
+              return false;
+            }
+            throw e;
+          }
+        });
+  }
+
+  @Override
+  public void replace(String name, byte[] content) throws IOException {
+    send(
+        name,
+        () ->
+            client.putObject(
+                request -> request.bucket(bucket).key(toKey(name)),
+                RequestBody.fromBytes(content)));
+  }
+
+  @Override
+  public byte[] read(String name) throws IOException {
+    return send(
+        name,
+        () ->
+            client
+                .getObjectAsBytes(request -> request.bucket(bucket).key(toKey(name)))
+                .asByteArrayUnsafe());
+  }
+
+  @Override
+  public byte[] readUpTo(String name, long offset, int maxLength) throws IOException {
+    String range = "bytes=" + offset + "-" + (offset + Math.max(maxLength, 1) - 1);
+    return send(
+        name,
+        () -> {
+          try {
+            return ObjectStore.slice(
+                client
+                    .getObjectAsBytes(
+                        request -> request.bucket(bucket).key(toKey(name)).range(range))
+                    .asByteArrayUnsafe(),
+                0,
+                maxLength);
+          } catch (S3Exception e) {
+            if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
+              return new byte[0];
+            }
+            throw e;
+          }
+        });
+  }
+
+  @Override
+  public List<Entry> list(String directory) throws IOException {
+    String keyPrefix = directory.isEmpty() ? prefix : toKey(directory) + "/";
+    return send(
+        directory,
+        () -> {
+          List<Entry> entries = new ArrayList<>();
+          for (ListObjectsV2Response page :
+              client.listObjectsV2Paginator(
+                  request -> request.bucket(bucket).prefix(keyPrefix).delimiter("/"))) {
+            page.commonPrefixes()
+                .forEach(
+                    child ->
+                        entries.add(
+                            new Entry(
+                                child
+                                    .prefix()
+                                    .substring(keyPrefix.length(), child.prefix().length() - 1),
+                                true,
+                                0,
+                                0)));
+            page.contents().stream()
+                .filter(object -> !object.key().equals(keyPrefix))
+                .forEach(
+                    object ->
+                        entries.add(
+                            new Entry(
+                                object.key().substring(keyPrefix.length()),
+                                false,
+                                object.size(),
+                                object.lastModified().toEpochMilli())));
+          }
+          entries.sort(Comparator.comparing(Entry::name));
+          return entries;
+        });
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    send(
+        name,
+        () -> {
+          for (S3Object object :
+              client
+                  .listObjectsV2Paginator(
+                      request -> request.bucket(bucket).prefix(toKey(name) + "/"))
+                  .contents()) {
+            client.deleteObject(request -> request.bucket(bucket).key(object.key()));
+          }
+          return client.deleteObject(request -> request.bucket(bucket).key(toKey(name)));
+        });
+  }
+
+  private String toKey(String name) {
+    return prefix + StagedObjectStore.checkName(name).replaceAll("/$", "");
+  }
+
+  private <T> T send(String name, Request<T> request) throws IOException {
+    try {
+      return request.send();
+    } catch (NoSuchKeyException e) {
+      throw new FileNotFoundException(
+          "object s3://" + bucket + "/" + prefix + name + " does not exist");
+    } catch (SdkException e) {
+      throw new IOException(
+          "a request for s3://" + bucket + "/" + prefix + name + " failed: " + e.getMessage(), e);
+    }
+  }
+}
