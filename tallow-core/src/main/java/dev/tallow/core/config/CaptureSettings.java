@@ -15,5 +15,11 @@ public final class CaptureSettings {
       Setting.ofDuration(
           "log.seal-interval", "12s", "age at which a tenant's captured writes become a segment");
 
+  public static final Setting<Duration> STALL_TIMEOUT =
+      Setting.ofDuration(
+          "capture.stall-timeout",
+          "1m",
+          "how long a tenant that cannot be sealed may fill a capture shard before it gets a gap");
+
   private CaptureSettings() {}
 }

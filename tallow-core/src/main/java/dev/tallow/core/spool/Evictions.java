@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Builds the changes that turn a tenant's log into a reported gap. */
-final class Evictions {
+public final class Evictions {
   private Evictions() {}
 
   /** Replaces the queue by gaps and starts discarding. The events precede any deletion. */
@@ -54,7 +54,8 @@ final class Evictions {
   }
 
   /** Covers {@code (from, to]} with a gap. A drop survives, because it ends the tenant id. */
-  static List<Segment> listGapSegments(long from, long to, Gap gap, boolean namespaceDropped) {
+  public static List<Segment> listGapSegments(
+      long from, long to, Gap gap, boolean namespaceDropped) {
     if (!namespaceDropped) {
       return List.of(Segment.ofGap(from, to, gap));
     }

@@ -115,6 +115,11 @@ public final class TenantQueue implements TenantSpool {
   }
 
   @Override
+  public void deleteParts(List<ObjectRef> parts) throws IOException {
+    commitParts(parts, state -> List.of());
+  }
+
+  @Override
   public boolean append(Segment segment) throws IOException {
     return commitParts(
         segment.parts(),

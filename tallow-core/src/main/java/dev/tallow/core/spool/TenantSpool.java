@@ -6,6 +6,7 @@ import dev.tallow.core.model.Segment;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.store.RunFormat;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -29,6 +30,9 @@ public interface TenantSpool {
    *     the range to {@link #discard}.
    */
   boolean storePart(RunFormat.Encoded part) throws IOException;
+
+  /** Deletes stored parts that will not be appended. */
+  void deleteParts(List<ObjectRef> parts) throws IOException;
 
   /**
    * Appends a segment whose parts are stored. A segment that ends with {@link

@@ -1,0 +1,141 @@
+package dev.tallow.agent.capture;
+
+import com.google.common.collect.Comparators;
+import dev.tallow.agent.AgentContext;
+import dev.tallow.core.capture.CaptureClock;
+import dev.tallow.core.capture.CaptureStatus;
+import dev.tallow.core.capture.Progress;
+import dev.tallow.core.capture.Shard;
+import dev.tallow.core.capture.ShardCapture;
+import dev.tallow.core.capture.Shards;
+import dev.tallow.core.capture.WalSource;
+import dev.tallow.core.config.CaptureSettings;
+import dev.tallow.core.sequence.BatchCollector;
+import dev.tallow.core.sequence.Sequencer;
+import dev.tallow.core.work.TaskRunner;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+
+/** Runs this agent's share of WAL capture and sequencing. */
+public final class CaptureService implements CaptureClock {
+  private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(500);
+  private static final int SEALER_THREADS = 8;
+  private static final int ENCODER_THREADS = 4;
+  private static final int SOURCE_THREADS = 128;
+
+  private final AgentContext context;
+  private final Shards shards;
+  private final Sequencer sequencer;
+
+  private CaptureService(AgentContext context, WalSource source) throws IOException {
+    this.context = context;
+    this.shards = Shards.open(context.storage(), context.settings());
+    this.sequencer =
+        new Sequencer(
+            context.storage(),
+            shards,
+            context.spool(),
+            source,
+            context.settings(),
+            context.ownership(),
+            context.clock(),
+            createEncoders(context.tasks()));
+  }
+
+  /** Starts the tasks, which stop with the context's {@link TaskRunner}. */
+  public static CaptureService start(AgentContext context, WalSource source) throws IOException {
+    CaptureService service = new CaptureService(context, source);
+    TaskRunner tasks = context.tasks();
+    Executor sourceCalls = tasks.newExecutor("wal-source", SOURCE_THREADS);
+    service.shards.listShards().forEach(shard -> service.startShard(shard, source, sourceCalls));
+    tasks.repeat("namespace-listing", service::getInterval, service.sequencer::refreshNamespaces);
+    tasks.repeatForEach(
+        "sequencer",
+        () -> Comparators.min(service.getInterval().dividedBy(2), MAX_POLL_INTERVAL),
+        SEALER_THREADS,
+        service.sequencer::listTenantsToSeal,
+        service.sequencer::runOnce);
+    return service;
+  }
+
+  private void startShard(Shard shard, WalSource source, Executor sourceCalls) {
+    ShardCapture capture =
+        new ShardCapture(shards, shard, source, context.ownership(), context.clock(), sourceCalls);
+    BatchCollector collector =
+        new BatchCollector(
+            shards,
+            shard,
+            context.storage().objects(),
+            context.spool(),
+            source,
+            context.settings(),
+            context.clock());
+    context
+        .tasks()
+        .repeat(
+            "capture-" + shard.getIndex(),
+            this::getInterval,
+            () -> {
+              boolean backlogged = true;
+              while (backlogged && shards.listOwnedShards(context.ownership()).contains(shard)) {
+                try {
+                  backlogged = capture.runOnce();
+                } finally {
+                  collector.runOnce();
+                }
+              }
+            });
+  }
+
+  /** Returns an executor that runs a task on the calling thread when all its threads are busy. */
+  private static Executor createEncoders(TaskRunner tasks) {
+    Executor threads = tasks.newExecutor("segment-encoder", ENCODER_THREADS);
+    Semaphore idleThreads = new Semaphore(ENCODER_THREADS);
+    return task -> {
+      if (!idleThreads.tryAcquire()) {
+        task.run();
+        return;
+      }
+      threads.execute(
+          () -> {
+            try {
+              task.run();
+            } finally {
+              idleThreads.release();
+            }
+          });
+    };
+  }
+
+  private Duration getInterval() {
+    return context.settings().get().get(CaptureSettings.INTERVAL);
+  }
+
+  /** Returns cluster-wide figures, up to a second old. */
+  public CaptureStatus getStatus() {
+    return shards.getView().getStatus();
+  }
+
+  /** Returns the tenant's resolved time and the server that delays it, up to a second old. */
+  public Progress getProgress(String tenant) {
+    return shards.getView().getProgress(tenant);
+  }
+
+  /** Seals the tenant's acknowledged changes without waiting for the seal interval. */
+  public void requestSeal(String tenant) throws IOException {
+    sequencer.requestSeal(tenant);
+  }
+
+  @Override
+  public OptionalLong getResolvedTime(String tenant) throws IOException {
+    return sequencer.getResolvedTime(tenant);
+  }
+
+  @Override
+  public Barrier startBarrier(String tenant) throws IOException {
+    return sequencer.startBarrier(tenant);
+  }
+}

@@ -1,0 +1,221 @@
+package dev.tallow.core.capture;
+
+import com.google.common.collect.Sets;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Derives a shard's next state from one round of samples and reads. */
+final class CapturePass {
+  private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
+
+  private final ShardState base;
+  private final WalSource source;
+  private final ServerCalls calls;
+  private final ShardBudget budget;
+  private final long usedBytes;
+  private final long sampleTime;
+  private final BatchBuilder batch;
+  private final Map<StreamId, StreamRead> reads = new HashMap<>();
+  private Map<String, WalSource.Sample> samples = Map.of();
+  private long latestTime;
+
+  private record StreamId(String server, String stream) {
+    @Override
+    public String toString() {
+      return stream + " of " + server;
+    }
+  }
+
+  CapturePass(
+      ShardState base,
+      WalSource source,
+      ServerCalls calls,
+      ShardBudget budget,
+      long usedBytes,
+      long sampleTime) {
+    this.base = base;
+    this.source = source;
+    this.calls = calls;
+    this.budget = budget;
+    this.usedBytes = usedBytes;
+    this.sampleTime = sampleTime;
+    this.batch = new BatchBuilder(base, budget, budget.getCaptureBytes() - usedBytes);
+  }
+
+  /** Samples and reads {@code servers}, which were listed after the sample time was taken. */
+  void read(List<String> servers, InstantSource clock) throws InterruptedException {
+    List<String> unfinished =
+        servers.stream().filter(server -> !base.getServer(server).finished()).toList();
+    samples = calls.callEach("sample", unfinished, SAMPLE_TIMEOUT, source::sample);
+    latestTime = Math.max(sampleTime, clock.millis());
+    List<StreamId> streams = selectStreams();
+    long maxBytes = Math.max(1, budget.batchBytes() / Math.max(1, streams.size()));
+    calls
+        .callEach("read", streams, READ_TIMEOUT, stream -> readStream(stream, maxBytes))
+        .forEach(
+            (stream, read) -> {
+              if (batch.tryAdd(read)) {
+                reads.put(stream, read);
+              }
+            });
+  }
+
+  /**
+   * Lists the streams with unread entries, the most delayed first. What a stream reads ahead of
+   * another cannot be sealed yet, so once that fills the shard, only the most delayed one goes on.
+   */
+  private List<StreamId> selectStreams() {
+    List<StreamId> streams = new ArrayList<>();
+    samples.forEach(
+        (server, sample) ->
+            new TreeSet<>(sample.ends().keySet())
+                .stream()
+                    .map(stream -> new StreamId(server, stream))
+                    .filter(stream -> !isAtEnd(stream))
+                    .forEach(streams::add));
+    streams.sort(Comparator.comparingLong(stream -> getCursor(stream).nextTime()));
+    if (usedBytes > budget.getPinnedBytes() && !streams.isEmpty()) {
+      streams.subList(1, streams.size()).removeIf(stream -> getCursor(stream).backlogged());
+    }
+    return streams;
+  }
+
+  private StreamRead readStream(StreamId stream, long maxBytes) throws IOException {
+    ServerCursor.StreamCursor cursor = getCursor(stream);
+    // A compressed WAL, or a large last entry, can yield more than a batch holds.
+    for (long limit = maxBytes; ; limit = Math.max(1, limit / 8)) {
+      WalSource.Read read =
+          source.read(stream.server(), stream.stream(), cursor.position(), getEnd(stream), limit);
+      StreamRead result = new StreamRead(base, stream.server(), cursor, latestTime, read);
+      if (result.getEncodedBytes() <= budget.batchBytes() * 3 / 2 || limit == 1) {
+        return result;
+      }
+    }
+  }
+
+  /** Stores the batch and returns the change that commits it. */
+  ShardChange.Capture finish(List<String> servers, Shard shard, List<String> members)
+      throws IOException, InterruptedException {
+    Map<String, ServerCursor> cursors = new TreeMap<>(base.servers());
+    cursors.entrySet().removeIf(entry -> entry.getValue().finished());
+    for (String server : servers) {
+      WalSource.Sample sample = samples.get(server);
+      cursors.put(server, sample == null ? base.getServer(server) : advanceServer(server, sample));
+    }
+    Map<String, Map<String, ShardState.Mark>> marks = new TreeMap<>();
+    long walBytes = 0;
+    for (Map.Entry<StreamId, StreamRead> read : reads.entrySet()) {
+      marks
+          .computeIfAbsent(read.getKey().server(), server -> new HashMap<>())
+          .putAll(read.getValue().getMarks());
+      walBytes += read.getValue().getWalBytes();
+    }
+    Map<String, Progress> delays = new TreeMap<>();
+    Progress progress = resolve(servers, cursors, delays);
+    List<Slice> slices = batch.store(shard, members);
+    return new ShardChange.Capture(sampleTime, progress, delays, cursors, marks, slices, walBytes);
+  }
+
+  private ServerCursor advanceServer(String server, WalSource.Sample sample) {
+    ServerCursor previous = base.getServer(server);
+    Map<String, ServerCursor.StreamCursor> streams = new TreeMap<>(previous.streams());
+    List<WalSource.Loss> losses = new ArrayList<>();
+    Set<String> lossIds = new TreeSet<>(previous.lossIds());
+    sample.losses().stream().filter(loss -> lossIds.add(loss.id())).forEach(losses::add);
+    Progress progress = getCompleteProgress();
+    for (String name : new TreeSet<>(sample.ends().keySet())) {
+      StreamId stream = new StreamId(server, name);
+      ServerCursor.StreamCursor cursor = getCursor(stream);
+      StreamRead read = reads.get(stream);
+      if (read != null) {
+        cursor = read.getCursor(sampleTime);
+        losses.addAll(read.listLosses());
+      } else if (isAtEnd(stream)) {
+        long nextTime = Math.max(cursor.nextTime(), sampleTime + 1);
+        cursor = new ServerCursor.StreamCursor(cursor.position(), nextTime, false);
+      } else {
+        cursor = new ServerCursor.StreamCursor(cursor.position(), cursor.nextTime(), true);
+      }
+      streams.put(name, cursor);
+      if (cursor.backlogged()) {
+        progress = progress.limitTo(new Progress(cursor.nextTime() - 1, 0, server));
+      }
+    }
+    losses.forEach(loss -> batch.addLoss(loss, latestTime));
+    boolean finished =
+        sample.finished() && progress.blockingServer() == null && sample.heldTenants().isEmpty();
+    Set<String> heldTenants = new TreeSet<>(sample.heldTenants());
+    if (progress.blockingServer() != null) {
+      // The entry that ends a hold may still be unread.
+      heldTenants.addAll(previous.heldTenants());
+    }
+    return new ServerCursor(
+        streams, progress.raiseTo(previous.progress()), heldTenants, lossIds, finished);
+  }
+
+  /** Fills {@code delays} and returns the progress of all other tenants. */
+  private Progress resolve(
+      List<String> servers, Map<String, ServerCursor> cursors, Map<String, Progress> delays)
+      throws InterruptedException {
+    Map<String, Progress> lagging = new TreeMap<>();
+    Map<String, Progress> limits = new HashMap<>();
+    for (String server : servers) {
+      ServerCursor cursor = Objects.requireNonNull(cursors.get(server));
+      if (!cursor.finished() && cursor.progress().pass() <= base.pass()) {
+        lagging.put(
+            server, new Progress(cursor.progress().time(), cursor.progress().pass(), server));
+      }
+      for (String tenant : cursor.heldTenants()) {
+        limits.merge(tenant, new Progress(0, 0, server), Progress::limitTo);
+      }
+    }
+    Map<String, Set<String>> tenantsByServer =
+        calls.callEach("list tenants on", lagging.keySet(), SAMPLE_TIMEOUT, source::listTenantsOn);
+    Progress common = getCompleteProgress();
+    for (Map.Entry<String, Progress> server : lagging.entrySet()) {
+      Set<String> tenants = tenantsByServer.get(server.getKey());
+      if (tenants == null) {
+        common = common.limitTo(server.getValue());
+      } else {
+        tenants.forEach(tenant -> limits.merge(tenant, server.getValue(), Progress::limitTo));
+      }
+    }
+    Progress result = common.raiseTo(base.progress());
+    for (String tenant : Sets.union(limits.keySet(), base.delays().keySet())) {
+      Progress progress =
+          common.limitTo(limits.getOrDefault(tenant, common)).raiseTo(base.getProgress(tenant));
+      if (!progress.equals(result)) {
+        delays.put(tenant, progress);
+      }
+    }
+    return result;
+  }
+
+  private Progress getCompleteProgress() {
+    return new Progress(sampleTime, base.pass() + 1, null);
+  }
+
+  private ServerCursor.StreamCursor getCursor(StreamId stream) {
+    return base.getServer(stream.server()).getStream(stream.stream());
+  }
+
+  private WalPosition getEnd(StreamId stream) {
+    WalSource.Sample sample = Objects.requireNonNull(samples.get(stream.server()));
+    return Objects.requireNonNull(sample.ends().get(stream.stream()));
+  }
+
+  private boolean isAtEnd(StreamId stream) {
+    return getCursor(stream).position().equals(getEnd(stream));
+  }
+}

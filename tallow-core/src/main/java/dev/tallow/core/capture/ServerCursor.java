@@ -1,0 +1,36 @@
+package dev.tallow.core.capture;
+
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * How far one server is captured.
+ *
+ * @param progress for the tenants on the server, apart from {@code heldTenants}
+ * @param lossIds the losses that are already recorded
+ * @param finished whether the server is dead and captured to its end
+ */
+public record ServerCursor(
+    Map<String, StreamCursor> streams,
+    Progress progress,
+    Set<String> heldTenants,
+    Set<String> lossIds,
+    boolean finished) {
+
+  static final ServerCursor NEW =
+      new ServerCursor(Map.of(), Progress.NONE, Set.of(), Set.of(), false);
+
+  /**
+   * How far one stream is captured.
+   *
+   * @param nextTime the least provisional time of the next entry
+   * @param backlogged whether the last read stopped before the sampled end
+   */
+  public record StreamCursor(WalPosition position, long nextTime, boolean backlogged) {
+    static final StreamCursor NEW = new StreamCursor(WalPosition.START, 0, false);
+  }
+
+  StreamCursor getStream(String stream) {
+    return streams.getOrDefault(stream, StreamCursor.NEW);
+  }
+}

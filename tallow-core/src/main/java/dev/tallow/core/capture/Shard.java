@@ -1,0 +1,88 @@
+package dev.tallow.core.capture;
+
+import com.google.common.primitives.Bytes;
+import dev.tallow.core.store.Checksums;
+import dev.tallow.core.store.CommitLog;
+import dev.tallow.core.store.ObjectStore;
+import dev.tallow.core.store.Storage;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** One capture shard's directory in the spool: its commit log and its batch objects. */
+public final class Shard {
+  private final int index;
+  private final ObjectStore objects;
+  private final CommitLog<ShardState, ShardChange> log;
+  private final String batchDirectory;
+
+  Shard(int index, Storage storage) {
+    String directory = Shards.DIRECTORY + "/shard-" + index;
+    this.index = index;
+    this.objects = storage.objects();
+    this.log = storage.logs().open(directory + "/log", new ShardMachine());
+    this.batchDirectory = directory + "/batches";
+  }
+
+  public int getIndex() {
+    return index;
+  }
+
+  public ShardState getState() throws IOException {
+    return log.getCached().state();
+  }
+
+  ShardState refresh() throws IOException {
+    return log.refresh().state();
+  }
+
+  /** Commits {@code change} unless another followed {@code base}; returns the newest state. */
+  public ShardState commit(ShardState base, ShardChange change) throws IOException {
+    return log.commit(state -> state.revision() == base.revision() ? List.of(change) : List.of())
+        .state();
+  }
+
+  /**
+   * Stores {@code contents} as one batch, which only the change that follows {@code base} may refer
+   * to, and returns their extents.
+   */
+  public List<Slice.Extent> writeBatch(ShardState base, List<byte[]> contents) throws IOException {
+    if (contents.isEmpty()) {
+      return List.of();
+    }
+    byte[] batch = Bytes.concat(contents.toArray(byte[][]::new));
+    // If the name exists, another attempt on this revision stored the same content.
+    String name =
+        batchDirectory + "/" + base.revision() + "-" + Long.toHexString(Checksums.compute(batch));
+    objects.create(name, batch);
+    List<Slice.Extent> extents = new ArrayList<>();
+    int offset = 0;
+    for (byte[] content : contents) {
+      extents.add(
+          new Slice.Extent(name, batch.length, offset, content.length, Checksums.compute(content)));
+      offset += content.length;
+    }
+    return extents;
+  }
+
+  /**
+   * Deletes the batches that no state from {@code state} on can refer to.
+   *
+   * @return the bytes that remain, uncommitted batches included
+   */
+  public long deleteUnusedBatches(ShardState state) throws IOException {
+    Set<String> referenced = state.getBatchSizes().keySet();
+    long usedBytes = 0;
+    for (ObjectStore.Entry entry : objects.list(batchDirectory)) {
+      String name = batchDirectory + "/" + entry.name();
+      long revision = Long.parseLong(entry.name().substring(0, entry.name().indexOf('-')));
+      if (revision < state.revision() && !referenced.contains(name)) {
+        objects.delete(name);
+      } else {
+        usedBytes += entry.size();
+      }
+    }
+    return usedBytes;
+  }
+}

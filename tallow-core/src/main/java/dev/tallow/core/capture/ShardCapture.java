@@ -1,0 +1,83 @@
+package dev.tallow.core.capture;
+
+import dev.tallow.core.work.Ownership;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+
+/**
+ * Moves the WAL entries of one shard's servers into batches. Any number of processes may run it for
+ * one shard, since a pass commits only on top of the state that it started from. Not thread-safe.
+ */
+public final class ShardCapture {
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Shards shards;
+  private final Shard shard;
+  private final WalSource source;
+  private final Ownership ownership;
+  private final InstantSource clock;
+  private final ServerCalls calls;
+  private final Map<String, Map<String, WalPosition>> released = new ConcurrentHashMap<>();
+
+  /** Calls to {@code source} run on {@code executor}, which needs a thread for each stream. */
+  public ShardCapture(
+      Shards shards,
+      Shard shard,
+      WalSource source,
+      Ownership ownership,
+      InstantSource clock,
+      Executor executor) {
+    this.shards = shards;
+    this.shard = shard;
+    this.source = source;
+    this.ownership = ownership;
+    this.clock = clock;
+    this.calls = new ServerCalls(executor);
+  }
+
+  /**
+   * Runs one pass; returns whether it read part of a backlog, so the next should follow at once.
+   */
+  public boolean runOnce() throws IOException, InterruptedException {
+    ShardState base = shard.refresh();
+    long usedBytes = shard.deleteUnusedBatches(base);
+    // Following the newest shard keeps the shards together when one agent's clock is wrong.
+    long sampleTime =
+        Math.max(Math.max(clock.millis(), base.sampleTime() + 1), shards.getView().getSampleTime());
+    List<String> servers =
+        source.listServers().stream()
+            .filter(server -> shards.selectShard(server) == shard)
+            .sorted()
+            .toList();
+    CapturePass pass =
+        new CapturePass(base, source, calls, shards.getBudget(), usedBytes, sampleTime);
+    pass.read(servers, clock);
+    ShardChange.Capture change = pass.finish(servers, shard, ownership.getMembers());
+    ShardState committed = shard.commit(base, change);
+    released.keySet().retainAll(servers);
+    calls.callEach(
+        "release",
+        servers,
+        RELEASE_TIMEOUT,
+        server -> release(server, committed.getServer(server)));
+    return change.walBytes() > 0 && committed.isBacklogged();
+  }
+
+  private boolean release(String server, ServerCursor cursor) throws IOException {
+    Map<String, WalPosition> positions = new TreeMap<>();
+    cursor.streams().forEach((stream, position) -> positions.put(stream, position.position()));
+    if (cursor.finished()) {
+      source.retire(server);
+    } else if (!positions.equals(released.getOrDefault(server, Map.of()))) {
+      source.release(server, positions);
+      released.put(server, positions);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,79 @@
+package dev.tallow.core.capture;
+
+import com.google.common.hash.Hashing;
+import dev.tallow.core.config.CaptureSettings;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.config.SpoolSettings;
+import dev.tallow.core.spool.CapBudget;
+import dev.tallow.core.store.Storage;
+import dev.tallow.core.work.Ownership;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** The capture shards of a spool, and this process's view of them. Thread-safe. */
+public final class Shards {
+  static final String DIRECTORY = "capture";
+  private static final String LAYOUT = DIRECTORY + "/layout";
+
+  private final List<Shard> shards;
+  private final Supplier<Settings> settings;
+  private volatile CaptureView view;
+
+  /** Fixed by the first agent, because cursors belong to the shard that their server hashes to. */
+  public record Layout(int shardCount) {}
+
+  private Shards(Storage storage, Supplier<Settings> settings, int shardCount) {
+    this.settings = settings;
+    this.shards = IntStream.range(0, shardCount).mapToObj(i -> new Shard(i, storage)).toList();
+    this.view = new CaptureView(Collections.nCopies(shardCount, ShardState.EMPTY));
+  }
+
+  public static Shards open(Storage storage, Supplier<Settings> settings) throws IOException {
+    Layout configured = new Layout(settings.get().get(CaptureSettings.SHARDS));
+    storage.objects().create(LAYOUT, storage.documents().encode(configured));
+    return new Shards(storage, settings, storage.readDocument(LAYOUT, Layout.class).shardCount());
+  }
+
+  public List<Shard> listShards() {
+    return shards;
+  }
+
+  /** Deals the shards out in turn, since hashing so few keys would load the agents unevenly. */
+  public List<Shard> listOwnedShards(Ownership ownership) {
+    List<String> members = ownership.getMembers().stream().sorted().toList();
+    int memberIndex = members.indexOf(ownership.getSelf());
+    return shards.stream()
+        .filter(shard -> shard.getIndex() % members.size() == memberIndex)
+        .toList();
+  }
+
+  Shard selectShard(String server) {
+    int hash = Hashing.murmur3_32_fixed().hashUnencodedChars(server).asInt();
+    return shards.get(Math.floorMod(hash, shards.size()));
+  }
+
+  public ShardBudget getBudget() {
+    return ShardBudget.of(new CapBudget(settings.get().get(SpoolSettings.CAP)), shards.size());
+  }
+
+  /** Returns the last view. No view is older than one that was returned before. */
+  public CaptureView getView() {
+    return view;
+  }
+
+  /** Returns a view that includes every commit completed before this call. */
+  public CaptureView refresh() throws IOException {
+    List<ShardState> states = new ArrayList<>();
+    for (Shard shard : shards) {
+      states.add(shard.refresh());
+    }
+    synchronized (this) {
+      view = view.advanceTo(states);
+      return view;
+    }
+  }
+}

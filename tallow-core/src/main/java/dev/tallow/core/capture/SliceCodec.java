@@ -1,0 +1,131 @@
+package dev.tallow.core.capture;
+
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellType;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes the cells of a slice in arrival order, which costs little more than copying them.
+ *
+ * <p>The content is a series of records, so contents can be concatenated. A record starts with a
+ * tag. Tag 1 is an epoch key: length and UTF-8. Tag 2 is an entry of the last epoch: time, sequence
+ * id and cell count, then per cell the timestamp, the type, and row, family, qualifier, value and
+ * tags, each with its length. Length -1 repeats the field of the entry's previous cell. Another
+ * version of the format uses other tags.
+ */
+public final class SliceCodec {
+  private static final byte EPOCH = 1;
+  private static final byte ENTRY = 2;
+  private static final int REPEATED = -1;
+  private static final int ENTRY_HEADER_BYTES = 21;
+  private static final CellType[] TYPES = CellType.values();
+
+  private ByteBuffer buffer = ByteBuffer.allocate(256);
+  private String lastEpochKey = "";
+
+  /** Receives decoded cells. */
+  public interface Visitor {
+    /** Starts an epoch's entries; returns the least final time of the epoch. */
+    long beginEpoch(String epochKey, String table);
+
+    void visitCell(Cell cell) throws IOException;
+  }
+
+  void append(String epochKey, long time, long sequenceId, List<Cell> cells) {
+    if (buffer.position() == 0 || !epochKey.equals(lastEpochKey)) {
+      byte[] key = epochKey.getBytes(StandardCharsets.UTF_8);
+      reserve(5 + key.length);
+      buffer.put(EPOCH).putInt(key.length).put(key);
+      lastEpochKey = epochKey;
+    }
+    reserve(ENTRY_HEADER_BYTES);
+    buffer.put(ENTRY).putLong(time).putLong(sequenceId).putInt(cells.size());
+    Cell previous = null;
+    for (Cell cell : cells) {
+      reserve(cell.rawSize() + 9);
+      buffer.putLong(cell.timestamp()).put((byte) cell.type().ordinal());
+      putField(cell.row(), previous == null ? null : previous.row());
+      putField(cell.family(), previous == null ? null : previous.family());
+      putField(cell.qualifier(), null);
+      putField(cell.value(), null);
+      putField(cell.tags(), null);
+      previous = cell;
+    }
+  }
+
+  int getSize() {
+    return buffer.position();
+  }
+
+  byte[] toByteArray() {
+    return Arrays.copyOf(buffer.array(), buffer.position());
+  }
+
+  private void putField(byte[] field, byte @Nullable [] previous) {
+    if (Arrays.equals(field, previous)) {
+      buffer.putInt(REPEATED);
+    } else {
+      buffer.putInt(field.length).put(field);
+    }
+  }
+
+  private void reserve(int byteCount) {
+    if (buffer.remaining() < byteCount) {
+      int capacity = Math.max(buffer.capacity() * 2, buffer.position() + byteCount);
+      buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
+    }
+  }
+
+  /** Decodes verified content. Each cell carries its final time. */
+  public static void decode(byte[] content, Visitor visitor) throws IOException {
+    ByteBuffer input = ByteBuffer.wrap(content);
+    long floor = 0;
+    while (input.hasRemaining()) {
+      byte tag = input.get();
+      if (tag == EPOCH) {
+        String key = new String(getField(input, Cell.EMPTY), StandardCharsets.UTF_8);
+        int separator = key.indexOf('/');
+        floor = visitor.beginEpoch(key, separator < 0 ? key : key.substring(0, separator));
+      } else if (tag == ENTRY) {
+        decodeEntry(input, floor, visitor);
+      } else {
+        throw new IOException(
+            "a capture batch has the unknown record tag " + tag + "; upgrade this agent");
+      }
+    }
+  }
+
+  private static void decodeEntry(ByteBuffer input, long floor, Visitor visitor)
+      throws IOException {
+    long time = Math.max(input.getLong(), floor);
+    long sequenceId = input.getLong();
+    byte[] row = Cell.EMPTY;
+    byte[] family = Cell.EMPTY;
+    for (int remaining = input.getInt(); remaining > 0; remaining--) {
+      long timestamp = input.getLong();
+      CellType type = TYPES[input.get()];
+      row = getField(input, row);
+      family = getField(input, family);
+      byte[] qualifier = getField(input, Cell.EMPTY);
+      byte[] value = getField(input, Cell.EMPTY);
+      byte[] tags = getField(input, Cell.EMPTY);
+      visitor.visitCell(
+          new Cell(row, family, qualifier, timestamp, type, value, tags, time, sequenceId));
+    }
+  }
+
+  private static byte[] getField(ByteBuffer input, byte[] previous) {
+    int length = input.getInt();
+    if (length <= 0) {
+      return length == REPEATED ? previous : Cell.EMPTY;
+    }
+    byte[] field = new byte[length];
+    input.get(field);
+    return field;
+  }
+}

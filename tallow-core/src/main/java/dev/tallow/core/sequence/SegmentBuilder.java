@@ -1,0 +1,119 @@
+package dev.tallow.core.sequence;
+
+import dev.tallow.core.capture.Shards;
+import dev.tallow.core.capture.Slice;
+import dev.tallow.core.capture.SliceCodec;
+import dev.tallow.core.capture.WalSource;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.ObjectRef;
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.model.TimedOperation;
+import dev.tallow.core.spool.TenantSpool;
+import dev.tallow.core.store.Storage;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+
+/** Turns a range of a tenant's timeline into a segment with stored parts. Thread-safe. */
+final class SegmentBuilder {
+  private final Storage storage;
+  private final Shards shards;
+  private final WalSource source;
+  private final Executor encoders;
+  private final SliceReader reader;
+
+  /** Captured changes that can never be read again. */
+  static final class LostInputException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    LostInputException(IOException cause) {
+      super("captured changes cannot be read: " + cause.getMessage(), cause);
+    }
+  }
+
+  SegmentBuilder(Storage storage, Shards shards, WalSource source, Executor encoders) {
+    this.storage = storage;
+    this.shards = shards;
+    this.source = source;
+    this.encoders = encoders;
+    this.reader = new SliceReader(storage.objects());
+  }
+
+  /** Returns the segment {@code (from, to]}; empty if the spool refused a part. */
+  Optional<Segment> build(
+      TenantSpool spool, TenantId tenant, Timeline timeline, long from, long to, long maxPartBytes)
+      throws IOException {
+    PartWriter writer = new PartWriter(spool, storage.getRunFormat(tenant), maxPartBytes, encoders);
+    Optional<List<ObjectRef>> parts = Optional.empty();
+    List<TimedOperation> operations = new ArrayList<>();
+    try {
+      for (Slice slice : timeline.listSlices()) {
+        if (slice.extent() != null && timeline.getFirstTimeAfter(slice, from) <= to) {
+          addCells(readSlice(slice, slice.extent()), timeline, from, to, writer);
+        }
+      }
+      for (Slice.Marker marker : timeline.listMarkers(from, to)) {
+        if (marker.operation() != null) {
+          operations.add(new TimedOperation(timeline.getTime(marker), marker.operation()));
+        } else if (marker.bulkLoad() != null) {
+          writer.setTable(marker.table());
+          addBulkLoad(marker.bulkLoad(), timeline.getTime(marker), writer);
+        }
+      }
+      parts = writer.finish();
+    } finally {
+      if (parts.isEmpty()) {
+        writer.abort();
+      }
+    }
+    return parts.map(stored -> new Segment(from, to, stored, operations, null));
+  }
+
+  private byte[] readSlice(Slice slice, Slice.Extent extent) throws IOException {
+    try {
+      return reader.read(extent);
+    } catch (IOException e) {
+      // A batch also disappears when its stragglers are copied out.
+      if (SliceReader.isPermanent(e)
+          && shards.refresh().listSlices(slice.tenant()).stream()
+              .anyMatch(current -> extent.equals(current.extent()))) {
+        throw new LostInputException(e);
+      }
+      throw e;
+    }
+  }
+
+  private static void addCells(
+      byte[] content, Timeline timeline, long from, long to, PartWriter writer) throws IOException {
+    SliceCodec.decode(
+        content,
+        new SliceCodec.Visitor() {
+          @Override
+          public long beginEpoch(String epochKey, String table) {
+            writer.setTable(table);
+            return timeline.getFloor(epochKey);
+          }
+
+          @Override
+          public void visitCell(Cell cell) {
+            if (cell.commitTime() > from && cell.commitTime() <= to) {
+              writer.add(cell);
+            }
+          }
+        });
+  }
+
+  private void addBulkLoad(String reference, long time, PartWriter writer) throws IOException {
+    try (CellCursor cells = source.readBulkLoad(reference)) {
+      for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
+        writer.add(cell.withPosition(time, cell.sequenceId()));
+      }
+    } catch (IOException e) {
+      throw SliceReader.isPermanent(e) ? new LostInputException(e) : e;
+    }
+  }
+}
