@@ -13,6 +13,7 @@ import dev.tallow.hbase.store.RepositoryStore;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
 import dev.tallow.server.api.ServerApi;
 import dev.tallow.server.chain.ChainService;
+import dev.tallow.server.restore.RestoreService;
 import dev.tallow.storage.config.SettingsFile;
 import java.io.Closeable;
 import java.io.IOException;
@@ -53,6 +54,7 @@ public final class Server implements Closeable {
 
     tasks.repeat("configuration", () -> RELOAD_INTERVAL, file::reload);
     ChainService.start(context, repository);
+    RestoreService.start(context);
     resources.register(ServerApi.start(context));
   }
 
