@@ -1,0 +1,116 @@
+package dev.tallow.workload.history;
+
+import dev.tallow.workload.Cut;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row with one request in flight at a time, read back before and after each.
+ *
+ * <p>The reads give the exact state after every prefix of the commit order, server-assigned
+ * timestamps and the effects of flush and compaction timing included, so no model of HBase is
+ * needed. A request with an unknown outcome may be applied arbitrarily late, so the row takes no
+ * further request until a read shows its effect.
+ */
+final class SerialRow implements RowRecord {
+  private static final int CONTEXT_STEP_COUNT = 6;
+
+  private record Step(Request request, String state) {}
+
+  private final List<Step> steps =
+      new ArrayList<>(
+          List.of(
+              new Step(
+                  new Request(
+                      "initial state", Long.MIN_VALUE, Long.MIN_VALUE, Outcome.ACKNOWLEDGED),
+                  "")));
+  private @Nullable Request unobservedRequest;
+  private long lastReadTime = Long.MIN_VALUE;
+
+  /** Returns whether the effect of the last request is still to be observed. */
+  synchronized boolean isUnresolved() {
+    return unobservedRequest != null;
+  }
+
+  synchronized void recordRequest(Request request) {
+    if (unobservedRequest != null) {
+      throw new IllegalStateException(
+          "request " + request + " follows the unobserved " + unobservedRequest);
+    }
+    if (request.outcome() != Outcome.FAILED) {
+      unobservedRequest = request;
+    }
+  }
+
+  /** Records a read of the source that began at {@code beginTime}, after the last request ended. */
+  synchronized void recordRead(String state, long beginTime) {
+    boolean changed = !state.equals(steps.get(steps.size() - 1).state());
+    if (unobservedRequest == null) {
+      if (changed) {
+        // A flush or compaction can change the visible versions. Either answer is then valid.
+        steps.add(
+            new Step(
+                new Request("change without a write", lastReadTime, beginTime, Outcome.UNKNOWN),
+                state));
+      }
+    } else if (changed || unobservedRequest.outcome() == Outcome.ACKNOWLEDGED) {
+      steps.add(new Step(unobservedRequest, state));
+      unobservedRequest = null;
+    }
+    lastReadTime = beginTime;
+  }
+
+  @Override
+  public synchronized Optional<String> findViolation(String state, Cut cut) {
+    int first = 0;
+    int last = 0;
+    for (int index = 0;
+        index < steps.size() && cut.permits(steps.get(index).request().beginTime());
+        index++) {
+      last = index;
+      if (cut.requires(steps.get(index).request().getAcknowledgedTime())) {
+        first = index;
+      }
+    }
+    if (steps.subList(first, last + 1).stream().anyMatch(step -> step.state().equals(state))) {
+      return Optional.empty();
+    }
+    StringBuilder text =
+        new StringBuilder(
+            "has {"
+                + state
+                + "}, which is "
+                + locateState(state, first)
+                + "; expected the state after a step from "
+                + first
+                + " to "
+                + last
+                + ":");
+    for (int index = Math.max(0, first - CONTEXT_STEP_COUNT);
+        index <= Math.min(last, first + CONTEXT_STEP_COUNT);
+        index++) {
+      text.append(
+          "\n  step "
+              + index
+              + " "
+              + steps.get(index).request()
+              + " -> {"
+              + steps.get(index).state()
+              + "}");
+    }
+    return Optional.of(text.toString());
+  }
+
+  private String locateState(String state, int firstValidIndex) {
+    return IntStream.range(0, steps.size())
+        .filter(index -> steps.get(index).state().equals(state))
+        .boxed()
+        .min(Comparator.comparingInt(index -> Math.abs(index - firstValidIndex)))
+        .map(index -> "the state after step " + index + " " + steps.get(index).request())
+        .orElse("a state that the source never showed");
+  }
+}

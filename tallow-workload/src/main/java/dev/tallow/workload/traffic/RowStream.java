@@ -1,0 +1,198 @@
+package dev.tallow.workload.traffic;
+
+import dev.tallow.workload.Zipf;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.util.Bytes;
+
+/**
+ * One writer's deterministic sequence of batches for one table, with the times of each batch.
+ *
+ * <p>Streams share no row. A put replaces every cell of its row and carries its batch's timestamp,
+ * which increases, so a retry or a late duplicate changes nothing. The content at any cut follows
+ * from the seed and the times, which take 24 bytes per batch.
+ */
+final class RowStream {
+  static final byte[] FAMILY = Bytes.toBytes("d");
+  private static final int HOT_KEY_COUNT = 100_000;
+  private static final int METRIC_COUNT = 500;
+  private static final int FIELD_COUNT = 10;
+  private static final int TIMES_PER_BATCH = 3;
+  private static final Pattern STREAM_INDEX = Pattern.compile("-w(\\d{1,9})");
+
+  /**
+   * A put. {@code hotIndex} identifies a row that is overwritten; it is -1 for a row written once.
+   */
+  record Row(Put put, int hotIndex) {
+    List<Cell> getCells() {
+      return Objects.requireNonNull(put.getFamilyCellMap().get(FAMILY));
+    }
+  }
+
+  /**
+   * A batch's record. {@code acknowledgedTime} is {@link Long#MAX_VALUE} until it is acknowledged.
+   */
+  record Batch(int index, long timestamp, long beginTime, long acknowledgedTime) {}
+
+  private final Shape shape;
+  private final long seed;
+  private final int streamIndex;
+  private final int rowsPerBatch;
+  private final boolean overwriting;
+  private long[] times = new long[TIMES_PER_BATCH];
+  private int batchCount;
+
+  RowStream(Shape shape, long seed, int streamIndex, int rowsPerBatch, boolean overwriting) {
+    this.shape = shape;
+    this.seed = seed;
+    this.streamIndex = streamIndex;
+    this.rowsPerBatch = rowsPerBatch;
+    this.overwriting = overwriting;
+  }
+
+  /** Returns the WAL bytes of the cells. Entry headers add a little to this. */
+  static long countWalBytes(List<Row> rows) {
+    long byteCount = 0;
+    for (Row row : rows) {
+      for (Cell cell : row.getCells()) {
+        byteCount += Integer.BYTES + cell.getSerializedSize();
+      }
+    }
+    return byteCount;
+  }
+
+  /** Returns the index of the stream that a row key names, or -1. */
+  static int parseStreamIndex(String key) {
+    Matcher matcher = STREAM_INDEX.matcher(key);
+    return matcher.find() ? Integer.parseInt(matcher.group(1)) : -1;
+  }
+
+  static double estimateRowBytes(Shape shape) {
+    List<Row> rows =
+        new RowStream(shape, 0, 0, 300, true)
+            .generateRows(new Batch(0, System.currentTimeMillis(), 0, 0));
+    return (double) countWalBytes(rows) / rows.size();
+  }
+
+  /** Returns the last batch if it is not acknowledged, or else begins the next one. */
+  synchronized Batch beginBatch(long now) {
+    Batch last = batchCount == 0 ? null : getBatch(batchCount - 1);
+    if (last != null && last.acknowledgedTime() == Long.MAX_VALUE) {
+      return last;
+    }
+    int offset = batchCount * TIMES_PER_BATCH;
+    if (offset == times.length) {
+      times = Arrays.copyOf(times, offset * 2);
+    }
+    times[offset] = last == null ? now : Math.max(now, last.timestamp() + 1);
+    times[offset + 1] = now;
+    times[offset + 2] = Long.MAX_VALUE;
+    return getBatch(batchCount++);
+  }
+
+  synchronized void acknowledgeBatch(long now) {
+    times[batchCount * TIMES_PER_BATCH - 1] = now;
+  }
+
+  synchronized int getBatchCount() {
+    return batchCount;
+  }
+
+  synchronized Batch getBatch(int index) {
+    int offset = index * TIMES_PER_BATCH;
+    return new Batch(index, times[offset], times[offset + 1], times[offset + 2]);
+  }
+
+  /** Generates a batch's puts, each to a different row. */
+  List<Row> generateRows(Batch batch) {
+    SplittableRandom random =
+        new SplittableRandom(
+            new SplittableRandom(seed + ((long) streamIndex << 32) + batch.index()).nextLong());
+    List<Row> rows = new ArrayList<>(rowsPerBatch);
+    Set<Integer> hotIndexes = new HashSet<>();
+    for (long sequence = (long) batch.index() * rowsPerBatch;
+        rows.size() < rowsPerBatch;
+        sequence++) {
+      Row row;
+      do {
+        row = generateRow(random, sequence, batch.timestamp());
+      } while (row.hotIndex() >= 0 && !hotIndexes.add(row.hotIndex()));
+      rows.add(row);
+    }
+    return rows;
+  }
+
+  private Row generateRow(SplittableRandom random, long sequence, long timestamp) {
+    return switch (shape) {
+      case YCSB -> generateYcsbRow(random, sequence, timestamp);
+      case SERIES -> generateSeriesRow(random, sequence, timestamp);
+      case JSON -> {
+        int user = Zipf.drawIndex(random, HOT_KEY_COUNT);
+        yield createRow(
+            createPut(user, "-" + sequence, timestamp),
+            "event",
+            Bytes.toBytes(new JsonDocuments(random).generateEvent(user, timestamp)));
+      }
+      case RECORDS ->
+          createRow(
+              createPut(sequence, "", timestamp),
+              "record",
+              Bytes.toBytes(new JsonDocuments(random).generateRecord(timestamp)));
+      case BLOB -> {
+        byte[] value = new byte[random.nextInt(4096, 32_769)];
+        random.nextBytes(value);
+        yield createRow(createPut(sequence, "", timestamp), "blob", value);
+      }
+    };
+  }
+
+  private Row generateYcsbRow(SplittableRandom random, long sequence, long timestamp) {
+    int hotIndex = overwriting ? Zipf.drawIndex(random, HOT_KEY_COUNT) : -1;
+    Put put = createPut(overwriting ? hotIndex : sequence, "", timestamp);
+    for (int field = 0; field < FIELD_COUNT; field++) {
+      byte[] value = new byte[100];
+      for (int index = 0; index < value.length; index++) {
+        value[index] = (byte) (' ' + random.nextInt(95));
+      }
+      put.addColumn(FAMILY, Bytes.toBytes("field" + field), value);
+    }
+    return new Row(put, hotIndex);
+  }
+
+  private Row generateSeriesRow(SplittableRandom random, long sequence, long timestamp) {
+    int metric = Zipf.drawIndex(random, METRIC_COUNT);
+    if (overwriting && random.nextInt(4) == 0) {
+      return new Row(
+          createPut(metric, "-total", timestamp)
+              .addColumn(FAMILY, Bytes.toBytes("count"), Bytes.toBytes(sequence / (metric + 1))),
+          metric);
+    }
+    Put put = createPut(metric, "-" + sequence, timestamp);
+    long hundredths = 1000 + metric * 37L + random.nextInt(200);
+    for (int point = 0; point < FIELD_COUNT; point++) {
+      hundredths += random.nextInt(-20, 21);
+      put.addColumn(FAMILY, Bytes.toBytes((short) point), Bytes.toBytes(hundredths / 100.0));
+    }
+    return new Row(put, -1);
+  }
+
+  private static Row createRow(Put put, String qualifier, byte[] value) {
+    return new Row(put.addColumn(FAMILY, Bytes.toBytes(qualifier), value), -1);
+  }
+
+  /** Keys start with a hash of the entity, which spreads them over the regions. */
+  private Put createPut(long entity, String suffix, long timestamp) {
+    String prefix = HexFormat.of().toHexDigits((short) (entity * 40503));
+    return new Put(Bytes.toBytes(prefix + "-" + entity + "-w" + streamIndex + suffix), timestamp);
+  }
+}

@@ -1,0 +1,250 @@
+package dev.tallow.workload.traffic;
+
+import com.google.common.util.concurrent.Futures;
+import dev.tallow.workload.CheckResult;
+import dev.tallow.workload.Cut;
+import dev.tallow.workload.RecordedTable;
+import dev.tallow.workload.Workload;
+import dev.tallow.workload.Writers;
+import dev.tallow.workload.Zipf;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Result;
+import org.apache.hadoop.hbase.client.ResultScanner;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes batches of puts at a target WAL rate, and checks copies at any cut by regenerating them.
+ */
+public final class TrafficWorkload implements Workload {
+  private static final Logger LOG = LoggerFactory.getLogger(TrafficWorkload.class);
+  private static final int WRITER_COUNT = 16;
+  private static final int BATCHES_PER_SECOND = 200;
+  private static final int MAX_BATCH_BYTES = 256 * 1024;
+  private static final int PRELOAD_BATCH_BYTES = 1024 * 1024;
+  private static final int MAX_REGION_COUNT = 8;
+  private static final double SHARE_PER_REGION = 0.04;
+
+  /** A tenant's table. The first streams belong to the writers and the others to preloads. */
+  private record TenantTable(
+      RecordedTable table, Shape shape, long seed, double batchBytes, List<RowStream> streams) {}
+
+  private interface IndexedTask<T> {
+    T run(int index) throws IOException;
+  }
+
+  private final Connection source;
+  private final TrafficPlan plan;
+  private final List<TenantTable> tables;
+  private final double[] cumulativeWeights;
+  private final SplittableRandom seeds;
+  private final LongAdder walBytes = new LongAdder();
+  private final Writers writers = new Writers();
+  private volatile long walBytesPerSecond;
+
+  /** Creates the plan's tenants and tables. The caller keeps ownership of {@code source}. */
+  public TrafficWorkload(Connection source, TrafficPlan plan) throws IOException {
+    this.source = source;
+    this.plan = plan;
+    seeds = new SplittableRandom(plan.seed());
+    walBytesPerSecond = plan.walBytesPerSecond();
+    double[] shares = Zipf.computeShares(plan.tenants().size());
+    List<Shape> shapes = plan.assignShapes();
+    long[] tableSeeds = seeds.longs(shares.length).toArray();
+    tables =
+        runConcurrently(
+            shares.length,
+            index ->
+                createTable(
+                    source, plan, index, shapes.get(index), shares[index], tableSeeds[index]));
+    cumulativeWeights =
+        IntStream.range(0, shares.length)
+            .mapToDouble(index -> shares[index] / tables.get(index).batchBytes())
+            .toArray();
+    Arrays.parallelPrefix(cumulativeWeights, Double::sum);
+  }
+
+  public List<String> getTenants() {
+    return plan.tenants();
+  }
+
+  /**
+   * Returns the WAL bytes of all acknowledged cells: a lower bound, since entry headers are left
+   * out.
+   */
+  public long getWalBytes() {
+    return walBytes.sum();
+  }
+
+  public void setRate(long walBytesPerSecond) {
+    this.walBytesPerSecond = walBytesPerSecond;
+  }
+
+  /**
+   * Adds about {@code byteCount} bytes of distinct rows to a tenant's table, as fast as HBase takes
+   * them.
+   */
+  public synchronized void preload(String tenant, long byteCount) throws IOException {
+    TenantTable table = findTable(tenant);
+    long streamBytes = byteCount / WRITER_COUNT;
+    int rowsPerBatch =
+        (int)
+            Math.max(
+                1,
+                Math.min(PRELOAD_BATCH_BYTES, streamBytes / 8)
+                    / RowStream.estimateRowBytes(table.shape()));
+    int firstIndex = table.streams().size();
+    for (int index = 0; index < WRITER_COUNT; index++) {
+      table
+          .streams()
+          .add(new RowStream(table.shape(), table.seed(), firstIndex + index, rowsPerBatch, false));
+    }
+    runConcurrently(
+        WRITER_COUNT,
+        index -> {
+          long writtenBytes = 0;
+          while (writtenBytes < streamBytes) {
+            writtenBytes += writeBatch(table, firstIndex + index);
+          }
+          return writtenBytes;
+        });
+  }
+
+  @Override
+  public void start() {
+    writers.start(
+        "traffic",
+        WRITER_COUNT,
+        seeds,
+        (writerIndex, random) -> {
+          int position =
+              Arrays.binarySearch(
+                  cumulativeWeights, random.nextDouble(cumulativeWeights[tables.size() - 1]));
+          TenantTable table = tables.get(position < 0 ? -position - 1 : position);
+          double byteCount = table.batchBytes();
+          try {
+            byteCount = writeBatch(table, writerIndex);
+          } catch (IOException e) {
+            LOG.warn(
+                "a batch for {} failed; the writer's next batch for the table repeats it: {}",
+                table.table().getName(),
+                e.toString());
+          }
+          return (long) (1e9 * byteCount * WRITER_COUNT / walBytesPerSecond);
+        });
+  }
+
+  @Override
+  public void stop() {
+    writers.stop();
+  }
+
+  @Override
+  public CheckResult check(String tenant, Connection connection, String namespace, Cut cut)
+      throws IOException {
+    TenantTable table = findTable(tenant);
+    return table
+        .table()
+        .check(
+            connection,
+            namespace,
+            cut,
+            copy ->
+                new TableComparison(table.streams(), cut)
+                    .compare(
+                        consumer -> {
+                          try (ResultScanner scanner =
+                              copy.getScanner(RecordedTable.createScan())) {
+                            for (Result result = scanner.next();
+                                result != null;
+                                result = scanner.next()) {
+                              consumer.accept(result.listCells());
+                            }
+                          }
+                        }));
+  }
+
+  @Override
+  public void close() {
+    stop();
+  }
+
+  private TenantTable findTable(String tenant) {
+    int index = plan.tenants().indexOf(tenant);
+    if (index < 0) {
+      throw new IllegalArgumentException("tenant " + tenant + " has no table in this workload");
+    }
+    return tables.get(index);
+  }
+
+  private long writeBatch(TenantTable table, int streamIndex) throws IOException {
+    RowStream stream = table.streams().get(streamIndex);
+    List<RowStream.Row> rows = stream.generateRows(stream.beginBatch(System.currentTimeMillis()));
+    try (Table client = source.getTable(table.table().getName())) {
+      client.put(rows.stream().map(RowStream.Row::put).toList());
+    }
+    stream.acknowledgeBatch(System.currentTimeMillis());
+    long byteCount = RowStream.countWalBytes(rows);
+    walBytes.add(byteCount);
+    return byteCount;
+  }
+
+  private static TenantTable createTable(
+      Connection source, TrafficPlan plan, int index, Shape shape, double share, long seed)
+      throws IOException {
+    TableDescriptor descriptor =
+        TableDescriptorBuilder.newBuilder(
+                TableName.valueOf(plan.tenants().get(index), plan.table()))
+            .setColumnFamily(ColumnFamilyDescriptorBuilder.of(RowStream.FAMILY))
+            .build();
+    RecordedTable table =
+        RecordedTable.create(
+            source, descriptor, (int) Math.min(MAX_REGION_COUNT, 1 + share / SHARE_PER_REGION));
+    double rowBytes = RowStream.estimateRowBytes(shape);
+    int rowsPerBatch =
+        (int)
+            Math.max(
+                1,
+                Math.min(MAX_BATCH_BYTES, plan.walBytesPerSecond() / BATCHES_PER_SECOND)
+                    / rowBytes);
+    List<RowStream> streams =
+        IntStream.range(0, WRITER_COUNT)
+            .mapToObj(writer -> new RowStream(shape, seed, writer, rowsPerBatch, true))
+            .toList();
+    return new TenantTable(
+        table, shape, seed, rowsPerBatch * rowBytes, new CopyOnWriteArrayList<>(streams));
+  }
+
+  private static <T> List<T> runConcurrently(int taskCount, IndexedTask<T> task)
+      throws IOException {
+    ExecutorService executor = Executors.newFixedThreadPool(WRITER_COUNT);
+    try {
+      List<T> results = new ArrayList<>();
+      for (Future<T> future :
+          IntStream.range(0, taskCount)
+              .mapToObj(index -> executor.submit(() -> task.run(index)))
+              .toList()) {
+        results.add(Futures.getChecked(future, IOException.class));
+      }
+      return results;
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package dev.tallow.workload.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.workload.Cut;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RowRecordTest {
+  private final SerialRow row = new SerialRow();
+
+  @BeforeEach
+  void writeThreeStates() {
+    write(10, 12, Outcome.ACKNOWLEDGED, "v1");
+    write(20, 22, Outcome.ACKNOWLEDGED, "v2");
+    write(30, 32, Outcome.ACKNOWLEDGED, "v3");
+  }
+
+  @Test
+  void acceptsOnlyTheStatesThatACutCanHave() {
+    assertThat(listValidStates(Cut.at(9))).containsExactly("");
+    assertThat(listValidStates(Cut.at(19))).containsExactly("v1");
+    assertThat(listValidStates(Cut.at(20))).containsExactly("v1", "v2");
+    assertThat(listValidStates(Cut.at(22))).containsExactly("v1", "v2");
+    assertThat(listValidStates(Cut.at(23))).containsExactly("v2");
+    assertThat(listValidStates(Cut.atLeast(23))).containsExactly("v2", "v3");
+    assertThat(listValidStates(Cut.at(26).withClockUncertainty(Duration.ofMillis(4))))
+        .containsExactly("v1", "v2", "v3");
+  }
+
+  @Test
+  void reportsADroppedRow() {
+    assertThat(check(Map.of(), Cut.at(25))).singleElement().asString().contains("row r has {}");
+  }
+
+  @Test
+  void reportsAnExtraRow() {
+    assertThat(check(Map.of("r", "v2", "x", "v1"), Cut.at(25)))
+        .singleElement()
+        .asString()
+        .contains("row x was never written");
+  }
+
+  @Test
+  void reportsARevertedRow() {
+    assertThat(check(Map.of("r", "v1"), Cut.atLeast(25)))
+        .singleElement()
+        .asString()
+        .contains("the state after step 1");
+  }
+
+  @Test
+  void permitsAnUnknownRequestUntilALaterOneIsRequired() {
+    write(40, 42, Outcome.UNKNOWN, "v3");
+    assertThat(row.isUnresolved()).isTrue();
+    row.recordRead("v4", 60);
+    write(70, 72, Outcome.ACKNOWLEDGED, "v5");
+    assertThat(listValidStates(Cut.at(39))).containsExactly("v3");
+    assertThat(listValidStates(Cut.at(65))).containsExactly("v3", "v4");
+    assertThat(listValidStates(Cut.at(73))).containsExactly("v5");
+  }
+
+  @Test
+  void permitsBothStatesWhenTheSourceChangesWithoutAWrite() {
+    row.recordRead("v4", 50);
+    assertThat(listValidStates(Cut.at(60))).containsExactly("v3", "v4");
+  }
+
+  @Test
+  void ordersConcurrentIncrementsByTheirResults() {
+    ContendedRow counter = new ContendedRow();
+    counter.recordWrite(new Request("increment", 10, 30, Outcome.ACKNOWLEDGED), formatCount(1), 1);
+    counter.recordWrite(new Request("increment", 10, 20, Outcome.ACKNOWLEDGED), formatCount(2), 2);
+    counter.recordWrite(new Request("increment", 40, 50, Outcome.UNKNOWN), null, 0);
+    counter.recordWrite(new Request("increment", 40, 50, Outcome.FAILED), null, 0);
+    assertThat(
+            LongStream.rangeClosed(1, 4)
+                .filter(count -> counter.findViolation(formatCount(count), Cut.at(25)).isEmpty()))
+        .containsExactly(2L);
+    assertThat(
+            LongStream.rangeClosed(1, 4)
+                .filter(count -> counter.findViolation(formatCount(count), Cut.at(60)).isEmpty()))
+        .containsExactly(2L, 3L);
+  }
+
+  @Test
+  void ordersConcurrentPutsByRealTime() {
+    ContendedRow register = new ContendedRow();
+    register.recordWrite(new Request("put", 10, 12, Outcome.ACKNOWLEDGED), "v1", 0);
+    register.recordWrite(new Request("put", 20, 24, Outcome.ACKNOWLEDGED), "v2", 0);
+    register.recordWrite(new Request("put", 21, 23, Outcome.ACKNOWLEDGED), "v3", 0);
+    register.recordWrite(new Request("put", 40, 42, Outcome.ACKNOWLEDGED), "v4", 0);
+    assertThat(listValidStates(register, Cut.at(30))).containsExactly("v2", "v3");
+  }
+
+  @Test
+  void treatsOnlyRejectionsAsFailures() {
+    assertThat(Outcome.classify(new IOException(new ConnectException()))).isEqualTo(Outcome.FAILED);
+    assertThat(Outcome.classify(new IOException(new SocketTimeoutException())))
+        .isEqualTo(Outcome.UNKNOWN);
+  }
+
+  private void write(long beginTime, long endTime, Outcome outcome, String state) {
+    row.recordRequest(new Request("put", beginTime, endTime, outcome));
+    row.recordRead(state, endTime);
+  }
+
+  private List<String> check(Map<String, String> states, Cut cut) {
+    return RowRecord.checkRows(Map.of("r", row), states, cut).violations();
+  }
+
+  private List<String> listValidStates(Cut cut) {
+    return listValidStates(row, cut);
+  }
+
+  private static List<String> listValidStates(RowRecord record, Cut cut) {
+    return Stream.of("", "v1", "v2", "v3", "v4", "v5")
+        .filter(state -> record.findViolation(state, cut).isEmpty())
+        .toList();
+  }
+
+  private static String formatCount(long count) {
+    return "a:v@1=" + Bytes.toStringBinary(Bytes.toBytes(count));
+  }
+}
