@@ -3,8 +3,8 @@ package dev.tallow.core.model;
 /** The kind of a cell. Declaration order is the sort order among cells of equal timestamp. */
 public enum CellType {
   DELETE_FAMILY,
-  DELETE_FAMILY_VERSION,
   DELETE_COLUMN,
+  DELETE_FAMILY_VERSION,
   DELETE_VERSION,
   PUT,
   /**

@@ -1,0 +1,132 @@
+package dev.tallow.agent.full;
+
+import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.RateLimiter;
+import dev.tallow.agent.AgentContext;
+import dev.tallow.core.capture.CaptureClock;
+import dev.tallow.core.config.FullSettings;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.full.FullAgentContext;
+import dev.tallow.core.full.FullRemote;
+import dev.tallow.core.full.RangeSender;
+import dev.tallow.core.full.SnapshotCollector;
+import dev.tallow.core.full.SnapshotTaker;
+import dev.tallow.core.full.WorkPoller;
+import dev.tallow.core.work.TaskRunner;
+import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
+import dev.tallow.rpc.LinkClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Runs an agent's side of fulls. */
+public final class FullService {
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration STEP_INTERVAL = Duration.ofMillis(200);
+  private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration PINNED_INTERVAL = Duration.ofSeconds(15);
+  private static final int SMALL_LANE_COUNT = 2;
+  private static final int MEASURING_THREAD_COUNT = 4;
+
+  private final SnapshotCollector collector;
+
+  private FullService(SnapshotCollector collector) {
+    this.collector = collector;
+  }
+
+  public static FullService start(AgentContext agent, LinkClient link, CaptureClock captureClock) {
+    FullAgentContext context =
+        new FullAgentContext(
+            agent.settings(),
+            agent.clock(),
+            agent.ownership(),
+            agent.storage().runFormats(),
+            agent.spool(),
+            captureClock,
+            new HBaseSnapshotSource(agent.site(), agent.settings()),
+            new LinkFullRemote(link));
+    WorkPoller poller = new WorkPoller(context);
+    SnapshotCollector collector = new SnapshotCollector(context);
+    TaskRunner tasks = agent.tasks();
+    tasks.repeat("full-poll", () -> POLL_INTERVAL, poller::runOnce);
+    tasks.repeat(
+        "snapshot-collection",
+        () -> COLLECTION_INTERVAL,
+        () -> {
+          if (link.isUp()) {
+            collector.deleteUnneededSnapshots();
+          }
+        });
+    tasks.repeat("snapshot-pins", () -> PINNED_INTERVAL, collector::enforcePinnedCap);
+    startSnapshots(agent, poller, collector.getTaker());
+    startWorkers(agent, context, poller);
+    return new FullService(collector);
+  }
+
+  /** Returns the size of the archived HFiles that the snapshots of all agents keep. */
+  public long getPinnedBytes() {
+    return collector.getPinnedBytes();
+  }
+
+  private static void startSnapshots(AgentContext agent, WorkPoller poller, SnapshotTaker taker) {
+    TaskRunner tasks = agent.tasks();
+    tasks.repeatForEach(
+        "full-size",
+        () -> POLL_INTERVAL,
+        MEASURING_THREAD_COUNT,
+        poller::listUnmeasuredFulls,
+        taker::reportSize);
+    // The spare threads poll barriers while the others wait for snapshots.
+    tasks.repeatForEach(
+        "snapshot",
+        () -> STEP_INTERVAL,
+        agent.settings().get().get(FullSettings.CONCURRENCY) + 2,
+        () -> poller.listSnapshotRequests().stream().map(FullService::getTenantName).toList(),
+        tenant -> {
+          var request =
+              poller.listSnapshotRequests().stream()
+                  .filter(candidate -> getTenantName(candidate).equals(tenant))
+                  .findFirst();
+          if (request.isPresent()) {
+            taker.runOnce(request.get());
+          }
+        });
+  }
+
+  private static String getTenantName(FullRemote.SnapshotRequest request) {
+    return request.full().tenant().name();
+  }
+
+  private static void startWorkers(
+      AgentContext agent, FullAgentContext context, WorkPoller poller) {
+    Supplier<Settings> settings = agent.settings();
+    RateLimiter limiter = RateLimiter.create(1);
+    RangeSender sender =
+        new RangeSender(
+            context,
+            poller,
+            rawBytes -> {
+              limiter.setRate(Math.max(1, settings.get().get(FullSettings.READ_RATE)));
+              limiter.acquire(Ints.saturatedCast(rawBytes + 1));
+            });
+    List<RangeSender.Lane> lanes = new ArrayList<>(List.of(RangeSender.Lane.OLDEST));
+    int workerCount = settings.get().get(FullSettings.WORKERS);
+    lanes.addAll(Collections.nCopies(workerCount - 1, RangeSender.Lane.PRIORITY));
+    lanes.addAll(Collections.nCopies(SMALL_LANE_COUNT, RangeSender.Lane.SMALL));
+    for (RangeSender.Lane lane : lanes) {
+      agent
+          .tasks()
+          .repeat(
+              "full-range",
+              () -> STEP_INTERVAL,
+              () -> {
+                boolean worked = true;
+                while (worked && !Thread.currentThread().isInterrupted()) {
+                  worked = sender.runOnce(lane);
+                }
+              });
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.tallow.agent.full;
+
+import dev.tallow.core.full.ChunkReply;
+import dev.tallow.core.full.ChunkRequest;
+import dev.tallow.core.full.FullRemote;
+import dev.tallow.core.link.TrafficClass;
+import dev.tallow.core.model.Cell;
+import dev.tallow.rpc.LinkClient;
+import dev.tallow.rpc.RpcMethod;
+import dev.tallow.rpc.full.FullMethods;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/** Reaches the servers' side of fulls over the link. */
+final class LinkFullRemote implements FullRemote {
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration BUSY_DELAY = Duration.ofMillis(200);
+  private static final int MAX_FAILURE_COUNT = 5;
+
+  private final LinkClient link;
+
+  LinkFullRemote(LinkClient link) {
+    this.link = link;
+  }
+
+  @Override
+  public List<Work> poll(Poll poll) throws InterruptedException {
+    return link.broadcast(FullMethods.POLL, poll);
+  }
+
+  @Override
+  public void reportSize(SizeReport report) throws IOException, InterruptedException {
+    call(FullMethods.REPORT_SIZE, report.full().tenant().name(), report);
+  }
+
+  @Override
+  public void addSnapshots(Snapshots snapshots) throws IOException, InterruptedException {
+    call(FullMethods.ADD_SNAPSHOTS, snapshots.request().full().tenant().name(), snapshots);
+  }
+
+  @Override
+  public void reportMissingFile(MissingFile missing) throws IOException, InterruptedException {
+    call(FullMethods.REPORT_MISSING_FILE, missing.range().full().tenant().name(), missing);
+  }
+
+  @Override
+  public SnapshotNames listNeededSnapshots(String tenant) throws IOException, InterruptedException {
+    return call(FullMethods.LIST_NEEDED_SNAPSHOTS, tenant, new FullMethods.TenantName(tenant));
+  }
+
+  /** Repeats the request through an outage, because the link resumes a repeated payload. */
+  @Override
+  public ChunkReply sendChunk(ChunkRequest request, byte[] payload)
+      throws IOException, InterruptedException {
+    String tenant = request.range().full().tenant().name();
+    TrafficClass trafficClass = request.baseline() ? TrafficClass.BASELINE : TrafficClass.FULL;
+    int failureCount = 0;
+    while (true) {
+      try {
+        ChunkReply reply =
+            link.call(FullMethods.SEND_CHUNK, tenant, trafficClass, request, payload);
+        if (reply.outcome() != ChunkReply.Outcome.BUSY) {
+          return reply;
+        }
+        Thread.sleep(BUSY_DELAY.toMillis());
+      } catch (IOException e) {
+        if (link.isUp() && ++failureCount == MAX_FAILURE_COUNT) {
+          throw new IOException(
+              "a chunk of full " + request.range().full().backupId() + " failed: " + e, e);
+        }
+        Thread.sleep(RETRY_DELAY.toMillis());
+      }
+    }
+  }
+
+  private <Q, R> R call(RpcMethod<Q, R> method, String tenant, Q request)
+      throws IOException, InterruptedException {
+    return link.call(method, tenant, TrafficClass.CONTROL, request, Cell.EMPTY);
+  }
+}

@@ -1,0 +1,236 @@
+package dev.tallow.core.full;
+
+import dev.tallow.core.catalog.Backup;
+import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.catalog.Chains;
+import dev.tallow.core.catalog.RestorePlan;
+import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.image.TenantImage;
+import dev.tallow.core.image.TenantImages;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.FullManifest.Chunk;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.ObjectRef;
+import dev.tallow.core.model.Operation;
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.store.CorruptObjectException;
+import dev.tallow.core.store.RunFormat;
+import dev.tallow.core.store.Storage;
+import java.io.Closeable;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds, from what the repository holds, the rows that a snapshot probably has. A candidate is
+ * only a guess: a chunk is stored when its digest equals the agent's.
+ */
+final class CandidateSource implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(CandidateSource.class);
+  private static final Duration PIN_LEASE = Duration.ofMinutes(15);
+  private static final int MAX_GAP_COUNT = 8;
+
+  private final Storage storage;
+  private final TenantCatalog catalog;
+  private final String backupId;
+  private final InstantSource clock;
+  private final Map<String, Basis> bases = new HashMap<>();
+  private @Nullable Long pinnedAt;
+
+  /**
+   * The guess for one chunk.
+   *
+   * @param truncated whether the guess was too large to read
+   * @param exact whether an unbroken chain produced it
+   * @param gapTimes a time inside each of the newest gaps that the chain skipped
+   */
+  record Candidate(Rows rows, boolean truncated, boolean exact, List<Long> gapTimes) {}
+
+  /** What one snapshot is compared with: a chain, and chunks of an earlier attempt. */
+  private record Basis(
+      @Nullable TenantImage image,
+      boolean exact,
+      List<Long> gapTimes,
+      String attemptId,
+      List<Chunk> attemptChunks) {}
+
+  CandidateSource(Storage storage, TenantCatalog catalog, String backupId, InstantSource clock) {
+    this.storage = storage;
+    this.catalog = catalog;
+    this.backupId = backupId;
+    this.clock = clock;
+  }
+
+  /** Returns the newest stored full that is still in the repository, damaged or not. */
+  static Optional<Backup> findAnchor(CatalogState state) {
+    return state.backups().stream()
+        .filter(backup -> backup.findStored().isPresent() && holdsChunks(backup))
+        .reduce((older, newer) -> newer);
+  }
+
+  /** Lists the fulls since the anchor that ended before they were stored, oldest first. */
+  static List<Backup> listAttempts(CatalogState state) {
+    long anchorStart = findAnchor(state).map(Backup::started).orElse(0L);
+    return state.backups().stream()
+        .filter(backup -> holdsChunks(backup) && backup.state() != Backup.State.RUNNING)
+        .filter(backup -> backup.started() > anchorStart)
+        .toList();
+  }
+
+  private static boolean holdsChunks(Backup backup) {
+    return backup.full() != null && !backup.full().collected();
+  }
+
+  Candidate build(FullState state, FullState.Table table, KeyRange keys, long maxRawBytes)
+      throws IOException {
+    try {
+      Basis basis = getBasis(state, table);
+      TenantImage.TableImage image =
+          basis.image() == null ? null : basis.image().findTable(table.getName()).orElse(null);
+      List<Chunk> chunks =
+          basis.attemptChunks().stream().filter(chunk -> chunk.range().overlaps(keys)).toList();
+      boolean usesChain = image != null && (basis.exact() || !covers(chunks, keys));
+      Rows rows =
+          Rows.read(
+              image != null && usesChain
+                  ? image.readAsOf(table.toBaseline(List.of()), keys, table.logFrom())
+                  : readChunks(basis.attemptId(), chunks, table.getName(), keys),
+              maxRawBytes);
+      return new Candidate(
+          rows, rows.getRawBytes() > maxRawBytes, usesChain && basis.exact(), basis.gapTimes());
+    } catch (CorruptObjectException | FileNotFoundException e) {
+      LOG.warn("full {} sends rows {} whole: {}", backupId, keys, e.toString());
+      return new Candidate(new Rows(List.of()), false, false, List.of());
+    }
+  }
+
+  private static boolean covers(List<Chunk> chunks, KeyRange keys) {
+    byte[] position = keys.start();
+    for (Chunk chunk : chunks) {
+      if (!chunk.range().contains(position)) {
+        return false;
+      }
+      if (chunk
+          .range()
+          .intersect(new KeyRange(position, keys.end()))
+          .equals(new KeyRange(position, keys.end()))) {
+        return true;
+      }
+      position = chunk.range().end();
+    }
+    return false;
+  }
+
+  private CellCursor readChunks(String attemptId, List<Chunk> chunks, String table, KeyRange keys) {
+    RunFormat format = storage.getRunFormat(catalog.getTenant());
+    String directory = catalog.getFullDirectory(attemptId);
+    Iterator<ObjectRef> runs = chunks.stream().flatMap(chunk -> chunk.runs().stream()).iterator();
+    return new CellCursor() {
+      private CellCursor run = () -> null;
+
+      @Override
+      public @Nullable Cell next() throws IOException {
+        Cell cell = run.next();
+        while (cell == null && runs.hasNext()) {
+          run.close();
+          run = format.open(storage.objects(), directory, runs.next()).read(table, keys);
+          cell = run.next();
+        }
+        return cell;
+      }
+
+      @Override
+      public void close() throws IOException {
+        run.close();
+      }
+    };
+  }
+
+  private synchronized Basis getBasis(FullState state, FullState.Table table) throws IOException {
+    long now = clock.millis();
+    long pinAge = pinnedAt == null ? Long.MAX_VALUE : now - pinnedAt;
+    if (pinAge > PIN_LEASE.toMillis() * 2 / 3) {
+      // The lease may have lapsed, so objects of the open images may be gone.
+      closeBases();
+    }
+    Basis basis = bases.get(table.snapshot().name());
+    if (basis == null || pinAge > PIN_LEASE.toMillis() / 3) {
+      CatalogState pinned = catalog.pin(backupId, PIN_LEASE);
+      pinnedAt = now;
+      if (basis == null) {
+        basis = openBasis(pinned, state, table);
+        bases.put(table.snapshot().name(), basis);
+      }
+    }
+    return basis;
+  }
+
+  private Basis openBasis(CatalogState pinned, FullState state, FullState.Table table)
+      throws IOException {
+    String attemptId = backupId;
+    List<Chunk> chunks = state.earlierChunks().getOrDefault(table.getName(), List.of());
+    for (Backup attempt : listAttempts(pinned)) {
+      List<Chunk> attemptChunks =
+          FullMachine.openLog(storage, catalog, attempt.id())
+              .refresh()
+              .state()
+              .listNewestChunks(table.getName());
+      if (attemptChunks.size() > chunks.size()) {
+        attemptId = attempt.id();
+        chunks = attemptChunks;
+      }
+    }
+    Backup anchor = findAnchor(pinned).orElse(null);
+    if (anchor == null) {
+      return new Basis(null, false, List.of(), attemptId, chunks);
+    }
+    long logFrom = anchor.findStored().orElseThrow().logFrom();
+    List<Segment> log = pinned.listSegments(logFrom, table.cut());
+    // DDL in the window makes the snapshot and the image describe different moments.
+    boolean exact =
+        Chains.findReach(pinned, logFrom) >= table.cut()
+            && SnapshotWindows.listOperations(pinned, table.logFrom(), table.cut()).stream()
+                .allMatch(Operation.PurgeTombstones.class::isInstance);
+    List<Long> gapTimes =
+        log.stream()
+            .filter(segment -> segment.gap() != null)
+            .map(segment -> segment.from() + (segment.to() - segment.from()) / 2)
+            .sorted(Comparator.reverseOrder())
+            .limit(MAX_GAP_COUNT)
+            .toList();
+    RestorePlan plan = new RestorePlan(catalog.getTenant(), anchor, log, table.cut());
+    return new Basis(
+        TenantImages.openBestEffort(storage, catalog, plan), exact, gapTimes, attemptId, chunks);
+  }
+
+  /** Frees what was built for a snapshot whose chunks are all stored. */
+  synchronized void release(String snapshotName) throws IOException {
+    Basis basis = bases.remove(snapshotName);
+    if (basis != null && basis.image() != null) {
+      basis.image().close();
+    }
+  }
+
+  private void closeBases() throws IOException {
+    for (String snapshotName : List.copyOf(bases.keySet())) {
+      release(snapshotName);
+    }
+  }
+
+  /** Frees memory. The pin stays, because another server may be using it. */
+  @Override
+  public synchronized void close() throws IOException {
+    closeBases();
+  }
+}

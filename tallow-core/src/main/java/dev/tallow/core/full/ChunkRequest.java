@@ -1,0 +1,49 @@
+package dev.tallow.core.full;
+
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.ObjectRef;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * One step in the transfer of a chunk.
+ *
+ * @param digest of the chunk's cells; for {@code RUN} and {@code LAST_RUN}, of the payload's
+ * @param symbolIndex the index of the payload's first symbol
+ * @param runs the chunk's runs so far. If the payload is a run, it is the last one.
+ */
+public record ChunkRequest(
+    FullRemote.RangeId range,
+    KeyRange keys,
+    Step step,
+    byte[] digest,
+    int symbolIndex,
+    List<ObjectRef> runs,
+    boolean baseline) {
+  private static final Pattern RUN_NAME = Pattern.compile("\\w[\\w.-]{0,99}");
+
+  public ChunkRequest {
+    for (ObjectRef run : runs) {
+      if (!RUN_NAME.matcher(run.name()).matches()) {
+        throw new IllegalArgumentException(
+            "run name '" + run.name() + "' is not a plain file name");
+      }
+    }
+  }
+
+  /** The steps, in the order in which a sender tries them. */
+  public enum Step {
+    /** Builds the server's candidate and compares digests. */
+    COMPARE,
+    /** Carries cells that the candidate lacks; they supersede and mask as log does. */
+    CELLS,
+    /** Carries symbols of the chunk's {@link RowSketch}. */
+    SYMBOLS,
+    /** Carries the rows that the server asked for. */
+    ROWS,
+    /** Carries a run that ends inside a row. */
+    RUN,
+    /** Carries the chunk's last, and usually only, run. */
+    LAST_RUN
+  }
+}

@@ -1,0 +1,124 @@
+package dev.tallow.core.full;
+
+import dev.tallow.core.full.ChunkReply.Hole;
+import dev.tallow.core.full.ChunkReply.Outcome;
+import dev.tallow.core.image.CellResolver;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.CellCursors;
+import dev.tallow.core.model.TableSchema;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The server's copy of one chunk, which it changes until its digest equals the agent's. */
+final class Comparison {
+  private final CandidateSource.Candidate candidate;
+  private Rows rows;
+  private @Nullable RowSketch sketch;
+  private long[] differenceSymbols = new long[0];
+  private @Nullable ChunkReply sketchReply;
+
+  Comparison(CandidateSource.Candidate candidate) {
+    this.candidate = candidate;
+    rows = candidate.rows();
+  }
+
+  synchronized Rows getRows() {
+    return rows;
+  }
+
+  /** Whether an unbroken chain would restore other puts than {@code snapshotRows} has. */
+  boolean contradictsChain(Rows snapshotRows) {
+    return candidate.exact()
+        && snapshotRows != candidate.rows()
+        && !Arrays.equals(snapshotRows.computePutDigest(), candidate.rows().computePutDigest());
+  }
+
+  /**
+   * Describes the copy to the agent. Most timestamps are write times, so the cells written during a
+   * gap fall into the hole around the gap's middle, and no cell in a hole is sent needlessly.
+   */
+  synchronized ChunkReply describe() {
+    if (rows.getRowCount() == 0 || candidate.truncated()) {
+      return ChunkReply.of(Outcome.NEEDS_ALL);
+    }
+    List<Hole> holes =
+        Stream.concat(candidate.gapTimes().stream(), Stream.of(Long.MAX_VALUE))
+            .map(this::findHole)
+            .distinct()
+            .toList();
+    return new ChunkReply(Outcome.DIFFERS, rows.getRowCount(), holes, Cell.EMPTY);
+  }
+
+  /** Applies cells as a restore applies log. */
+  synchronized ChunkReply applyCells(List<Cell> cells, TableSchema schema, long ttlTime)
+      throws IOException {
+    setRows(Rows.read(CellResolver.resolve(mergeCells(cells), schema, ttlTime), Long.MAX_VALUE));
+    return new ChunkReply(Outcome.DIFFERS, rows.getRowCount(), List.of(), Cell.EMPTY);
+  }
+
+  /** Adds the agent's symbols. Once they decode, removes the rows that the agent does not have. */
+  synchronized ChunkReply addSymbols(int symbolIndex, long[] symbols) {
+    if (sketchReply != null && symbolIndex + symbols.length == differenceSymbols.length) {
+      return sketchReply;
+    }
+    if (symbolIndex != differenceSymbols.length) {
+      return ChunkReply.of(Outcome.NEEDS_ALL);
+    }
+    if (sketch == null) {
+      sketch = new RowSketch(rows.listRowIds());
+    }
+    long[] ownSymbols = sketch.nextSymbols(symbols.length);
+    differenceSymbols = Arrays.copyOf(differenceSymbols, symbolIndex + symbols.length);
+    for (int i = 0; i < symbols.length; i++) {
+      differenceSymbols[symbolIndex + i] = symbols[i] ^ ownSymbols[i];
+    }
+    sketchReply =
+        RowSketch.decode(differenceSymbols)
+            .map(this::removeRows)
+            .orElse(ChunkReply.of(Outcome.NEEDS_SYMBOLS));
+    return sketchReply;
+  }
+
+  /** Adds the rows that {@link #addSymbols} asked for; nothing is left to try after that. */
+  synchronized ChunkReply addRows(List<Cell> cells) throws IOException {
+    setRows(Rows.read(mergeCells(cells), Long.MAX_VALUE));
+    return ChunkReply.of(Outcome.NEEDS_ALL);
+  }
+
+  private ChunkReply removeRows(Set<Long> differingIds) {
+    Set<Long> missingIds = new HashSet<>(differingIds);
+    Arrays.stream(rows.listRowIds()).forEach(missingIds::remove);
+    rows = new Rows(rows.selectRows(id -> !differingIds.contains(id)));
+    return new ChunkReply(Outcome.NEEDS_ROWS, 0, List.of(), RowSketch.packIds(missingIds));
+  }
+
+  private void setRows(Rows newRows) {
+    rows = newRows;
+    sketch = null;
+    sketchReply = null;
+    differenceSymbols = new long[0];
+  }
+
+  private CellCursor mergeCells(List<Cell> cells) {
+    return CellCursors.merge(List.of(CellCursor.of(rows.getCells()), CellCursor.of(cells)));
+  }
+
+  private Hole findHole(long time) {
+    long after = Long.MIN_VALUE;
+    long before = Long.MAX_VALUE;
+    for (Cell cell : rows.getCells()) {
+      if (cell.timestamp() <= time) {
+        after = Math.max(after, cell.timestamp());
+      } else {
+        before = Math.min(before, cell.timestamp());
+      }
+    }
+    return new Hole(after, before);
+  }
+}

@@ -1,0 +1,210 @@
+package dev.tallow.core.full;
+
+import dev.tallow.core.catalog.Backup;
+import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.full.FullRemote.FullId;
+import dev.tallow.core.full.FullRemote.RangeId;
+import dev.tallow.core.model.Event;
+import dev.tallow.core.model.FullManifest;
+import dev.tallow.core.model.FullManifest.Chunk;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.ObjectRef;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.store.CommitLog;
+import dev.tallow.core.store.Storage;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The server's side of one running full. It is queued until {@link #addSnapshots}, transfers until
+ * every range has its chunks, and is stored by {@link #advance}. A break in the log before its cut
+ * queues it again, and a missing file discards one table's snapshot. Any number of servers may
+ * coordinate one full, because every step is a conditional commit.
+ */
+final class FullCoordinator {
+  private final Storage storage;
+  private final TenantCatalog catalog;
+  private final Backup backup;
+  private final InstantSource clock;
+  private final CommitLog<FullState, FullChange> log;
+  private final CandidateSource candidates;
+
+  FullCoordinator(Storage storage, TenantCatalog catalog, Backup backup, InstantSource clock) {
+    this.storage = storage;
+    this.catalog = catalog;
+    this.backup = backup;
+    this.clock = clock;
+    log = FullMachine.openLog(storage, catalog, backup.id());
+    candidates = new CandidateSource(storage, catalog, backup.id(), clock);
+  }
+
+  /** Returns the running full, unless its chunks are already stored. */
+  static Optional<Backup> findUnstoredFull(CatalogState state) {
+    return state.findRunningFull().filter(full -> full.findStored().isEmpty());
+  }
+
+  FullId getId() {
+    return new FullId(catalog.getTenant(), backup.id());
+  }
+
+  String getDirectory() {
+    return catalog.getFullDirectory(backup.id());
+  }
+
+  CandidateSource getCandidates() {
+    return candidates;
+  }
+
+  FullState getState() throws IOException {
+    return log.getCached().state();
+  }
+
+  FullState refresh() throws IOException {
+    return log.refresh().state();
+  }
+
+  QueuedFull toQueued() throws IOException {
+    return new QueuedFull(getId(), backup, getState(), catalog.getState());
+  }
+
+  void setEstimate(long sourceBytes) throws IOException {
+    log.commit(
+        state ->
+            state.estimatedBytes() == null
+                ? List.of(new FullChange.SetEstimate(sourceBytes))
+                : List.of());
+  }
+
+  /** Adds the snapshots, unless their request was answered or withdrawn. */
+  void addSnapshots(FullRemote.Snapshots snapshots) throws IOException {
+    long now = clock.millis();
+    log.commit(
+        state ->
+            state.needsSnapshots() && state.generation() == snapshots.request().generation()
+                ? List.of(new FullChange.AddSnapshots(snapshots, now))
+                : List.of());
+  }
+
+  void reportMissingFile(FullRemote.MissingFile missing) throws IOException {
+    FullState state = refresh();
+    FullState.Table table = requireTable(state, missing.range());
+    if (table.findRemainingKeys(missing.range().index()).isPresent()) {
+      discardSnapshots(
+          state,
+          Set.of(table.getName()),
+          table.cut(),
+          "the snapshot of table " + table.getName() + " lacks a file: " + missing.message());
+    }
+  }
+
+  FullState.Table requireTable(FullState state, RangeId range) {
+    return state
+        .findTable(range.snapshot())
+        .orElseThrow(
+            () ->
+                new RefusedException(
+                    "full " + backup.id() + " no longer uses snapshot " + range.snapshot()));
+  }
+
+  /** Whether the range has a chunk of exactly {@code keys}; refuses if it cannot get one. */
+  boolean hasChunk(FullState state, RangeId range, KeyRange keys) {
+    FullState.Table table = requireTable(state, range);
+    if (table.chunks().get(range.index()).stream().anyMatch(chunk -> chunk.range().equals(keys))) {
+      return true;
+    }
+    KeyRange remaining = table.findRemainingKeys(range.index()).orElse(null);
+    if (remaining == null
+        || !Arrays.equals(remaining.start(), keys.start())
+        || !remaining.intersect(keys).equals(keys)) {
+      throw new RefusedException(
+          "chunk %s of full %s does not start its range's remaining rows %s"
+              .formatted(keys, backup.id(), remaining));
+    }
+    return false;
+  }
+
+  /** Commits a chunk whose runs are durable. */
+  void addChunk(RangeId range, Chunk chunk, long linkBytes, boolean mismatch) throws IOException {
+    FullChange change =
+        new FullChange.AddChunk(range.snapshot(), range.index(), chunk, linkBytes, mismatch);
+    FullState committed =
+        log.commit(state -> hasChunk(state, range, chunk.range()) ? List.of() : List.of(change))
+            .state();
+    if (requireTable(committed, range).isStored()) {
+      candidates.release(range.snapshot());
+    }
+  }
+
+  /** Checks the plan against the log, and stores the full once nothing is missing. */
+  void advance(FullState state) throws IOException {
+    FullState.Plan plan = state.plan();
+    if (plan == null) {
+      return;
+    }
+    CatalogState catalogState = catalog.getState();
+    if (SnapshotWindows.isBroken(plan, catalogState)) {
+      long lastBreak = SnapshotWindows.findLastBreak(catalogState);
+      discardSnapshots(state, null, lastBreak, "its log breaks before its cut");
+    } else if (catalogState.logEnd() >= plan.cut() && !state.needsSnapshots()) {
+      Set<String> uncovered = SnapshotWindows.listUncoveredTables(state, plan, catalogState);
+      if (!uncovered.isEmpty()) {
+        discardSnapshots(state, uncovered, plan.cut(), "DDL hid the tables " + uncovered);
+      } else if (state.tables().stream().allMatch(FullState.Table::isStored)) {
+        store(state, plan);
+      }
+    }
+  }
+
+  private void discardSnapshots(
+      FullState seen, @Nullable Set<String> tables, long notBefore, String cause)
+      throws IOException {
+    log.commit(
+        state ->
+            state.generation() == seen.generation()
+                ? List.of(new FullChange.DiscardSnapshots(tables, notBefore))
+                : List.of());
+    recordEvent(
+        "snapshot_restart", "full %s takes new snapshots: %s".formatted(backup.id(), cause));
+  }
+
+  private void store(FullState state, FullState.Plan plan) throws IOException {
+    List<FullManifest.TableBaseline> tables = new ArrayList<>();
+    long storedBytes = 0;
+    for (FullState.Table table : state.tables()) {
+      List<Chunk> chunks =
+          table.listChunks().stream().filter(chunk -> !chunk.runs().isEmpty()).toList();
+      tables.add(table.toBaseline(chunks));
+      storedBytes +=
+          chunks.stream().flatMap(chunk -> chunk.runs().stream()).mapToLong(ObjectRef::size).sum();
+    }
+    byte[] manifest =
+        storage
+            .documents()
+            .encode(new FullManifest(plan.logFrom(), plan.cut(), plan.settings(), tables));
+    // A generation's complete state is final, so every server writes the same manifest.
+    String name = "manifest-" + state.generation();
+    storage.objects().create(getDirectory() + "/" + name, manifest);
+    if (!state.mismatches().isEmpty()) {
+      recordEvent(
+          "chain_mismatch",
+          "full %s found that the previous chain differs from the source, first in %s; restore from this full or a later backup"
+              .formatted(backup.id(), String.join(", ", state.mismatches())));
+    }
+    catalog.storeFull(
+        backup.id(),
+        new Backup.Stored(name, plan.logFrom(), plan.cut()),
+        storedBytes + manifest.length,
+        state.linkBytes());
+  }
+
+  private void recordEvent(String type, String message) throws IOException {
+    catalog.recordEvent(Event.of(clock.millis(), type, catalog.getTenant().name(), message));
+  }
+}

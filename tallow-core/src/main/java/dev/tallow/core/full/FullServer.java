@@ -1,0 +1,175 @@
+package dev.tallow.core.full;
+
+import dev.tallow.core.catalog.Backup;
+import dev.tallow.core.catalog.Catalog;
+import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.config.FullSettings;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.store.CachedValue;
+import dev.tallow.core.store.Checksums;
+import dev.tallow.core.store.Storage;
+import dev.tallow.core.work.Ownership;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One server's side of all fulls. Thread-safe. */
+public final class FullServer implements FullRemote {
+  private static final Logger LOG = LoggerFactory.getLogger(FullServer.class);
+
+  /** How soon a full's owner sees the commits of other servers. */
+  private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
+
+  private final Storage storage;
+  private final Catalog catalog;
+  private final Ownership ownership;
+  private final Supplier<Settings> settings;
+  private final InstantSource clock;
+  private final ChunkReceiver receiver;
+  private final Map<TenantId, Running> running = new ConcurrentHashMap<>();
+
+  private record Running(FullCoordinator coordinator, CachedValue<FullState> refresher) {}
+
+  public FullServer(
+      Storage storage,
+      Catalog catalog,
+      Ownership ownership,
+      Supplier<Settings> settings,
+      InstantSource clock) {
+    this.storage = storage;
+    this.catalog = catalog;
+    this.ownership = ownership;
+    this.settings = settings;
+    this.clock = clock;
+    receiver = new ChunkReceiver(storage, settings, clock);
+  }
+
+  /** Lists the tenants for which {@link #runOnce} may have something to do. */
+  public Set<TenantId> listActiveTenants() throws IOException {
+    Set<TenantId> tenants = new TreeSet<>(running.keySet());
+    catalog.listTenants().stream()
+        .filter(tenant -> ownership.owns(tenant.name()))
+        .forEach(tenants::add);
+    return tenants;
+  }
+
+  /** Notices the tenant's running full and advances it, or frees what an ended full held. */
+  public void runOnce(TenantId tenant) throws IOException {
+    TenantCatalog tenantCatalog = catalog.open(tenant);
+    Running known = running.get(tenant);
+    boolean owned = ownership.owns(tenant.name());
+    CatalogState state = owned ? tenantCatalog.getState() : tenantCatalog.refresh();
+    Backup backup = FullCoordinator.findUnstoredFull(state).orElse(null);
+    if (known != null
+        && (backup == null || !backup.id().equals(known.coordinator().getId().backupId()))) {
+      close(known);
+    }
+    if (backup != null && owned) {
+      Running full = open(tenantCatalog, backup);
+      full.refresher().get();
+      full.coordinator().advance(full.coordinator().getState());
+    }
+  }
+
+  @Override
+  public List<Work> poll(Poll poll) {
+    List<QueuedFull> fulls = new ArrayList<>();
+    for (Running full : running.values()) {
+      FullId id = full.coordinator().getId();
+      try {
+        if (ownership.owns(id.tenant().name())) {
+          fulls.add(full.coordinator().toQueued());
+        }
+      } catch (IOException e) {
+        LOG.warn("full {} gets no work in this poll: {}", id.backupId(), e.toString());
+      }
+    }
+    Assignments assignments =
+        FullDispatcher.assign(fulls, poll, settings.get().get(FullSettings.ADMISSION_SIZE));
+    long checksum = Checksums.compute(storage.documents().encode(assignments));
+    return List.of(
+        new Work(checksum, poll.knownChecksums().contains(checksum) ? null : assignments));
+  }
+
+  @Override
+  public void reportSize(SizeReport report) throws IOException {
+    requireRunning(report.full()).setEstimate(report.sourceBytes());
+  }
+
+  @Override
+  public void addSnapshots(Snapshots snapshots) throws IOException {
+    requireRunning(snapshots.request().full()).addSnapshots(snapshots);
+  }
+
+  @Override
+  public void reportMissingFile(MissingFile missing) throws IOException {
+    requireRunning(missing.range().full()).reportMissingFile(missing);
+  }
+
+  @Override
+  public SnapshotNames listNeededSnapshots(String tenant) throws IOException {
+    Set<String> names = new TreeSet<>();
+    TenantId id = catalog.findTenant(tenant).orElse(null);
+    if (id != null) {
+      TenantCatalog tenantCatalog = catalog.open(id);
+      Backup backup = FullCoordinator.findUnstoredFull(tenantCatalog.refresh()).orElse(null);
+      if (backup != null) {
+        open(tenantCatalog, backup).coordinator().refresh().tables().stream()
+            .filter(table -> !table.isStored())
+            .forEach(table -> names.add(table.snapshot().name()));
+      }
+    }
+    return new SnapshotNames(names);
+  }
+
+  @Override
+  public ChunkReply sendChunk(ChunkRequest request, byte[] payload) throws IOException {
+    return receiver.receive(requireRunning(request.range().full()), request, payload);
+  }
+
+  private FullCoordinator requireRunning(FullId id) throws IOException {
+    TenantCatalog tenantCatalog = catalog.open(id.tenant());
+    Backup backup =
+        FullCoordinator.findUnstoredFull(tenantCatalog.refresh())
+            .filter(full -> full.id().equals(id.backupId()))
+            .orElseThrow(() -> new RefusedException("full " + id.backupId() + " is not running"));
+    return open(tenantCatalog, backup).coordinator();
+  }
+
+  private Running open(TenantCatalog tenantCatalog, Backup backup) throws IOException {
+    while (true) {
+      Running full =
+          running.computeIfAbsent(
+              tenantCatalog.getTenant(),
+              tenant -> {
+                var coordinator = new FullCoordinator(storage, tenantCatalog, backup, clock);
+                return new Running(
+                    coordinator, new CachedValue<>(clock, REFRESH_INTERVAL, coordinator::refresh));
+              });
+      if (full.coordinator().getId().backupId().equals(backup.id())) {
+        return full;
+      }
+      close(full);
+    }
+  }
+
+  private void close(Running full) throws IOException {
+    FullId id = full.coordinator().getId();
+    running.remove(id.tenant(), full);
+    receiver.closeSessions(id);
+    full.coordinator().getCandidates().close();
+    catalog.open(id.tenant()).unpin(id.backupId());
+  }
+}

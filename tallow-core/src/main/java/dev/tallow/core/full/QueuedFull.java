@@ -1,0 +1,33 @@
+package dev.tallow.core.full;
+
+import dev.tallow.core.catalog.Backup;
+import dev.tallow.core.catalog.CatalogState;
+import java.util.Comparator;
+import java.util.Objects;
+
+/** One unstored full at one moment. */
+record QueuedFull(
+    FullRemote.FullId id,
+    Backup backup,
+    FullState state,
+    CatalogState catalog,
+    long remainingBytes) {
+  /** Baselines first, then the least remaining work, so that small tenants never wait for large. */
+  static final Comparator<QueuedFull> PRIORITY =
+      Comparator.comparing((QueuedFull full) -> !full.isBaseline())
+          .thenComparingLong(QueuedFull::remainingBytes)
+          .thenComparingLong(full -> full.backup().started());
+
+  QueuedFull(FullRemote.FullId id, Backup backup, FullState state, CatalogState catalog) {
+    this(id, backup, state, catalog, state.getRemainingBytes());
+  }
+
+  /** Whether the tenant's recovery point waits for this full, whatever started it. */
+  boolean isBaseline() {
+    return Objects.requireNonNull(backup.full()).reason() == Backup.Reason.BASELINE;
+  }
+
+  boolean isResend() {
+    return Objects.requireNonNull(backup.full()).resend();
+  }
+}

@@ -1,0 +1,158 @@
+package dev.tallow.core.full;
+
+import dev.tallow.core.config.FullSettings;
+import dev.tallow.core.full.FullRemote.RangeId;
+import dev.tallow.core.full.FullRemote.RangeTask;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.store.RunFormat;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads and sends the ranges assigned to an agent. Several threads call {@link #runOnce}, so that
+ * reading and encoding overlap with sending. Thread-safe.
+ */
+public final class RangeSender {
+  /** A worker chooses again after this long, so that a new small full does not wait for a range. */
+  private static final Duration TIME_SLICE = Duration.ofSeconds(10);
+
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(3);
+
+  /** Polls lag behind stored chunks by less than this. */
+  private static final Duration POSITION_LIFETIME = Duration.ofSeconds(30);
+
+  private final FullAgentContext context;
+  private final WorkPoller poller;
+  private final LongConsumer readThrottle;
+  private final Set<RangeId> activeRanges = new HashSet<>();
+  private final Map<RangeId, Position> positions = new HashMap<>();
+
+  /** Which ranges a worker takes. */
+  public enum Lane {
+    /** Baselines first, then the full with the least work left. */
+    PRIORITY,
+    /** The oldest full first, so that none starves. */
+    OLDEST,
+    /** Only small fulls, which thus never wait for a large chunk on a slow link. */
+    SMALL
+  }
+
+  /** The rows left after this agent's last chunk; null if the range is stored or has failed. */
+  private record Position(@Nullable KeyRange keys, long expiresAt) {}
+
+  /** Creates a sender; {@code readThrottle} may block for the raw bytes that were read. */
+  public RangeSender(FullAgentContext context, WorkPoller poller, LongConsumer readThrottle) {
+    this.context = context;
+    this.poller = poller;
+    this.readThrottle = readThrottle;
+  }
+
+  /** Sends chunks of one range for one time slice, and returns false if there is none to send. */
+  public boolean runOnce(Lane lane) throws IOException, InterruptedException {
+    RangeTask task = claimTask(lane);
+    if (task == null) {
+      return false;
+    }
+    Position position = new Position(null, Long.MIN_VALUE);
+    try {
+      KeyRange remaining = sendChunks(task, getRemainingKeys(task));
+      position = new Position(remaining, context.clock().millis() + POSITION_LIFETIME.toMillis());
+    } catch (FileNotFoundException e) {
+      reportMissingFile(task, e);
+    } catch (RefusedException e) {
+      LoggerFactory.getLogger(RangeSender.class).info("range is obsolete: {}", e.getMessage());
+    } finally {
+      releaseTask(task, position);
+    }
+    return true;
+  }
+
+  private void reportMissingFile(RangeTask task, FileNotFoundException cause)
+      throws IOException, InterruptedException {
+    try {
+      context.remote().reportMissingFile(new FullRemote.MissingFile(task.id(), cause.toString()));
+    } catch (RefusedException e) {
+      LoggerFactory.getLogger(RangeSender.class).info("range is obsolete: {}", e.getMessage());
+    }
+  }
+
+  private synchronized @Nullable RangeTask claimTask(Lane lane) {
+    long now = context.clock().millis();
+    positions.values().removeIf(position -> position.expiresAt() < now);
+    long smallBytes = context.settings().get().get(FullSettings.CHUNK_SIZE);
+    Comparator<RangeTask> order =
+        lane == Lane.OLDEST
+            ? Comparator.comparingLong(RangeTask::started)
+            : Comparator.comparing((RangeTask task) -> !task.baseline())
+                .thenComparingLong(RangeTask::remainingBytes);
+    RangeTask claimed =
+        poller.listRangeTasks().stream()
+            .filter(task -> lane != Lane.SMALL || task.remainingBytes() <= smallBytes)
+            .filter(task -> !activeRanges.contains(task.id()) && !isSuspended(task.id()))
+            .min(order)
+            .orElse(null);
+    if (claimed != null) {
+      activeRanges.add(claimed.id());
+    }
+    return claimed;
+  }
+
+  private boolean isSuspended(RangeId range) {
+    Position position = positions.get(range);
+    return position != null && position.keys() == null;
+  }
+
+  private synchronized KeyRange getRemainingKeys(RangeTask task) {
+    Position position = positions.get(task.id());
+    return position == null || position.keys() == null
+        ? task.keys()
+        : task.keys().intersect(position.keys());
+  }
+
+  private synchronized void releaseTask(RangeTask task, Position position) {
+    long retryTime = context.clock().millis() + RETRY_DELAY.toMillis();
+    positions.put(
+        task.id(), new Position(position.keys(), Math.max(position.expiresAt(), retryTime)));
+    activeRanges.remove(task.id());
+  }
+
+  /** Returns the rows that are left, or null. */
+  private @Nullable KeyRange sendChunks(RangeTask task, KeyRange keys)
+      throws IOException, InterruptedException {
+    long sliceEnd = context.clock().millis() + TIME_SLICE.toMillis();
+    RunFormat format = context.runFormats().apply(task.id().full().tenant());
+    ChunkSender sender = new ChunkSender(context.remote(), format, task);
+    try (CellCursor cells =
+        context.source().readSnapshot(task.id().snapshot(), keys, task.ttlTime())) {
+      ChunkCutter cutter =
+          new ChunkCutter(cells, keys, context.settings().get().get(FullSettings.CHUNK_SIZE));
+      while (true) {
+        ChunkCutter.Piece piece = cutter.nextPiece();
+        readThrottle.accept(piece.cells().stream().mapToLong(Cell::rawSize).sum());
+        sender.send(piece);
+        if (piece.continues()) {
+          continue;
+        }
+        if (Arrays.equals(piece.keys().end(), keys.end())) {
+          return null;
+        }
+        if (context.clock().millis() >= sliceEnd) {
+          return new KeyRange(piece.keys().end(), keys.end());
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package dev.tallow.core.full;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.hash.Hasher;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.CellType;
+import dev.tallow.core.store.RunFormat;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongPredicate;
+
+/** Canonical cells in memory, with a hash of each row. Hashes leave out sequence ids. */
+final class Rows {
+  private static final int DIGEST_LENGTH = 16;
+
+  private final List<Cell> cells;
+  private final long[] hashes;
+  private final int[] ends;
+  private int rowCount;
+
+  Rows(List<Cell> cells) {
+    this.cells = cells;
+    hashes = new long[cells.size()];
+    ends = new int[cells.size()];
+    HashStream64 stream = Hashing.xxh3_64().hashStream();
+    for (int i = 0; i < cells.size(); i++) {
+      Cell cell = cells.get(i);
+      stream
+          .putByteArray(cell.family())
+          .putByteArray(cell.qualifier())
+          .putLong(cell.timestamp())
+          .putByte((byte) cell.type().ordinal())
+          .putByteArray(cell.value())
+          .putByteArray(cell.tags());
+      if (i + 1 == cells.size() || !Arrays.equals(cell.row(), cells.get(i + 1).row())) {
+        hashes[rowCount] = stream.putByteArray(cell.row()).getAsLong();
+        ends[rowCount++] = i + 1;
+        stream.reset();
+      }
+    }
+  }
+
+  /** Reads and closes {@code cursor}, stopping at the first cell beyond {@code maxRawBytes}. */
+  static Rows read(CellCursor cursor, long maxRawBytes) throws IOException {
+    try (cursor) {
+      List<Cell> cells = new ArrayList<>();
+      long rawBytes = 0;
+      for (Cell cell = cursor.next(); cell != null; cell = cursor.next()) {
+        cells.add(cell);
+        rawBytes += cell.rawSize();
+        if (rawBytes > maxRawBytes) {
+          break;
+        }
+      }
+      return new Rows(cells);
+    }
+  }
+
+  static RunFormat.Encoded encode(RunFormat format, String table, List<Cell> cells) {
+    RunFormat.Writer writer = format.newWriter(RunFormat.Effort.LINK);
+    cells.forEach(cell -> writer.append(table, cell));
+    return writer.finish();
+  }
+
+  List<Cell> getCells() {
+    return cells;
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  long getRawBytes() {
+    return cells.stream().mapToLong(Cell::rawSize).sum();
+  }
+
+  byte[] computeDigest() {
+    Hasher hasher = com.google.common.hash.Hashing.sha256().newHasher();
+    Arrays.stream(hashes, 0, rowCount).forEach(hasher::putLong);
+    return Arrays.copyOf(hasher.hash().asBytes(), DIGEST_LENGTH);
+  }
+
+  /** Digests the puts alone: when tombstones are purged is not visible to a scan. */
+  byte[] computePutDigest() {
+    return new Rows(cells.stream().filter(cell -> cell.type() == CellType.PUT).toList())
+        .computeDigest();
+  }
+
+  long[] listRowIds() {
+    return Arrays.stream(hashes, 0, rowCount).map(RowSketch::toId).toArray();
+  }
+
+  /** Returns the cells of the rows whose ids satisfy {@code predicate}. */
+  List<Cell> selectRows(LongPredicate predicate) {
+    List<Cell> selected = new ArrayList<>();
+    for (int row = 0; row < rowCount; row++) {
+      if (predicate.test(RowSketch.toId(hashes[row]))) {
+        selected.addAll(cells.subList(row == 0 ? 0 : ends[row - 1], ends[row]));
+      }
+    }
+    return selected;
+  }
+}

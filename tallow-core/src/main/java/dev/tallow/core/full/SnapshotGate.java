@@ -1,0 +1,52 @@
+package dev.tallow.core.full;
+
+import dev.tallow.core.config.FullSettings;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.work.Ownership;
+import java.time.InstantSource;
+import java.util.function.Supplier;
+
+/**
+ * Limits an agent's snapshots. HBase cleans no archived HFile while any snapshot is being taken, so
+ * an agent that takes snapshots continuously pauses for the last fifth of each cycle. Cycles are
+ * aligned to the clock, so all busy agents pause together. Thread-safe.
+ */
+final class SnapshotGate {
+  private static final int PAUSES_PER_CYCLE = 5;
+
+  private final Supplier<Settings> settings;
+  private final InstantSource clock;
+  private final Ownership ownership;
+  private int activeCount;
+  private long busySince;
+  private long lastEnd = Long.MIN_VALUE;
+
+  SnapshotGate(Supplier<Settings> settings, InstantSource clock, Ownership ownership) {
+    this.settings = settings;
+    this.clock = clock;
+    this.ownership = ownership;
+  }
+
+  /** Returns whether a snapshot may start now; if so, the caller must {@link #leave}. */
+  synchronized boolean tryEnter() {
+    long now = clock.millis();
+    long pause = settings.get().get(FullSettings.SNAPSHOT_PAUSE).toMillis();
+    long busyLimit = (PAUSES_PER_CYCLE - 1) * pause;
+    if (activeCount == 0 && lastEnd <= now - pause) {
+      busySince = now;
+    }
+    boolean paused =
+        pause > 0 && now - busySince >= busyLimit && now % (PAUSES_PER_CYCLE * pause) >= busyLimit;
+    int share = settings.get().get(FullSettings.CONCURRENCY) / ownership.getMembers().size();
+    if (paused || activeCount >= Math.max(1, share)) {
+      return false;
+    }
+    activeCount++;
+    return true;
+  }
+
+  synchronized void leave() {
+    activeCount--;
+    lastEnd = clock.millis();
+  }
+}

@@ -1,0 +1,199 @@
+package dev.tallow.hbase.snapshot;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.tallow.core.config.FullSettings;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.full.SnapshotSource;
+import dev.tallow.core.full.TableSnapshot;
+import dev.tallow.core.image.CellResolver;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.NamespaceSettings;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.NamespaceSettingsConverter;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.LocatedFileStatus;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RemoteIterator;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.SnapshotDescription;
+import org.apache.hadoop.hbase.client.SnapshotType;
+import org.apache.hadoop.hbase.mob.MobUtils;
+import org.apache.hadoop.hbase.snapshot.SnapshotDoesNotExistException;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.apache.hadoop.hbase.util.HFileArchiveUtil;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes snapshots through the master, and reads their files directly. */
+public final class HBaseSnapshotSource implements SnapshotSource {
+  private static final Logger LOG = LoggerFactory.getLogger(HBaseSnapshotSource.class);
+  private static final String NAME_PREFIX = "tallow-full-";
+  private static final Pattern NAME_PATTERN = Pattern.compile(NAME_PREFIX + "[0-9a-f]{16}");
+  private static final int MAX_CACHED_MANIFEST_COUNT = 64;
+
+  private final HBaseSite site;
+  private final Configuration configuration;
+  private final Supplier<Settings> settings;
+  private final Cache<String, SnapshotFiles> manifests =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_CACHED_MANIFEST_COUNT)
+          .expireAfterAccess(Duration.ofMinutes(5))
+          .build();
+
+  public HBaseSnapshotSource(HBaseSite site, Supplier<Settings> settings) {
+    this.site = site;
+    this.configuration = site.getConfiguration();
+    this.settings = settings;
+  }
+
+  @Override
+  public NamespaceSettings readSettings(String tenant) throws IOException {
+    return NamespaceSettingsConverter.read(site.getConnection(), tenant);
+  }
+
+  @Override
+  public List<String> listTables(String tenant) throws IOException {
+    try (Admin admin = site.getConnection().getAdmin()) {
+      return Stream.of(admin.listTableNamesByNamespace(tenant))
+          .map(TableName::getQualifierAsString)
+          .toList();
+    }
+  }
+
+  @Override
+  public long measureTenantBytes(String tenant) throws IOException {
+    long bytes = 0;
+    for (Path root :
+        List.of(CommonFSUtils.getRootDir(configuration), MobUtils.getMobHome(configuration))) {
+      try {
+        bytes +=
+            getFileSystem()
+                .getContentSummary(CommonFSUtils.getNamespaceDir(root, tenant))
+                .getLength();
+      } catch (FileNotFoundException e) {
+        LOG.debug("tenant {} has no files under {}", tenant, root);
+      }
+    }
+    return bytes;
+  }
+
+  @Override
+  public String newSnapshotName() {
+    return NAME_PREFIX + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+  }
+
+  @Override
+  public Optional<TableSnapshot> takeSnapshot(String tenant, String table, String snapshotName)
+      throws IOException, InterruptedException {
+    TableName name = TableName.valueOf(tenant, table);
+    Duration timeout = settings.get().get(FullSettings.SNAPSHOT_TIMEOUT);
+    boolean enabled;
+    try (Admin admin = site.getConnection().getAdmin()) {
+      if (!admin.tableExists(name)) {
+        return Optional.empty();
+      }
+      enabled = admin.isTableEnabled(name);
+      // The cluster's default time to live could end during a long full.
+      Map<String, Object> properties = Map.of("TTL", Duration.ofDays(365).toSeconds());
+      admin
+          .snapshotAsync(
+              new SnapshotDescription(
+                  snapshotName, name, SnapshotType.FLUSH, null, -1, -1, properties))
+          .get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException(
+          "the snapshot of table %s failed or exceeded full.snapshot-timeout=%ds: %s"
+              .formatted(name, timeout.toSeconds(), e),
+          e);
+    }
+    long chunkBytes = settings.get().get(FullSettings.CHUNK_SIZE);
+    return Optional.of(
+        SnapshotPlanner.plan(getFiles(snapshotName), snapshotName, enabled, chunkBytes));
+  }
+
+  @Override
+  public CellCursor readSnapshot(String snapshotName, KeyRange keys, long ttlTime)
+      throws IOException {
+    SnapshotFiles files = getFiles(snapshotName);
+    // MOB values are read last, because the files of superseded and expired ones may be gone.
+    return new MobCursor(
+        CellResolver.resolve(RegionCursor.open(files, keys), files.getSchema(), ttlTime), files);
+  }
+
+  @Override
+  public Map<String, String> listSnapshots() throws IOException {
+    try (Admin admin = site.getConnection().getAdmin()) {
+      return admin.listSnapshots(NAME_PATTERN).stream()
+          .collect(
+              Collectors.toMap(
+                  SnapshotDescription::getName,
+                  snapshot -> snapshot.getTableName().getNamespaceAsString()));
+    }
+  }
+
+  @Override
+  public long measurePinnedBytes(String snapshotName) throws IOException {
+    try {
+      SnapshotFiles files = getFiles(snapshotName);
+      Set<String> names =
+          Stream.concat(
+                  files.getMobFiles().stream(),
+                  files.getRegions().stream().flatMap(region -> region.files().stream()))
+              .map(file -> file.link().getArchivePath().getName())
+              .collect(Collectors.toSet());
+      Path archive = HFileArchiveUtil.getTableArchivePath(configuration, files.getTable());
+      long bytes = 0;
+      for (RemoteIterator<LocatedFileStatus> archived = getFileSystem().listFiles(archive, true);
+          archived.hasNext(); ) {
+        LocatedFileStatus file = archived.next();
+        bytes += names.contains(file.getPath().getName()) ? file.getLen() : 0;
+      }
+      return bytes;
+    } catch (FileNotFoundException e) {
+      return 0;
+    }
+  }
+
+  @Override
+  public void deleteSnapshot(String snapshotName) throws IOException {
+    manifests.invalidate(snapshotName);
+    try (Admin admin = site.getConnection().getAdmin()) {
+      admin.deleteSnapshot(snapshotName);
+    } catch (SnapshotDoesNotExistException e) {
+      LOG.debug("snapshot {} is already deleted", snapshotName);
+    }
+  }
+
+  private FileSystem getFileSystem() throws IOException {
+    return CommonFSUtils.getRootDirFileSystem(configuration);
+  }
+
+  private SnapshotFiles getFiles(String snapshotName) throws IOException {
+    SnapshotFiles files = manifests.getIfPresent(snapshotName);
+    if (files == null) {
+      files = new SnapshotFiles(configuration, snapshotName);
+      manifests.put(snapshotName, files);
+    }
+    return files;
+  }
+}

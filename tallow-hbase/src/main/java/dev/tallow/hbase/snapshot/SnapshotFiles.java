@@ -1,0 +1,168 @@
+package dev.tallow.hbase.snapshot;
+
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.TableSchema;
+import dev.tallow.hbase.SchemaConverter;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.KeyValueUtil;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.RegionInfo;
+import org.apache.hadoop.hbase.client.RegionReplicaUtil;
+import org.apache.hadoop.hbase.io.HFileLink;
+import org.apache.hadoop.hbase.io.Reference;
+import org.apache.hadoop.hbase.io.hfile.CacheConfig;
+import org.apache.hadoop.hbase.mob.MobUtils;
+import org.apache.hadoop.hbase.regionserver.BloomType;
+import org.apache.hadoop.hbase.regionserver.HStoreFile;
+import org.apache.hadoop.hbase.regionserver.StoreFileInfo;
+import org.apache.hadoop.hbase.shaded.protobuf.ProtobufUtil;
+import org.apache.hadoop.hbase.shaded.protobuf.generated.SnapshotProtos.SnapshotRegionManifest;
+import org.apache.hadoop.hbase.snapshot.SnapshotDescriptionUtils;
+import org.apache.hadoop.hbase.snapshot.SnapshotManifest;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+
+/** The store files of one snapshot, wherever compactions have moved them since. */
+final class SnapshotFiles {
+  private final Configuration configuration;
+  private final FileSystem fileSystem;
+  private final TableName table;
+  private final TableSchema schema;
+  private final NavigableMap<byte[], Region> regions = new TreeMap<>(Arrays::compareUnsigned);
+  private final List<StoreFile> mobFiles = new ArrayList<>();
+
+  /** A region that served its rows when the snapshot was taken. */
+  record Region(KeyRange keys, List<StoreFile> files) {}
+
+  /** A whole HFile, of which a region uses the rows {@code keys}. */
+  record StoreFile(byte[] family, HFileLink link, KeyRange keys, long size) {}
+
+  SnapshotFiles(Configuration configuration, String snapshotName) throws IOException {
+    this.configuration = configuration;
+    Path root = CommonFSUtils.getRootDir(configuration);
+    fileSystem = root.getFileSystem(configuration);
+    Path directory = SnapshotDescriptionUtils.getCompletedSnapshotDir(snapshotName, root);
+    // HBase reports a missing snapshot as corrupt; this throws FileNotFoundException instead.
+    fileSystem.getFileStatus(directory);
+    SnapshotManifest manifest =
+        SnapshotManifest.open(
+            configuration,
+            fileSystem,
+            directory,
+            SnapshotDescriptionUtils.readSnapshotInfo(fileSystem, directory));
+    table = manifest.getTableDescriptor().getTableName();
+    schema = SchemaConverter.fromHBase(manifest.getTableDescriptor());
+    for (SnapshotRegionManifest regionManifest : manifest.getRegionManifests()) {
+      RegionInfo info = ProtobufUtil.toRegionInfo(regionManifest.getRegionInfo());
+      if (MobUtils.isMobRegionInfo(info)) {
+        mobFiles.addAll(listFiles(info, regionManifest, KeyRange.ALL));
+      } else if (!info.isSplit() && RegionReplicaUtil.isDefaultReplica(info)) {
+        KeyRange keys = new KeyRange(info.getStartKey(), info.getEndKey());
+        if (regions.put(keys.start(), new Region(keys, listFiles(info, regionManifest, keys)))
+            != null) {
+          throw new IOException("snapshot " + snapshotName + " has overlapping regions at " + keys);
+        }
+      }
+    }
+    checkCoverage(snapshotName);
+  }
+
+  TableName getTable() {
+    return table;
+  }
+
+  TableSchema getSchema() {
+    return schema;
+  }
+
+  Collection<Region> getRegions() {
+    return regions.values();
+  }
+
+  Region getRegion(byte[] row) {
+    return regions.floorEntry(row).getValue();
+  }
+
+  List<StoreFile> getMobFiles() {
+    return mobFiles;
+  }
+
+  /** Opens a file, which the caller closes with {@code closeStoreFile(false)}. */
+  HStoreFile openFile(HFileLink link) throws IOException {
+    StoreFileInfo info =
+        new StoreFileInfo(configuration, fileSystem, link.getFileStatus(fileSystem), link);
+    HStoreFile file = new HStoreFile(info, BloomType.NONE, CacheConfig.DISABLED);
+    file.initReader();
+    return file;
+  }
+
+  HFileLink createLink(TableName owner, String region, byte[] family, String fileName)
+      throws IOException {
+    return HFileLink.build(
+        configuration, owner, region, new String(family, StandardCharsets.UTF_8), fileName);
+  }
+
+  private List<StoreFile> listFiles(
+      RegionInfo region, SnapshotRegionManifest manifest, KeyRange keys) throws IOException {
+    List<StoreFile> files = new ArrayList<>();
+    for (SnapshotRegionManifest.FamilyFiles store : manifest.getFamilyFilesList()) {
+      byte[] family = store.getFamilyName().toByteArray();
+      if (schema.findFamily(family).isPresent()) {
+        for (SnapshotRegionManifest.StoreFile file : store.getStoreFilesList()) {
+          files.add(resolveFile(region, family, file, keys));
+        }
+      }
+    }
+    return files;
+  }
+
+  /** Resolves a reference to half of a split or merged parent's file into a key range. */
+  private StoreFile resolveFile(
+      RegionInfo region, byte[] family, SnapshotRegionManifest.StoreFile file, KeyRange keys)
+      throws IOException {
+    if (!StoreFileInfo.isReference(file.getName())) {
+      HFileLink link = createLink(table, region.getEncodedName(), family, file.getName());
+      return new StoreFile(family, link, keys, file.getFileSize());
+    }
+    Path parentFile =
+        StoreFileInfo.getReferredToFile(new Path("/table/region/family", file.getName()));
+    String parentRegion = parentFile.getParent().getParent().getName();
+    HFileLink link = createLink(table, parentRegion, family, parentFile.getName());
+    KeyRange half = KeyRange.ALL;
+    if (file.hasReference()) {
+      Reference reference = Reference.convert(file.getReference());
+      byte[] splitRow =
+          CellUtil.cloneRow(KeyValueUtil.createKeyValueFromKey(reference.getSplitKey()));
+      half =
+          Reference.isTopFileRegion(reference.getFileRegion())
+              ? new KeyRange(splitRow, Cell.EMPTY)
+              : new KeyRange(Cell.EMPTY, splitRow);
+    }
+    return new StoreFile(family, link, keys.intersect(half), file.getFileSize() / 2);
+  }
+
+  private void checkCoverage(String snapshotName) throws IOException {
+    byte[] position = Cell.EMPTY;
+    boolean contiguous = !regions.isEmpty();
+    for (Region region : regions.values()) {
+      contiguous &= Arrays.equals(position, region.keys().start());
+      position = region.keys().end();
+    }
+    if (!contiguous || position.length != 0) {
+      throw new IOException(
+          "the regions in snapshot %s of table %s have a hole or an overlap; check the table with HBCK"
+              .formatted(snapshotName, table));
+    }
+  }
+}

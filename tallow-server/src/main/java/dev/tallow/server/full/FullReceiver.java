@@ -1,0 +1,55 @@
+package dev.tallow.server.full;
+
+import dev.tallow.core.full.FullServer;
+import dev.tallow.rpc.LinkHandlers;
+import dev.tallow.rpc.RpcMethod;
+import dev.tallow.rpc.full.FullMethods;
+import dev.tallow.rpc.full.FullMethods.Done;
+import dev.tallow.server.ServerContext;
+import java.io.IOException;
+import java.time.Duration;
+
+/** Runs a server's side of fulls. */
+public final class FullReceiver {
+  private static final Duration STEP_INTERVAL = Duration.ofMillis(500);
+  private static final int THREAD_COUNT = 8;
+
+  private FullReceiver() {}
+
+  public static void start(ServerContext context, LinkHandlers handlers) {
+    FullServer server =
+        new FullServer(
+            context.storage(),
+            context.catalog(),
+            context.ownership(),
+            context.settings(),
+            context.clock());
+    handlers.register(FullMethods.POLL, (poll, payload) -> server.poll(poll).get(0));
+    handlers.register(FullMethods.SEND_CHUNK, server::sendChunk);
+    handlers.register(
+        FullMethods.LIST_NEEDED_SNAPSHOTS,
+        (tenant, payload) -> server.listNeededSnapshots(tenant.name()));
+    registerCommand(handlers, FullMethods.REPORT_SIZE, server::reportSize);
+    registerCommand(handlers, FullMethods.ADD_SNAPSHOTS, server::addSnapshots);
+    registerCommand(handlers, FullMethods.REPORT_MISSING_FILE, server::reportMissingFile);
+    context
+        .tasks()
+        .repeatForEach(
+            "full", () -> STEP_INTERVAL, THREAD_COUNT, server::listActiveTenants, server::runOnce);
+  }
+
+  @FunctionalInterface
+  private interface Command<Q> {
+    void execute(Q request) throws IOException;
+  }
+
+  private static <Q> void registerCommand(
+      LinkHandlers handlers, RpcMethod<Q, Done> method, Command<Q> command) {
+    handlers.register(
+        method,
+        (request, payload) -> {
+          command.execute(request);
+          return new Done();
+        });
+  }
+}
