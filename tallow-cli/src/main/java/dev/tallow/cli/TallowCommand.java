@@ -67,6 +67,15 @@ public final class TallowCommand {
 
   private static CommandLine buildCommandLine(String[] arguments) {
     Map<String, Class<?>> commands = new LinkedHashMap<>();
+    commands.put("status", StatusCommand.class);
+    commands.put("explain", ExplainCommand.class);
+    commands.put("events", EventsCommand.class);
+    commands.put("backup", BackupCommand.class);
+    commands.put("restore", RestoreCommand.class);
+    commands.put("restores", RestoresCommand.class);
+    commands.put("verify", VerifyCommand.class);
+    commands.put("wait", WaitCommand.class);
+    commands.put("tenant", TenantCommand.class);
     commands.put("agent", AgentCommand.class);
     commands.put("server", ServerCommand.class);
     // Building one command's model instead of all shortens start-up.

@@ -54,8 +54,8 @@ public final class Server implements Closeable {
 
     tasks.repeat("configuration", () -> RELOAD_INTERVAL, file::reload);
     ChainService.start(context, repository);
-    RestoreService.start(context);
-    resources.register(ServerApi.start(context));
+    RestoreService restores = RestoreService.start(context);
+    resources.register(ServerApi.start(context, repository, restores));
   }
 
   @Override

@@ -2,17 +2,107 @@ package dev.tallow.agent.api;
 
 import dev.tallow.agent.AgentContext;
 import dev.tallow.core.config.ApiSettings;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.model.Gap;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.spool.SpoolState;
+import dev.tallow.core.spool.TenantSpool;
+import dev.tallow.core.status.SourceProbe;
+import dev.tallow.core.status.SourceReporter;
+import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.ApiServer;
+import dev.tallow.rpc.api.HttpSiteReader;
+import dev.tallow.rpc.api.Route;
+import dev.tallow.rpc.api.StatusReader;
+import dev.tallow.rpc.api.TenantChange;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** The HTTP API of an agent. */
+/** The HTTP API of an agent: the source's status, and changes to tenants. */
 public final class AgentApi {
-  private AgentApi() {}
+  private static final Duration PUBLISH_INTERVAL = Duration.ofSeconds(1);
+  private static final int READER_THREAD_COUNT = 16;
 
-  /** Starts serving on {@code api.listen}. */
+  private final AgentContext context;
+
+  private AgentApi(AgentContext context) {
+    this.context = context;
+  }
+
+  /** Starts publishing reports and serving on {@code api.listen}. */
   public static ApiServer start(AgentContext context) throws IOException {
-    return new ApiServer(
-        context.settings().get().get(ApiSettings.LISTEN), List.of(), context.tasks());
+    SourceProbe probe = new SpoolProbe(context.storage(), context.clock());
+    Supplier<Settings> settings = context.settings();
+    SourceReporter reporter =
+        new SourceReporter(
+            context.storage(),
+            context.spool(),
+            probe,
+            settings,
+            context.clock(),
+            context.tasks().newExecutor("status-reader", READER_THREAD_COUNT));
+    context
+        .tasks()
+        .repeat("status", () -> PUBLISH_INTERVAL, () -> reporter.publish(context.ownership()));
+    AgentApi api = new AgentApi(context);
+    List<Route> routes =
+        new ArrayList<>(
+            StatusReader.listRoutes(
+                "source",
+                reporter,
+                () ->
+                    new StatusReader(
+                        reporter, HttpSiteReader.ofRemote(settings.get()), settings.get())));
+    routes.add(Route.ofGet("/v1/source/namespaces", request -> api.listNamespaces()));
+    for (TenantChange.Action action : TenantChange.Action.values()) {
+      routes.add(
+          Route.ofPost(
+              "/v1/tenants/{tenant}/" + action,
+              request ->
+                  api.changeTenant(
+                      request.getParameter("tenant"), action, request.isSet("dry_run")),
+              "dry_run"));
+    }
+    return new ApiServer(settings.get().get(ApiSettings.LISTEN), routes, context.tasks());
+  }
+
+  private List<String> listNamespaces() throws IOException {
+    try (org.apache.hadoop.hbase.client.Admin admin = context.site().getConnection().getAdmin()) {
+      return Stream.of(admin.listNamespaces()).filter(name -> !name.equals("hbase")).toList();
+    }
+  }
+
+  private TenantChange changeTenant(String tenant, TenantChange.Action action, boolean dryRun)
+      throws IOException {
+    if (!context.spool().listTenants().contains(tenant)) {
+      throw ApiException.ofUnknownTenant(tenant);
+    }
+    TenantSpool queue = context.spool().open(tenant);
+    SpoolState state = queue.refresh();
+    boolean isRebaseline = action == TenantChange.Action.REBASELINE;
+    if (state.mode() == SpoolState.Mode.REMOVED
+        && (isRebaseline || action == TenantChange.Action.PAUSE)) {
+      throw new RefusedException(
+          "tenant %s was removed; run 'tallow tenant resume %1$s' to protect it again"
+              .formatted(tenant));
+    }
+    if (!dryRun) {
+      switch (action) {
+        case PAUSE -> queue.setMode(SpoolState.Mode.PAUSED);
+        case RESUME -> queue.setMode(SpoolState.Mode.ACTIVE);
+        case REMOVE -> queue.setMode(SpoolState.Mode.REMOVED);
+        case REBASELINE ->
+            queue.evict(new Gap(Gap.Cause.OPERATOR, "an operator asked for a re-baseline"));
+      }
+    }
+    return new TenantChange(
+        tenant,
+        action,
+        dryRun,
+        isRebaseline || action == TenantChange.Action.REMOVE ? state.getRetainedBytes() : 0);
   }
 }

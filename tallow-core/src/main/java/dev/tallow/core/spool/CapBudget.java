@@ -5,6 +5,8 @@ package dev.tallow.core.spool;
  * the cap whatever is down. The remaining 5% is for commit logs and breach records.
  */
 public record CapBudget(long capBytes) {
+  private static final int UNRESERVED_PART_COUNT = 4;
+
   /** WALs and bulk-loaded files whose deletion the plugin vetoes. */
   public long getHeldFileBytes() {
     return capBytes / 100 * 15;
@@ -18,6 +20,14 @@ public record CapBudget(long capBytes) {
   /** Segments of all tenants. */
   public long getSegmentBytes() {
     return capBytes / 100 * 70;
+  }
+
+  /**
+   * The sum of all tenants' quotas, at which eviction starts. The rest of the segments' share is
+   * for the parts that a paused or just evicted owner may still write without a quota.
+   */
+  public long getQuotaBytes() {
+    return getSegmentBytes() - UNRESERVED_PART_COUNT * getMaxObjectBytes();
   }
 
   /** The largest raw size of one batch or segment part. */

@@ -12,11 +12,6 @@ import java.util.function.Supplier;
 
 /** Grants space for segments, and evicts the tenant furthest over its share when there is none. */
 final class CapEnforcer {
-  /**
-   * Parts that a paused or just evicted owner may still write without a quota. The ledger's budget
-   * leaves room for this many of the largest size.
-   */
-  private static final int UNRESERVED_PART_COUNT = 4;
 
   /** The unused parts of all quotas take at most about this fraction of the budget. */
   private static final int SLACK_DIVISOR = 16;
@@ -39,8 +34,7 @@ final class CapEnforcer {
   }
 
   private long getBudgetBytes() {
-    CapBudget budget = getCapBudget();
-    return budget.getSegmentBytes() - UNRESERVED_PART_COUNT * budget.getMaxObjectBytes();
+    return getCapBudget().getQuotaBytes();
   }
 
   private long getSlackBytes() throws IOException {

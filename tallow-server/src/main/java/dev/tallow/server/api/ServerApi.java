@@ -1,18 +1,52 @@
 package dev.tallow.server.api;
 
+import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.config.ApiSettings;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.status.RemoteReporter;
 import dev.tallow.rpc.api.ApiServer;
+import dev.tallow.rpc.api.HttpSiteReader;
+import dev.tallow.rpc.api.Route;
+import dev.tallow.rpc.api.StatusReader;
 import dev.tallow.server.ServerContext;
+import dev.tallow.server.restore.RestoreService;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
-/** The HTTP API of a server. */
+/** The HTTP API of a server: the remote site's status, backups and restores. */
 public final class ServerApi {
+  private static final Duration PUBLISH_INTERVAL = Duration.ofSeconds(1);
+  private static final int READER_THREAD_COUNT = 16;
+
   private ServerApi() {}
 
-  /** Starts serving on {@code api.listen}. */
-  public static ApiServer start(ServerContext context) throws IOException {
-    return new ApiServer(
-        context.settings().get().get(ApiSettings.LISTEN), List.of(), context.tasks());
+  /** Starts publishing reports and serving on {@code api.listen}. */
+  public static ApiServer start(
+      ServerContext context, Repository repository, RestoreService restores) throws IOException {
+    Supplier<Settings> settings = context.settings();
+    RemoteReporter reporter =
+        new RemoteReporter(
+            context.storage(),
+            repository,
+            settings,
+            context.clock(),
+            context.tasks().newExecutor("status-reader", READER_THREAD_COUNT));
+    context
+        .tasks()
+        .repeat("status", () -> PUBLISH_INTERVAL, () -> reporter.publish(context.ownership()));
+    List<Route> routes =
+        new ArrayList<>(
+            StatusReader.listRoutes(
+                "remote",
+                reporter,
+                () ->
+                    new StatusReader(
+                        HttpSiteReader.ofSource(settings.get()), reporter, settings.get())));
+    routes.addAll(new RestoreRoutes(restores).listRoutes());
+    routes.addAll(new BackupRoutes(repository, context.storage(), context.clock()).listRoutes());
+    return new ApiServer(settings.get().get(ApiSettings.LISTEN), routes, context.tasks());
   }
 }

@@ -1,0 +1,68 @@
+package dev.tallow.cli;
+
+import dev.tallow.agent.api.SpoolProbe;
+import dev.tallow.core.catalog.Repository;
+import dev.tallow.core.config.Setting;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.config.SiteSettings;
+import dev.tallow.core.spool.CappedSpool;
+import dev.tallow.core.status.RemoteReport;
+import dev.tallow.core.status.RemoteReporter;
+import dev.tallow.core.status.SiteReader;
+import dev.tallow.core.status.SourceReport;
+import dev.tallow.core.status.SourceReporter;
+import dev.tallow.core.store.Storage;
+import dev.tallow.core.work.TaskRunner;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.store.ObjectStores;
+import dev.tallow.hbase.store.RepositoryStore;
+import dev.tallow.storage.Storages;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.concurrent.Executor;
+import org.apache.hadoop.conf.Configuration;
+
+/** Reads the spool or the repository in this process. Only this class loads Hadoop's. */
+final class OfflineSites {
+  private static final int THREAD_COUNT = 32;
+
+  private OfflineSites() {}
+
+  static SiteReader<SourceReport> openSource(Settings settings) throws IOException {
+    InstantSource clock = InstantSource.system();
+    Storage storage =
+        Storages.open(
+            ObjectStores.open(
+                settings.get(SiteSettings.SPOOL),
+                loadConfiguration(settings, SiteSettings.SOURCE_HBASE_CONFIG)));
+    return new SourceReporter(
+        storage,
+        new CappedSpool(storage, () -> settings, clock),
+        new SpoolProbe(storage, clock),
+        () -> settings,
+        clock,
+        newExecutor());
+  }
+
+  static SiteReader<RemoteReport> openRemote(Settings settings) throws IOException {
+    InstantSource clock = InstantSource.system();
+    Storage storage =
+        RepositoryStore.open(
+                settings, loadConfiguration(settings, SiteSettings.REMOTE_HBASE_CONFIG))
+            .storage();
+    return new RemoteReporter(
+        storage, new Repository(storage, clock), () -> settings, clock, newExecutor());
+  }
+
+  private static Configuration loadConfiguration(Settings settings, Setting<String> hbaseConfig) {
+    Configuration configuration = HBaseSite.load(settings, hbaseConfig).getConfiguration();
+    configuration.setInt("ipc.client.connect.max.retries", 0);
+    configuration.setInt("ipc.client.connect.max.retries.on.timeouts", 0);
+    configuration.setInt("ipc.client.connect.timeout", 3_000);
+    return configuration;
+  }
+
+  private static Executor newExecutor() {
+    return new TaskRunner().newExecutor("status-reader", THREAD_COUNT);
+  }
+}

@@ -1,0 +1,57 @@
+package dev.tallow.cli;
+
+import dev.tallow.core.config.Units;
+import dev.tallow.core.status.Times;
+import org.jspecify.annotations.Nullable;
+
+/** One line on standard error that is rewritten in place. Without a terminal it prints nothing. */
+final class ProgressLine implements AutoCloseable {
+  private static final String ERASE_LINE = "\r\u001b[K";
+
+  private final boolean isTerminal = System.console() != null;
+  private final long startNanos = System.nanoTime();
+
+  void update(String text) {
+    if (isTerminal) {
+      System.err.print(ERASE_LINE + "[" + Times.formatDuration(getElapsedSeconds()) + "] " + text);
+    }
+  }
+
+  /** Shows the rate so far, and the remaining time that {@code fraction} implies. */
+  void update(String action, double fraction, long byteCount) {
+    double seconds = getElapsedSeconds();
+    update(
+        action,
+        fraction,
+        byteCount,
+        (long) (byteCount / seconds),
+        fraction > 0 ? Math.round(seconds * (1 - fraction) / fraction) : null);
+  }
+
+  void update(
+      String action,
+      double fraction,
+      long byteCount,
+      long bytesPerSecond,
+      @Nullable Long etaSeconds) {
+    update(
+        "%s: %d%%, %s, %s/s, ETA %s"
+            .formatted(
+                action,
+                (int) (100 * fraction),
+                Units.formatSize(byteCount),
+                Units.formatSize(bytesPerSecond),
+                etaSeconds == null ? "unknown" : TextTable.formatSeconds(etaSeconds)));
+  }
+
+  private double getElapsedSeconds() {
+    return (System.nanoTime() - startNanos) / 1e9;
+  }
+
+  @Override
+  public void close() {
+    if (isTerminal) {
+      System.err.print(ERASE_LINE);
+    }
+  }
+}

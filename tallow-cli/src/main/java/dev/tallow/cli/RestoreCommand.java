@@ -1,0 +1,94 @@
+package dev.tallow.cli;
+
+import dev.tallow.rpc.api.RestoreView;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tallow restore}. */
+@Command(
+    description = "Restore a tenant into new tables. Existing tables are never overwritten.",
+    sortOptions = false)
+final class RestoreCommand extends Subcommand {
+  private static final Duration SUBMIT_TIMEOUT = Duration.ofMinutes(5);
+
+  @Parameters(paramLabel = "TENANT")
+  String tenant;
+
+  @Option(names = "--backup", paramLabel = "ID", description = "Restore this backup's cut.")
+  @Nullable String backup;
+
+  @Option(
+      names = "--time",
+      paramLabel = "T",
+      description = "Restore this time: RFC 3339, epoch milliseconds, or an offset such as -15m.")
+  @Nullable Instant time;
+
+  @Option(names = "--latest", description = "Restore the recovery point.")
+  boolean latest;
+
+  @Option(
+      names = "--to-namespace",
+      required = true,
+      paramLabel = "NS",
+      description = "The namespace of the new tables.")
+  String toNamespace;
+
+  @Option(names = "--table", paramLabel = "NAME", description = "Restore only this table.")
+  @Nullable String table;
+
+  @Option(names = "--to-table", paramLabel = "NAME", description = "A new name for --table.")
+  @Nullable String toTable;
+
+  @Option(
+      names = "--start-row",
+      paramLabel = "KEY",
+      description = "The first row; write other bytes than ASCII as \\xNN.")
+  @Nullable String startRow;
+
+  @Option(names = "--stop-row", paramLabel = "KEY", description = "The first row to leave out.")
+  @Nullable String stopRow;
+
+  @Option(
+      names = "--row-prefix",
+      paramLabel = "KEY",
+      description = "Restore only the rows with this prefix.")
+  @Nullable String rowPrefix;
+
+  @Option(names = "--keep-ttl", description = "Keep TTLs in force in the new tables.")
+  boolean keepTtl;
+
+  @Option(names = "--site", paramLabel = "SITE", description = "remote (default) or source.")
+  RestoreView.TargetSite site = RestoreView.TargetSite.REMOTE;
+
+  @Option(
+      names = "--detach",
+      description = "Return at once; follow the job with 'tallow restores'.")
+  boolean detach;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    RestoreView.Request request =
+        new RestoreView.Request(
+            tenant,
+            backup,
+            time,
+            latest,
+            toNamespace,
+            table,
+            toTable,
+            startRow,
+            stopRow,
+            rowPrefix,
+            keepTtl,
+            site);
+    RestoreView job =
+        getRemoteApi().post("/v1/restores", request, SUBMIT_TIMEOUT, RestoreView.class);
+    return RestoresCommand.reportJob(
+        this, detach ? job : RestoresCommand.waitForJob(getRemoteApi(), job.id()));
+  }
+}

@@ -1,0 +1,105 @@
+package dev.tallow.cli;
+
+import dev.tallow.core.status.Status;
+import dev.tallow.core.status.Times;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tallow status}. */
+@Command(description = "Show each tenant's recovery point, worst first.")
+final class StatusCommand extends Subcommand {
+  @Parameters(arity = "0..1", paramLabel = "TENANT")
+  @Nullable String tenant;
+
+  @Option(names = "--check", description = "Exit with 1 if anything needs attention.")
+  boolean check;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Status status = FallbackReader.newStatusReader(getSettings()).readStatus(tenant);
+    print(status, () -> formatSummary(status) + "\n" + formatTenants(status));
+    List<String> failures = check ? listFailures(status) : List.of();
+    failures.forEach(failure -> System.err.println("tallow: check failed: " + failure));
+    return failures.isEmpty() ? 0 : TallowCommand.FAILURE;
+  }
+
+  private static List<String> listFailures(Status status) {
+    List<String> failures = new ArrayList<>(status.problems());
+    if (!status.link().up()) {
+      failures.add("the link is down");
+      return failures;
+    }
+    for (Status.Tenant tenant : status.tenants()) {
+      if (tenant.state() == Status.State.STALLED
+          || tenant.state() == Status.State.NEEDS_REBASELINE) {
+        failures.add("tenant " + tenant.name() + " is " + tenant.state() + ": " + tenant.cause());
+      } else if (tenant.restorableTo() == null) {
+        failures.add("tenant " + tenant.name() + " has no restorable point yet");
+      } else if (tenant.missesTarget()) {
+        failures.add(
+            "the recovery point of tenant %s is %s old; its target is %s"
+                .formatted(
+                    tenant.name(),
+                    TextTable.formatSeconds(tenant.recoveryPointAgeSeconds()),
+                    TextTable.formatSeconds(tenant.targetSeconds())));
+      }
+    }
+    return failures;
+  }
+
+  static String formatSummary(Status status) {
+    StringBuilder text = new StringBuilder("Link " + (status.link().up() ? "up" : "down") + ".");
+    if (status.retainedBytes() != null) {
+      text.append(
+          " Retained log: %s of %s."
+              .formatted(
+                  TextTable.formatSize(status.retainedBytes()),
+                  TextTable.formatSize(status.capBytes())));
+    }
+    if (status.secondsUntilCap() != null) {
+      text.append(
+          " The cap is reached in " + TextTable.formatSeconds(status.secondsUntilCap()) + ".");
+    }
+    status.problems().forEach(problem -> text.append("\nProblem: ").append(problem));
+    return text + "\n";
+  }
+
+  private static String formatTenants(Status status) {
+    TextTable table =
+        new TextTable(
+            "TENANT",
+            "STATE",
+            "AGE",
+            "TARGET",
+            "RESTORABLE TO",
+            "STANDBY LAG",
+            "RETAINED",
+            "CAUSE");
+    for (Status.Tenant tenant : status.tenants()) {
+      Instant syncPoint = tenant.syncPoint();
+      table.addRow(
+          tenant.name(),
+          tenant.state(),
+          TextTable.formatSeconds(tenant.recoveryPointAgeSeconds()),
+          TextTable.formatSeconds(tenant.targetSeconds())
+              + (tenant.missesTarget() ? " MISSED" : ""),
+          tenant.restorableTo(),
+          syncPoint == null
+              ? null
+              : Times.formatDuration(
+                  Math.max(0, Duration.between(syncPoint, status.time()).toMillis()) / 1000.0),
+          TextTable.formatSize(tenant.retainedBytes()),
+          tenant.cause());
+    }
+    return status.tenants().isEmpty()
+        ? "No tenants yet. Every HBase namespace becomes one."
+        : table.toString();
+  }
+}

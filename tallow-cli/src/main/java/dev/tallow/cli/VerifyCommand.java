@@ -1,0 +1,97 @@
+package dev.tallow.cli;
+
+import dev.tallow.core.config.Units;
+import dev.tallow.core.status.RemoteReport;
+import dev.tallow.core.status.RemoteTenant;
+import dev.tallow.core.work.TaskRunner;
+import dev.tallow.rpc.api.ApiClient;
+import dev.tallow.rpc.api.HttpSiteReader;
+import dev.tallow.rpc.api.VerifyResult;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tallow verify}. */
+@Command(description = "Check the repository's objects against the catalog.")
+final class VerifyCommand extends Subcommand {
+  private static final int CONCURRENCY = 4;
+  private static final Duration TENANT_TIMEOUT = Duration.ofDays(7);
+
+  @Parameters(arity = "0..1", paramLabel = "TENANT")
+  @Nullable String tenant;
+
+  @Option(names = "--deep", description = "Decode every cell as well.")
+  boolean deep;
+
+  private record Result(boolean ok, List<String> problems, List<VerifyResult> tenants) {}
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    List<String> problems = new ArrayList<>();
+    List<String> tenants;
+    if (tenant == null) {
+      RemoteReport report = HttpSiteReader.ofRemote(getSettings()).readReport(null);
+      problems.addAll(report.problems());
+      tenants = report.tenants().stream().map(RemoteTenant::key).toList();
+    } else {
+      tenants = List.of(tenant);
+    }
+    List<VerifyResult> results = verifyTenants(tenants, problems);
+    TextTable table = new TextTable("TENANT", "OBJECTS", "BYTES", "RESULT");
+    for (VerifyResult result : results) {
+      table.addRow(
+          result.tenant(),
+          result.objectCount(),
+          Units.formatSize(result.byteCount()),
+          result.problems().isEmpty() ? "ok" : "damaged");
+      result
+          .problems()
+          .forEach(problem -> problems.add("tenant " + result.tenant() + ": " + problem));
+    }
+    print(new Result(problems.isEmpty(), problems, results), table::toString);
+    problems.forEach(problem -> System.err.println("tallow: " + problem));
+    return problems.isEmpty() ? 0 : TallowCommand.FAILURE;
+  }
+
+  private List<VerifyResult> verifyTenants(List<String> tenants, List<String> problems)
+      throws InterruptedException {
+    ApiClient api = getRemoteApi();
+    List<VerifyResult> results = new ArrayList<>();
+    try (TaskRunner tasks = new TaskRunner();
+        ProgressLine progress = new ProgressLine()) {
+      ExecutorService executor = tasks.newExecutor("verify", CONCURRENCY);
+      List<Future<VerifyResult>> pending = new ArrayList<>();
+      for (String name : tenants) {
+        String path = ApiClient.formatPath("/v1/tenants/%s/verify?deep=%s", name, deep);
+        pending.add(
+            executor.submit(() -> api.post(path, Map.of(), TENANT_TIMEOUT, VerifyResult.class)));
+      }
+      long byteCount = 0;
+      for (int i = 0; i < pending.size(); i++) {
+        progress.update("verifying " + tenants.get(i), (double) i / pending.size(), byteCount);
+        try {
+          VerifyResult result = pending.get(i).get();
+          results.add(result);
+          byteCount += result.byteCount();
+        } catch (ExecutionException e) {
+          problems.add(
+              "tenant "
+                  + tenants.get(i)
+                  + " was not verified: "
+                  + Objects.requireNonNullElse(e.getCause(), e).getMessage());
+        }
+      }
+    }
+    return results;
+  }
+}

@@ -1,0 +1,84 @@
+package dev.tallow.cli;
+
+import dev.tallow.core.catalog.StandbyState;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.status.RemoteTenant;
+import dev.tallow.core.status.Times;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tallow wait}. */
+@Command(description = "Wait until the recovery point or the sync point reaches a time.")
+final class WaitCommand extends Subcommand {
+  @Parameters(paramLabel = "TENANT")
+  String tenant;
+
+  @Option(
+      names = "--time",
+      required = true,
+      paramLabel = "T",
+      description = "RFC 3339, epoch milliseconds, now, or an offset such as -15m.")
+  Instant time;
+
+  @Option(names = "--consumer", paramLabel = "NAME", description = "backup (default) or standby.")
+  ConsumerName consumer = ConsumerName.BACKUP;
+
+  @Option(names = "--timeout", paramLabel = "DURATION", description = "Default 5m.")
+  Duration timeout = Duration.ofMinutes(5);
+
+  private String position = "does not exist yet";
+
+  enum ConsumerName {
+    BACKUP,
+    STANDBY
+  }
+
+  private record Result(String tenant, ConsumerName consumer, Instant time, Instant watermark) {}
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    TenantLookup lookup = new TenantLookup(getSettings(), tenant);
+    String subject =
+        (consumer == ConsumerName.BACKUP ? "recovery point" : "sync point")
+            + " of tenant "
+            + tenant;
+    Instant watermark;
+    try (ProgressLine progress = new ProgressLine()) {
+      watermark =
+          new Poller(timeout)
+              .poll(
+                  () -> {
+                    Optional<Instant> current = lookup.findReport().map(this::findWatermark);
+                    current.ifPresent(value -> position = "is " + Times.formatTime(value));
+                    progress.update("the " + subject + " " + position);
+                    return current.filter(value -> !value.isBefore(time));
+                  },
+                  () ->
+                      "the %s %s and has not reached %s; run 'tallow explain %s'"
+                          .formatted(subject, position, Times.formatTime(time), tenant));
+    }
+    print(
+        new Result(tenant, consumer, time, watermark),
+        () -> "The " + subject + " " + position + ".");
+    return 0;
+  }
+
+  private @Nullable Instant findWatermark(RemoteTenant report) {
+    if (consumer == ConsumerName.BACKUP) {
+      return report.window() == null ? null : Instant.ofEpochMilli(report.window().to());
+    }
+    if (report.standby() == null) {
+      throw new RefusedException(
+          "tenant " + tenant + " has no standby; set policy.standby to true");
+    }
+    return report.standby().phase() == StandbyState.Phase.NEEDS_BASELINE
+        ? null
+        : Times.toInstant(report.standby().watermark().time());
+  }
+}

@@ -1,0 +1,65 @@
+package dev.tallow.core.status;
+
+import dev.tallow.core.model.Event;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Combines lists of events. */
+public final class EventMerger {
+  private EventMerger() {}
+
+  /**
+   * Returns the newest {@code limit} events, oldest first. Both sites record a gap, so events whose
+   * lost ranges touch become one, with the earlier time and the union of the ranges.
+   */
+  public static List<Event> mergeEvents(List<Event> first, List<Event> second, int limit) {
+    List<Event> merged = new ArrayList<>();
+    Map<String, Event> openGaps = new HashMap<>();
+    List<Event> all =
+        Stream.concat(first.stream(), second.stream())
+            .distinct()
+            .sorted(Comparator.comparingLong(EventMerger::getGapFrom))
+            .toList();
+    for (Event event : all) {
+      if (event.gapFrom() == null || event.gapTo() == null) {
+        merged.add(event);
+        continue;
+      }
+      String key = event.tenant() + "/" + event.consumer() + "/" + event.type();
+      Event open = openGaps.put(key, event);
+      if (open != null && getGapFrom(event) <= getGapTo(open)) {
+        openGaps.put(key, mergeGaps(open, event));
+      } else if (open != null) {
+        merged.add(open);
+      }
+    }
+    merged.addAll(openGaps.values());
+    merged.sort(Comparator.comparingLong(Event::time));
+    return List.copyOf(merged.subList(Math.max(0, merged.size() - limit), merged.size()));
+  }
+
+  private static Event mergeGaps(Event first, Event second) {
+    Event earlier = first.time() <= second.time() ? first : second;
+    return new Event(
+        earlier.time(),
+        first.type(),
+        first.tenant(),
+        first.consumer(),
+        first.gapFrom(),
+        Math.max(getGapTo(first), getGapTo(second)),
+        earlier.message());
+  }
+
+  private static long getGapFrom(Event event) {
+    return Objects.requireNonNullElse(event.gapFrom(), 0L);
+  }
+
+  private static long getGapTo(Event event) {
+    return Objects.requireNonNullElse(event.gapTo(), 0L);
+  }
+}

@@ -1,0 +1,27 @@
+package dev.tallow.core.status;
+
+import dev.tallow.core.model.Event;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What the source site knows beyond the tenants' queues. */
+public interface SourceProbe {
+  /**
+   * The state of the plugin, of capture and of the link.
+   *
+   * @param retainedBytes of capture batches and of the files that the plugin holds
+   * @param linkUp null outside an agent
+   * @param events those that no tenant's queue holds yet
+   */
+  record Health(
+      long retainedBytes, @Nullable Boolean linkUp, List<String> problems, List<Event> events) {}
+
+  /** How far a tenant is captured, and the RegionServer whose WAL holds it back. */
+  record CaptureProgress(long time, @Nullable String blockingServer) {}
+
+  Health readHealth() throws IOException;
+
+  Optional<CaptureProgress> findCaptureProgress(String tenant) throws IOException;
+}

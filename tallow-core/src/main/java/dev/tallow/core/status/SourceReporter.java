@@ -1,0 +1,145 @@
+package dev.tallow.core.status;
+
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.config.SpoolSettings;
+import dev.tallow.core.model.Event;
+import dev.tallow.core.model.Gap;
+import dev.tallow.core.spool.CapBudget;
+import dev.tallow.core.spool.Spool;
+import dev.tallow.core.spool.SpoolState;
+import dev.tallow.core.store.Storage;
+import dev.tallow.core.work.Ownership;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reports on the spool. */
+public final class SourceReporter implements SiteReader<SourceReport> {
+  private static final double GROWTH_TIME_CONSTANT_SECONDS = 60;
+
+  private final Supplier<Settings> settings;
+  private final SourceProbe probe;
+  private final TenantReports<SourceTenant> reports;
+
+  public SourceReporter(
+      Storage storage,
+      Spool spool,
+      SourceProbe probe,
+      Supplier<Settings> settings,
+      InstantSource clock,
+      Executor executor) {
+    this.settings = settings;
+    this.probe = probe;
+    this.reports =
+        new TenantReports<>(storage, clock, executor, new QueueReporter(spool, probe, clock));
+  }
+
+  public void publish(Ownership ownership) throws IOException {
+    reports.publish(ownership);
+  }
+
+  /** Reports on {@code tenant}, or on all tenants if it is null. Totals cover all tenants. */
+  @Override
+  public SourceReport readReport(@Nullable String tenant) throws IOException, InterruptedException {
+    String namespace = getNamespace(tenant);
+    TenantReports.Result<SourceTenant> all = reports.collect(namespace);
+    SourceProbe.Health health = probe.readHealth();
+    CapBudget budget = new CapBudget(settings.get().get(SpoolSettings.CAP));
+    long segmentBytes = all.reports().stream().mapToLong(SourceTenant::retainedBytes).sum();
+    return new SourceReport(
+        segmentBytes + health.retainedBytes(),
+        budget.capBytes(),
+        all.reports().stream().mapToDouble(SourceTenant::growthBytesPerSecond).sum(),
+        Math.max(0, budget.getQuotaBytes() - segmentBytes),
+        health.linkUp(),
+        Stream.concat(health.problems().stream(), all.problems().stream()).toList(),
+        all.reports().stream().filter(report -> reports.matches(report.key(), namespace)).toList());
+  }
+
+  /** Lists the newest {@code limit} events, oldest first. */
+  @Override
+  public List<Event> readEvents(@Nullable String tenant, int limit)
+      throws IOException, InterruptedException {
+    String namespace = getNamespace(tenant);
+    List<Event> siteEvents =
+        probe.readHealth().events().stream()
+            .filter(
+                event ->
+                    namespace == null || event.tenant() == null || namespace.equals(event.tenant()))
+            .toList();
+    return EventMerger.mergeEvents(reports.listEvents(namespace, limit), siteEvents, limit);
+  }
+
+  private static @Nullable String getNamespace(@Nullable String tenant) {
+    return tenant == null ? null : tenant.replaceFirst("@.*", "");
+  }
+
+  private record QueueReporter(Spool spool, SourceProbe probe, InstantSource clock)
+      implements TenantReports.Reporter<SourceTenant> {
+    @Override
+    public Class<SourceTenant[]> getArrayType() {
+      return SourceTenant[].class;
+    }
+
+    @Override
+    public List<String> listKeys() throws IOException {
+      return spool.listTenants();
+    }
+
+    @Override
+    public String getNamespace(String key) {
+      return key;
+    }
+
+    @Override
+    public List<Event> readEvents(String key) throws IOException {
+      return spool.open(key).refresh().events();
+    }
+
+    @Override
+    public SourceTenant buildReport(String key, @Nullable SourceTenant previous, boolean refresh)
+        throws IOException {
+      SpoolState state = refresh ? spool.open(key).refresh() : spool.open(key).getState();
+      long now = clock.millis();
+      Optional<SourceProbe.CaptureProgress> capture = probe.findCaptureProgress(key);
+      Gap queuedGap =
+          state.queue().stream()
+              .map(queued -> queued.segment().gap())
+              .filter(Objects::nonNull)
+              .findFirst()
+              .orElse(null);
+      return new SourceTenant(
+          key,
+          now,
+          TenantReports.findNewestTime(state.events()),
+          state.tenant(),
+          state.mode(),
+          state.eviction() != null ? state.eviction() : queuedGap,
+          Math.max(state.sealedTo(), capture.map(SourceProbe.CaptureProgress::time).orElse(0L)),
+          capture.map(SourceProbe.CaptureProgress::blockingServer).orElse(null),
+          state.releasedTo(),
+          state.getRetainedBytes(),
+          previous == null || state.queue().isEmpty() ? 0 : estimateGrowth(previous, state, now));
+    }
+
+    /**
+     * Averages exponentially over the age of the queue, up to a time constant, so the estimate is
+     * usable from the first seconds of an outage.
+     */
+    private static double estimateGrowth(SourceTenant previous, SpoolState state, long now) {
+      double seconds = Math.max(1, now - previous.reportedAt()) / 1000.0;
+      double queueSeconds = (now - state.queue().get(0).segment().to()) / 1000.0;
+      double spanSeconds =
+          Math.max(seconds, Math.min(GROWTH_TIME_CONSTANT_SECONDS, queueSeconds + 1));
+      double rate = (state.getRetainedBytes() - previous.retainedBytes()) / seconds;
+      return previous.growthBytesPerSecond()
+          + (rate - previous.growthBytesPerSecond()) * seconds / spanSeconds;
+    }
+  }
+}

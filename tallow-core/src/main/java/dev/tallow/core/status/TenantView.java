@@ -1,0 +1,204 @@
+package dev.tallow.core.status;
+
+import dev.tallow.core.catalog.StandbyState;
+import dev.tallow.core.catalog.Window;
+import dev.tallow.core.config.Units;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.spool.SpoolState;
+import dev.tallow.core.status.Status.State;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives one tenant's status from the reports of the two sites. A tenant is healthy only on
+ * evidence: a live chain whose end is recent.
+ *
+ * @param source null if the source is unreachable or does not know the tenant; likewise {@code
+ *     remote}
+ * @param maxLagMillis the greatest lag of a working pipeline, and the time without progress after
+ *     which a consumer is stalled
+ */
+record TenantView(
+    String name,
+    @Nullable SourceTenant source,
+    @Nullable RemoteTenant remote,
+    boolean remoteReachable,
+    boolean linkUp,
+    long now,
+    long maxLagMillis,
+    Duration target) {
+
+  boolean isDropped() {
+    return source != null
+        ? source.id() == null && source.capturedTo() > 0 && remoteIsAbsentOrDropped()
+        : remote != null && remote.dropped();
+  }
+
+  private boolean remoteIsAbsentOrDropped() {
+    return remote == null || remote.dropped();
+  }
+
+  boolean isRemoved() {
+    return source != null
+        ? source.mode() == SpoolState.Mode.REMOVED
+        : remote != null && remote.removed();
+  }
+
+  Status.Tenant buildStatus() {
+    Diagnosis backup = diagnoseBackup();
+    Window window = remote == null ? null : remote.window();
+    Long retainedBytes = source == null ? null : source.retainedBytes();
+    long watermark =
+        remote != null ? remote.logEnd().time() : source != null ? source.releasedTo() : 0;
+    List<Status.Consumer> consumers = new ArrayList<>();
+    consumers.add(
+        new Status.Consumer("backup", backup.state(), Times.toInstant(watermark), retainedBytes));
+    Diagnosis overall = backup;
+    Instant syncPoint = null;
+    if (remote != null && remote.standby() != null) {
+      Diagnosis standby = diagnoseStandby(remote.standby(), remote.logEnd().time(), backup);
+      syncPoint = Times.toInstant(remote.standby().watermark().time());
+      consumers.add(
+          new Status.Consumer(
+              "standby", standby.state(), syncPoint, remote.standby().retainedBytes()));
+      if (backup.state() == State.HEALTHY && standby.state() == State.STALLED) {
+        overall = standby;
+      }
+    }
+    TenantId id = getId();
+    return new Status.Tenant(
+        name,
+        overall.state(),
+        window == null ? null : Instant.ofEpochMilli(window.from()),
+        window == null ? null : Instant.ofEpochMilli(window.to()),
+        window == null ? null : Math.max(0, now - window.to()) / 1000.0,
+        target.toSeconds(),
+        syncPoint,
+        retainedBytes,
+        consumers,
+        id == null ? null : id.toString(),
+        overall.cause(),
+        overall.nextStep(),
+        backup.state() == State.CATCHING_UP && source != null && source.growthBytesPerSecond() <= -1
+            ? Math.round(source.retainedBytes() / -source.growthBytesPerSecond())
+            : null);
+  }
+
+  private @Nullable TenantId getId() {
+    return remote != null ? remote.getId() : source != null ? source.id() : null;
+  }
+
+  private Diagnosis diagnoseBackup() {
+    String resume = "tallow tenant resume " + name;
+    if (isDropped()) {
+      return new Diagnosis(
+          State.PAUSED,
+          "the namespace was dropped; its backups stay until their retention ends",
+          "tallow backup list " + name);
+    }
+    if (isRemoved()) {
+      return new Diagnosis(
+          State.PAUSED, "an operator removed the tenant; its log is not kept", resume);
+    }
+    if (source != null && source.loss() != null) {
+      boolean isPaused = source.mode() == SpoolState.Mode.PAUSED;
+      return new Diagnosis(
+          State.NEEDS_REBASELINE,
+          source.loss().message(),
+          isPaused ? resume : "tallow events --tenant " + name);
+    }
+    if (source != null && source.mode() == SpoolState.Mode.PAUSED) {
+      return new Diagnosis(
+          State.PAUSED, "an operator paused the tenant; its log is kept under the cap", resume);
+    }
+    if (remote != null
+        && !remote.live()
+        && remote.window() != null
+        && remote.runningFull() == null) {
+      return new Diagnosis(
+          State.NEEDS_REBASELINE,
+          "no chain reaches the end of the log",
+          "tallow events --tenant " + name);
+    }
+    return diagnoseProgress();
+  }
+
+  private Diagnosis diagnoseProgress() {
+    if (!linkUp) {
+      return new Diagnosis(
+          State.STALLED,
+          "no log is crossing the link",
+          "check the link, the agents and the servers");
+    }
+    if (!remoteReachable) {
+      return new Diagnosis(
+          State.STALLED,
+          "the remote site's API is unreachable, so the recovery point is unknown",
+          "check api.remote");
+    }
+    TenantId id = getId();
+    long logEnd = remote == null ? 0 : remote.logEnd().time();
+    long lagMillis = now - (logEnd > 0 ? logEnd : id != null ? id.incarnation() : now);
+    if (lagMillis > maxLagMillis
+        && (remote == null || now - remote.logEnd().advancedAt() > maxLagMillis)) {
+      return diagnoseStall();
+    }
+    if (remote == null || !remote.live()) {
+      String full = remote == null ? null : remote.runningFull();
+      return new Diagnosis(
+          State.BASELINING,
+          full == null
+              ? "the first full has not started yet"
+              : "the baseline " + full + " is running",
+          "tallow backup list " + name);
+    }
+    return lagMillis > Math.min(maxLagMillis, target.toMillis())
+        ? new Diagnosis(
+            State.CATCHING_UP,
+            "the received log is "
+                + Times.formatDuration(lagMillis / 1000.0)
+                + " old and advancing",
+            "tallow wait " + name + " --time now")
+        : Diagnosis.HEALTHY;
+  }
+
+  private Diagnosis diagnoseStall() {
+    if (source != null && source.retainedBytes() > 0) {
+      return new Diagnosis(
+          State.STALLED,
+          Units.formatSize(source.retainedBytes()) + " of log is waiting for the link",
+          "smaller backlogs go first; if no tenant is catching up, read the agents' logs");
+    }
+    if (source != null && source.blockingServer() != null) {
+      return new Diagnosis(
+          State.STALLED,
+          "capture is waiting for the WAL of " + source.blockingServer(),
+          "check that RegionServer");
+    }
+    return new Diagnosis(
+        State.STALLED, "no new log has arrived", "check the agents and the source cluster");
+  }
+
+  private Diagnosis diagnoseStandby(RemoteTenant.Standby standby, long logEnd, Diagnosis backup) {
+    RemoteTenant.Position watermark = standby.watermark();
+    if (standby.phase() == StandbyState.Phase.NEEDS_BASELINE) {
+      return new Diagnosis(
+          watermark.time() == 0 ? State.BASELINING : State.NEEDS_REBASELINE, null, null);
+    }
+    if (standby.phase() != StandbyState.Phase.FOLLOWING) {
+      return new Diagnosis(State.PAUSED, null, null);
+    }
+    if (logEnd - watermark.time() <= maxLagMillis) {
+      return backup;
+    }
+    return now - watermark.advancedAt() <= maxLagMillis
+        ? new Diagnosis(State.CATCHING_UP, null, null)
+        : new Diagnosis(
+            State.STALLED,
+            "the standby is not applying log; backups are current",
+            "check the remote HBase cluster and the servers' logs");
+  }
+}

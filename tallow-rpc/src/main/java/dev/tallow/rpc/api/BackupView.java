@@ -1,0 +1,57 @@
+package dev.tallow.rpc.api;
+
+import dev.tallow.core.catalog.Backup;
+import dev.tallow.core.config.ConfigException;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.status.Times;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Backup} as the API and the CLI show it. */
+public record BackupView(
+    String id,
+    Type type,
+    Backup.State state,
+    @Nullable String parent,
+    @Nullable Instant cut,
+    Instant started,
+    @Nullable Instant completed,
+    long storedBytes,
+    long linkBytes,
+    String tenant,
+    String anchor,
+    boolean resend) {
+  /** The kinds of backup. */
+  public enum Type {
+    FULL,
+    INCREMENTAL
+  }
+
+  /** The body of a request for a backup; {@code resend} applies to a full. */
+  public record Request(Type type, boolean resend) {
+    public Request {
+      if (type == null || (resend && type != Type.FULL)) {
+        throw new ConfigException(
+            "expected the type full or incremental, and resend only with full");
+      }
+    }
+  }
+
+  public static BackupView of(TenantId tenant, Backup backup) {
+    return new BackupView(
+        backup.id(),
+        backup.isFull() ? Type.FULL : Type.INCREMENTAL,
+        backup.state(),
+        backup.parent(),
+        Times.toInstant(backup.cut()),
+        Instant.ofEpochMilli(backup.started()),
+        backup.state() == Backup.State.COMPLETE || backup.state() == Backup.State.EXPIRED
+            ? Times.toInstant(backup.completed())
+            : null,
+        backup.storedBytes(),
+        backup.linkBytes(),
+        tenant.name(),
+        backup.anchor(),
+        backup.full() != null && backup.full().resend());
+  }
+}

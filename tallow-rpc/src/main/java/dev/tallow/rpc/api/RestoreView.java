@@ -1,0 +1,94 @@
+package dev.tallow.rpc.api;
+
+import dev.tallow.core.config.ConfigException;
+import dev.tallow.core.restore.DestructiveOperation;
+import dev.tallow.core.restore.RestoreStatus;
+import dev.tallow.core.status.Times;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link RestoreStatus} as the API and the CLI show it. */
+public record RestoreView(
+    Instant cut,
+    String namespace,
+    List<String> tables,
+    long rowCount,
+    String id,
+    String tenant,
+    RestoreStatus.State state,
+    long rawBytes,
+    double progress,
+    long bytesPerSecond,
+    @Nullable Long etaSeconds,
+    Instant started,
+    @Nullable Instant finished,
+    List<String> warnings,
+    @Nullable String error) {
+
+  /** The cluster that receives the tables. */
+  public enum TargetSite {
+    REMOTE,
+    SOURCE
+  }
+
+  /** The body of a request for a restore. Row keys write other bytes than ASCII as {@code \xNN}. */
+  public record Request(
+      String tenant,
+      @Nullable String backup,
+      @Nullable Instant time,
+      boolean latest,
+      String toNamespace,
+      @Nullable String table,
+      @Nullable String toTable,
+      @Nullable String startRow,
+      @Nullable String stopRow,
+      @Nullable String rowPrefix,
+      boolean keepTtl,
+      @Nullable TargetSite site) {
+    public Request {
+      if (tenant == null || toNamespace == null) {
+        throw new ConfigException("a restore needs tenant and to_namespace");
+      }
+      if (Stream.of(backup != null, time != null, latest).filter(given -> given).count() != 1) {
+        throw new ConfigException("a restore needs exactly one of --backup, --time and --latest");
+      }
+      if (rowPrefix != null && (startRow != null || stopRow != null)) {
+        throw new ConfigException(
+            "a restore takes --row-prefix or --start-row and --stop-row, not both");
+      }
+    }
+  }
+
+  /** A drop or truncation; {@code restoreTime} is the last restorable cut before it. */
+  public record Drop(
+      Instant time, String type, @Nullable String table, @Nullable Instant restoreTime) {
+    public static Drop of(DestructiveOperation operation) {
+      return new Drop(
+          Instant.ofEpochMilli(operation.time()),
+          operation.type(),
+          operation.table(),
+          Times.toInstant(operation.restoreTime()));
+    }
+  }
+
+  public static RestoreView of(RestoreStatus job) {
+    return new RestoreView(
+        Instant.ofEpochMilli(job.cut()),
+        job.namespace(),
+        job.tables(),
+        job.rowCount(),
+        job.id(),
+        job.tenant(),
+        job.state(),
+        job.rawBytes(),
+        job.progress(),
+        job.bytesPerSecond(),
+        job.etaSeconds(),
+        Instant.ofEpochMilli(job.started()),
+        Times.toInstant(job.finished()),
+        job.warnings(),
+        job.error());
+  }
+}

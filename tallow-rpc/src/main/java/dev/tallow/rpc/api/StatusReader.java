@@ -1,0 +1,151 @@
+package dev.tallow.rpc.api;
+
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.config.Units;
+import dev.tallow.core.model.Event;
+import dev.tallow.core.status.EventMerger;
+import dev.tallow.core.status.RemoteReport;
+import dev.tallow.core.status.SiteReader;
+import dev.tallow.core.status.SourceReport;
+import dev.tallow.core.status.Status;
+import dev.tallow.core.status.StatusMerger;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reads both sites concurrently and merges what arrives. It fails only if both are unreachable. */
+public record StatusReader(
+    SiteReader<SourceReport> source, SiteReader<RemoteReport> remote, Settings settings) {
+  public static final int DEFAULT_EVENT_LIMIT = 1000;
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  /** Once one site has answered, the wait for the other, whose storage may hang. */
+  private static final Duration SECOND_SITE_TIMEOUT = Duration.ofSeconds(12);
+
+  private record Results<S, R>(@Nullable S source, @Nullable R remote, List<String> problems) {}
+
+  /** Events, oldest first, with the reason if one site's are missing. */
+  public record EventList(List<EventView> events, List<String> problems) {}
+
+  /** Lists the routes that both kinds of process serve; {@code site} names {@code local}'s site. */
+  public static List<Route> listRoutes(
+      String site, SiteReader<?> local, Supplier<StatusReader> reader) {
+    return List.of(
+        Route.ofGet(
+            "/v1/status",
+            request -> reader.get().readStatus(request.findParameter("tenant")),
+            "tenant"),
+        Route.ofGet(
+            "/v1/events",
+            request ->
+                reader
+                    .get()
+                    .readEvents(request.findParameter("tenant"), getLimit(request))
+                    .events(),
+            "tenant",
+            "limit"),
+        Route.ofGet(
+            "/v1/" + site + "/report",
+            request -> local.readReport(request.findParameter("tenant")),
+            "tenant"),
+        Route.ofGet(
+            "/v1/" + site + "/events",
+            request -> local.readEvents(request.findParameter("tenant"), getLimit(request)),
+            "tenant",
+            "limit"));
+  }
+
+  private static int getLimit(ApiRequest request) {
+    return request.parseParameter("limit", Units::parseCount, DEFAULT_EVENT_LIMIT);
+  }
+
+  public Status readStatus(@Nullable String tenant) throws IOException, InterruptedException {
+    Results<SourceReport, RemoteReport> reports =
+        readBoth(() -> source.readReport(tenant), () -> remote.readReport(tenant));
+    Status status =
+        StatusMerger.mergeReports(
+            reports.source(),
+            reports.remote(),
+            tenant,
+            reports.problems(),
+            settings,
+            System.currentTimeMillis());
+    if (tenant != null && status.tenants().isEmpty()) {
+      throw status.problems().isEmpty()
+          ? ApiException.ofUnknownTenant(tenant)
+          : new ApiException(
+              ApiException.UNAVAILABLE,
+              "found no report on tenant " + tenant + ": " + String.join("; ", status.problems()));
+    }
+    return status;
+  }
+
+  public EventList readEvents(@Nullable String tenant, int limit)
+      throws IOException, InterruptedException {
+    Results<List<Event>, List<Event>> events =
+        readBoth(() -> source.readEvents(tenant, limit), () -> remote.readEvents(tenant, limit));
+    List<Event> merged =
+        EventMerger.mergeEvents(
+            Objects.requireNonNullElse(events.source(), List.of()),
+            Objects.requireNonNullElse(events.remote(), List.of()),
+            limit);
+    return new EventList(merged.stream().map(EventView::of).toList(), events.problems());
+  }
+
+  private static <S, R> Results<S, R> readBoth(Callable<S> readSource, Callable<R> readRemote)
+      throws IOException, InterruptedException {
+    CountDownLatch answered = new CountDownLatch(1);
+    Future<S> sourceResult = submit(readSource, answered);
+    Future<R> remoteResult = submit(readRemote, answered);
+    long deadline = System.nanoTime() + TIMEOUT.toNanos();
+    while (!answered.await(50, TimeUnit.MILLISECONDS)) {
+      if ((sourceResult.isDone() && remoteResult.isDone()) || System.nanoTime() > deadline) {
+        break;
+      }
+    }
+    List<String> problems = new ArrayList<>();
+    S source = waitForResult("source", sourceResult, problems);
+    R remote = waitForResult("remote", remoteResult, problems);
+    if (source == null && remote == null) {
+      throw new IOException(String.join("; ", problems));
+    }
+    return new Results<>(source, remote, problems);
+  }
+
+  private static <T> Future<T> submit(Callable<T> read, CountDownLatch answered) {
+    return ApiClient.getThreads()
+        .submit(
+            () -> {
+              T result = read.call();
+              answered.countDown();
+              return result;
+            });
+  }
+
+  private static <T> @Nullable T waitForResult(String site, Future<T> result, List<String> problems)
+      throws InterruptedException {
+    try {
+      return result.get(SECOND_SITE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException e) {
+      problems.add(
+          "the "
+              + site
+              + " site is unreachable: "
+              + Objects.requireNonNullElse(e.getCause(), e).getMessage());
+    } catch (TimeoutException e) {
+      problems.add("the " + site + " site did not answer in time; check its HDFS");
+    }
+    return null;
+  }
+}

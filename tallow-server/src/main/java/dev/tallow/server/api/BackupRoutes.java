@@ -1,0 +1,130 @@
+package dev.tallow.server.api;
+
+import dev.tallow.core.catalog.Backup;
+import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.catalog.Repository;
+import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.catalog.Verifier;
+import dev.tallow.core.config.Units;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.status.Times;
+import dev.tallow.core.store.DryRunLog;
+import dev.tallow.core.store.Storage;
+import dev.tallow.rpc.api.ApiException;
+import dev.tallow.rpc.api.ApiRequest;
+import dev.tallow.rpc.api.BackupView;
+import dev.tallow.rpc.api.Route;
+import dev.tallow.rpc.api.VerifyResult;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+
+/** Starts, lists, cancels, expires and verifies backups. */
+record BackupRoutes(Repository repository, Storage storage, InstantSource clock) {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
+  private static final long POLL_MILLIS = 100;
+
+  List<Route> listRoutes() {
+    return List.of(
+        Route.ofGet("/v1/tenants/{tenant}/backups", this::listBackups),
+        Route.ofPost("/v1/tenants/{tenant}/backups", this::startBackup, "timeout"),
+        Route.ofPost("/v1/tenants/{tenant}/verify", this::verifyTenant, "deep"),
+        Route.ofGet("/v1/backups/{id}", this::getBackup),
+        Route.ofPost("/v1/backups/{id}/cancel", this::cancelBackup, "dry_run"),
+        Route.ofPost("/v1/backups/{id}/expire", this::expireBackup, "dry_run"));
+  }
+
+  private List<BackupView> listBackups(ApiRequest request) throws IOException {
+    TenantId tenant = getTenant(request);
+    return repository.open(tenant).refresh().backups().stream()
+        .map(backup -> BackupView.of(tenant, backup))
+        .toList();
+  }
+
+  private BackupView startBackup(ApiRequest request) throws IOException, InterruptedException {
+    long requestTime = clock.millis();
+    BackupView.Request body = request.parseBody(BackupView.Request.class);
+    Duration timeout = request.parseParameter("timeout", Units::parseDuration, DEFAULT_TIMEOUT);
+    TenantCatalog catalog = repository.open(getTenant(request));
+    if (body.type() == BackupView.Type.FULL) {
+      return BackupView.of(
+          catalog.getTenant(), catalog.startFull(Backup.Reason.OPERATOR, body.resend()));
+    }
+    waitForLog(catalog, requestTime, timeout);
+    return BackupView.of(catalog.getTenant(), catalog.commitIncremental());
+  }
+
+  /** An incremental must hold every write that was acknowledged before its request. */
+  private void waitForLog(TenantCatalog catalog, long time, Duration timeout)
+      throws IOException, InterruptedException {
+    String name = catalog.getTenant().name();
+    for (CatalogState state = catalog.refresh(); state.logEnd() < time; state = catalog.refresh()) {
+      if (state.dropped()) {
+        throw new RefusedException(
+            "namespace " + name + " was dropped, so it has nothing to back up");
+      }
+      if (clock.millis() > time + timeout.toMillis()) {
+        throw new RefusedException(
+            "the log of tenant %s ends at %s and did not reach %s within %s, so no incremental was made; run 'tallow explain %1$s'"
+                .formatted(
+                    name,
+                    Instant.ofEpochMilli(state.logEnd()),
+                    Instant.ofEpochMilli(time),
+                    Times.formatDuration(timeout.toMillis() / 1000.0)));
+      }
+      Thread.sleep(POLL_MILLIS);
+    }
+  }
+
+  private VerifyResult verifyTenant(ApiRequest request) throws IOException {
+    Verifier.Depth depth = request.isSet("deep") ? Verifier.Depth.DECODE : Verifier.Depth.CHECKSUM;
+    return VerifyResult.of(new Verifier(repository).verify(getTenant(request), depth));
+  }
+
+  private BackupView getBackup(ApiRequest request) throws IOException {
+    String id = request.getParameter("id");
+    TenantId tenant = getTenantOfBackup(id);
+    return BackupView.of(
+        tenant,
+        repository.open(tenant).getState().findBackup(id).orElseThrow(() -> newUnknownBackup(id)));
+  }
+
+  private BackupView cancelBackup(ApiRequest request) throws IOException {
+    String id = request.getParameter("id");
+    TenantId tenant = getTenantOfBackup(id);
+    TenantCatalog catalog = openForChange(request, tenant);
+    return BackupView.of(
+        tenant, catalog.abortFull(id, Backup.State.CANCELLED, "an operator cancelled it"));
+  }
+
+  private BackupView expireBackup(ApiRequest request) throws IOException {
+    String id = request.getParameter("id");
+    TenantId tenant = getTenantOfBackup(id);
+    TenantCatalog catalog = openForChange(request, tenant);
+    return BackupView.of(tenant, catalog.expire(id));
+  }
+
+  private TenantCatalog openForChange(ApiRequest request, TenantId tenant) {
+    return (request.isSet("dry_run")
+            ? new Repository(DryRunLog.wrapLogs(storage), clock)
+            : repository)
+        .open(tenant);
+  }
+
+  private TenantId getTenant(ApiRequest request) throws IOException {
+    String name = request.getParameter("tenant");
+    return repository.findTenant(name).orElseThrow(() -> ApiException.ofUnknownTenant(name));
+  }
+
+  private TenantId getTenantOfBackup(String id) throws IOException {
+    return repository.findTenantOfBackup(id).orElseThrow(() -> newUnknownBackup(id));
+  }
+
+  private static ApiException newUnknownBackup(String id) {
+    return new ApiException(
+        ApiException.NOT_FOUND, "unknown backup " + id + "; run 'tallow backup list TENANT'");
+  }
+}
