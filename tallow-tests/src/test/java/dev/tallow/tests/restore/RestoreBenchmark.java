@@ -1,0 +1,246 @@
+package dev.tallow.tests.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.Futures;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.FullManifest;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.NamespaceSettings;
+import dev.tallow.core.model.ObjectRef;
+import dev.tallow.core.restore.RestoreContext;
+import dev.tallow.core.work.Task;
+import dev.tallow.core.work.TaskRunner;
+import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.devcluster.Role;
+import dev.tallow.devcluster.Site;
+import dev.tallow.hbase.CellConverter;
+import dev.tallow.hbase.restore.TableLoader;
+import dev.tallow.server.ServerContext;
+import dev.tallow.server.restore.RestoreService;
+import dev.tallow.tests.harness.ClusterFixture;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.BufferedMutator;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Result;
+import org.apache.hadoop.hbase.client.ResultScanner;
+import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/**
+ * T9: restores a full plus 672 uncompacted log parts, and writes the same result by puts. The
+ * restore runs in this process, so that the process's CPU time is the server's. See
+ * docs/restore.md.
+ */
+class RestoreBenchmark {
+  @RegisterExtension
+  static final ClusterFixture FIXTURE =
+      new ClusterFixture(
+          new ClusterSpec()
+              .withoutPlugin()
+              .withAgents(0)
+              .withServers(0)
+              .withHeap(Role.REGIONSERVER, "4g"));
+
+  private static final int PART_COUNT = 672;
+  private static final int COLUMN_COUNT = 10;
+  private static final int VALUE_BYTES = Integer.getInteger("benchmark.value-bytes", 100);
+  private static final int ROW_BYTES = COLUMN_COUNT * (VALUE_BYTES + 37);
+  private static final int ROWS_PER_CHUNK = (16 << 20) / ROW_BYTES;
+  private static final int CHUNK_COUNT = Integer.getInteger("benchmark.full-mib", 1024) / 16;
+  private static final int ROW_COUNT = ROWS_PER_CHUNK * CHUNK_COUNT;
+
+  /** The log is a quarter of the full's size. */
+  private static final int ROWS_PER_PART = ROW_COUNT / 4 / PART_COUNT;
+
+  private final TableDescriptor descriptor =
+      TableDescriptorBuilder.newBuilder(TableName.valueOf("replayed"))
+          .setColumnFamily(RandomHistory.createFamily("f", 1).build())
+          .build();
+  private final List<byte[]> splitKeys =
+      IntStream.range(1, 8)
+          .mapToObj(index -> ChainBuilder.toBytes(formatRow(ROW_COUNT / 8 * index)))
+          .toList();
+  private final int[] versions = new int[ROW_COUNT];
+
+  @FunctionalInterface
+  private interface Step<T> {
+    T run(int index) throws IOException;
+  }
+
+  @Test
+  void measureRestore() throws Exception {
+    try (RestoreClient client = new RestoreClient(FIXTURE.getCluster());
+        TaskRunner tasks = new TaskRunner()) {
+      buildChain(new ChainBuilder(client.getContext().storage(), "large"));
+      RestoreContext context = client.getContext();
+      RestoreService.start(
+          new ServerContext(
+              context.settings(),
+              context.clock(),
+              context.ownership(),
+              tasks,
+              client.getSite(),
+              context.storage(),
+              context.catalog()));
+      for (int run = 0; run < 4; run++) {
+        String namespace = "run" + run;
+        measure(
+            "restore", () -> client.restore(RestoreClient.createRequest("large", null, namespace)));
+        checkRows(TableName.valueOf(namespace, "replayed"));
+      }
+      new TableLoader(client.getSite()).createTable(descriptor, splitKeys);
+      measure("puts", () -> runParallel(CHUNK_COUNT, 4, this::putChunk));
+    }
+  }
+
+  private static void measure(String name, Task task) throws Exception {
+    Duration cpuBefore = getCpuTime();
+    long start = System.nanoTime();
+    task.run();
+    double seconds = (System.nanoTime() - start) / 1e9;
+    double cpuSeconds = getCpuTime().minus(cpuBefore).toMillis() / 1e3;
+    double megabytes = (double) ROW_COUNT * ROW_BYTES / 1e6;
+    System.out.printf(
+        "BENCHMARK %s: %.0f MB in %.1f s (%.0f MB/s), %.1f CPU s (%.0f MB/s per core)%n",
+        name, megabytes, seconds, megabytes / seconds, cpuSeconds, megabytes / cpuSeconds);
+  }
+
+  private static Duration getCpuTime() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+  }
+
+  private void buildChain(ChainBuilder chain) throws Exception {
+    String table = descriptor.getTableName().getQualifierAsString();
+    List<FullManifest.Chunk> chunks =
+        runParallel(
+            CHUNK_COUNT,
+            4,
+            index -> {
+              byte[] start = ChainBuilder.toBytes(formatRow(index * ROWS_PER_CHUNK));
+              byte[] end = ChainBuilder.toBytes(formatRow((index + 1) * ROWS_PER_CHUNK));
+              return chain.storeChunk(table, new KeyRange(start, end), createChunk(index));
+            });
+    chain.addTable(descriptor, splitKeys, chunks);
+    chain.storeFull(NamespaceSettings.DEFAULT);
+    List<ObjectRef> parts =
+        runParallel(
+            PART_COUNT,
+            8,
+            index ->
+                chain.storePart(
+                    table,
+                    selectRows(index)
+                        .boxed()
+                        .flatMap(row -> createRow(row, index + 1).stream())
+                        .toList(),
+                    chain.getBaseTime() + index + 1));
+    for (int index = 0; index < PART_COUNT; index++) {
+      chain.appendPart(parts.get(index));
+      for (int row : selectRows(index).toArray()) {
+        versions[row] = index + 1;
+      }
+    }
+  }
+
+  private static IntStream selectRows(int partIndex) {
+    return new SplittableRandom(partIndex).ints(ROWS_PER_PART, 0, ROW_COUNT).distinct();
+  }
+
+  private List<Cell> createChunk(int index) {
+    return IntStream.range(index * ROWS_PER_CHUNK, (index + 1) * ROWS_PER_CHUNK)
+        .boxed()
+        .flatMap(row -> createRow(row, versions[row]).stream())
+        .toList();
+  }
+
+  /** Values have four bits of entropy per byte. */
+  private static List<Cell> createRow(int row, int version) {
+    SplittableRandom random =
+        new SplittableRandom(Hashing.murmur3_128().hashLong((long) row << 16 | version).asLong());
+    String key = formatRow(row);
+    List<Cell> cells = new ArrayList<>();
+    for (int column = 0; column < COLUMN_COUNT; column++) {
+      byte[] value = new byte[VALUE_BYTES];
+      random.nextBytes(value);
+      for (int index = 0; index < value.length; index++) {
+        value[index] = (byte) ('a' + (value[index] & 15));
+      }
+      cells.add(ChainBuilder.createPut(key, "f", "c" + column, version + 1, value));
+    }
+    return cells;
+  }
+
+  private static String formatRow(int index) {
+    return "user" + (1_000_000_000 + index);
+  }
+
+  private int putChunk(int index) throws IOException {
+    try (BufferedMutator mutator =
+        FIXTURE.getConnection(Site.REMOTE).getBufferedMutator(descriptor.getTableName())) {
+      for (int row = index * ROWS_PER_CHUNK; row < (index + 1) * ROWS_PER_CHUNK; row++) {
+        Put put = new Put(ChainBuilder.toBytes(formatRow(row)));
+        for (Cell cell : createRow(row, versions[row])) {
+          put.add(CellConverter.toHBase(cell));
+        }
+        mutator.mutate(put);
+      }
+    }
+    return index;
+  }
+
+  private void checkRows(TableName name) throws Exception {
+    runParallel(
+        CHUNK_COUNT,
+        8,
+        index -> {
+          int row = index * ROWS_PER_CHUNK;
+          Scan scan =
+              new Scan()
+                  .withStartRow(ChainBuilder.toBytes(formatRow(row)))
+                  .withStopRow(ChainBuilder.toBytes(formatRow(row + ROWS_PER_CHUNK)))
+                  .setCacheBlocks(false);
+          try (Table table = FIXTURE.getConnection(Site.REMOTE).getTable(name);
+              ResultScanner scanner = table.getScanner(scan)) {
+            for (Result result : scanner) {
+              List<Cell> actual =
+                  result.listCells().stream()
+                      .map(cell -> CellConverter.fromHBase(cell, 0))
+                      .toList();
+              assertThat(actual.equals(createRow(row, versions[row]))).as("row %d", row).isTrue();
+              row++;
+            }
+          }
+          return assertThat(row).isEqualTo((index + 1) * ROWS_PER_CHUNK);
+        });
+  }
+
+  private static <T> List<T> runParallel(int count, int threadCount, Step<T> step)
+      throws IOException, InterruptedException {
+    try (TaskRunner tasks = new TaskRunner()) {
+      ExecutorService executor = tasks.newExecutor("benchmark", threadCount);
+      List<Future<T>> results =
+          IntStream.range(0, count)
+              .mapToObj(index -> executor.submit(() -> step.run(index)))
+              .toList();
+      List<T> values = new ArrayList<>();
+      for (Future<T> result : results) {
+        values.add(Futures.getUnchecked(result));
+      }
+      return values;
+    }
+  }
+}

@@ -1,0 +1,352 @@
+package dev.tallow.tests.restore;
+
+import static dev.tallow.tests.restore.ChainBuilder.createPut;
+import static dev.tallow.tests.restore.ChainBuilder.toBytes;
+import static dev.tallow.tests.restore.RestoreClient.createRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.tallow.core.catalog.Chains;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellType;
+import dev.tallow.core.model.FullManifest;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.NamespaceSettings;
+import dev.tallow.core.model.Operation;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.restore.DestructiveOperation;
+import dev.tallow.core.restore.RestoreRequest;
+import dev.tallow.core.restore.RestoreStatus;
+import dev.tallow.core.store.Storage;
+import dev.tallow.core.work.Task;
+import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.devcluster.Site;
+import dev.tallow.hbase.NamespaceSettingsConverter;
+import dev.tallow.tests.harness.ClusterFixture;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.io.compress.Compression;
+import org.apache.hadoop.hbase.io.encoding.DataBlockEncoding;
+import org.apache.hadoop.hbase.quotas.QuotaFilter;
+import org.apache.hadoop.hbase.quotas.QuotaSettingsFactory;
+import org.apache.hadoop.hbase.quotas.ThrottleType;
+import org.apache.hadoop.hbase.regionserver.BloomType;
+import org.apache.hadoop.hbase.security.access.AccessController;
+import org.apache.hadoop.hbase.security.access.GetUserPermissionsRequest;
+import org.apache.hadoop.hbase.security.access.Permission;
+import org.apache.hadoop.hbase.security.access.UserPermission;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Restore jobs on real servers and a real HBase, with no agent at the source. */
+class RestoreJobIT {
+  @RegisterExtension
+  static final ClusterFixture FIXTURE =
+      new ClusterFixture(
+          new ClusterSpec()
+              .withoutPlugin()
+              .withAgents(0)
+              .withServers(2)
+              .withSetting("policy.standby", "false")
+              .withSetting("restore.range-size", "1KiB")
+              .withSetting("restore.threads", "2")
+              .withSiteProperty(Site.REMOTE, "hbase.quota.enabled", "true")
+              .withSiteProperty(Site.REMOTE, "hbase.security.authorization", "true")
+              .withSiteProperty(
+                  Site.REMOTE, "hbase.coprocessor.master.classes", AccessController.class.getName())
+              .withSiteProperty(
+                  Site.REMOTE,
+                  "hbase.coprocessor.region.classes",
+                  AccessController.class.getName()));
+
+  private static final int ROWS_PER_CHUNK = 50;
+  private static RestoreClient client;
+  private static Connection remote;
+  private static Admin admin;
+
+  @BeforeAll
+  static void connect() throws IOException {
+    client = new RestoreClient(FIXTURE.getCluster());
+    remote = FIXTURE.getConnection(Site.REMOTE);
+    admin = remote.getAdmin();
+  }
+
+  @AfterAll
+  static void disconnect() throws IOException {
+    admin.close();
+    client.close();
+  }
+
+  @Test
+  void restoresSchemaRegionsAndRowsJustBeforeAListedDrop() throws IOException {
+    TableDescriptor table =
+        createDescriptor(
+            family ->
+                family
+                    .setCompressionType(Compression.Algorithm.GZ)
+                    .setDataBlockEncoding(DataBlockEncoding.FAST_DIFF)
+                    .setBloomFilterType(BloomType.ROWCOL));
+    ChainBuilder chain = buildChain("dropped", table, 3, NamespaceSettings.DEFAULT);
+    chain.appendCells("t", List.of(createPut("z", "f", "q", 2, toBytes("new"))));
+    chain.appendOperation(new Operation.DropTable("t"));
+    assertThat(client.restore(createRequest("dropped", null, "after_drop")).tables()).isEmpty();
+
+    DestructiveOperation drop = client.getRestores().listDestructiveOperations("dropped").get(0);
+    RestoreStatus status =
+        client.restore(createRequest("dropped", drop.restoreTime(), "before_drop"));
+
+    TableName restored = TableName.valueOf("before_drop:t");
+    assertThat(status.rowCount()).isEqualTo(3 * ROWS_PER_CHUNK + 1);
+    assertThat(scanCells(restored))
+        .startsWith(listCells(0, 150))
+        .endsWith("z/f:q/2=new")
+        .hasSize(151);
+    assertThat(admin.getRegions(restored)).hasSize(2);
+    assertThat(admin.getDescriptor(restored).getColumnFamilies())
+        .isEqualTo(table.getColumnFamilies());
+    assertThat(admin.getDescriptor(restored).isSplitEnabled()).isTrue();
+    assertThat(admin.getDescriptor(restored).isCompactionEnabled()).isTrue();
+    waitUntilCleanedUp(status.id(), chain);
+    assertThat(scanCells(restored)).hasSize(151);
+    assertThatThrownBy(
+            () -> client.submit(createRequest("dropped", drop.restoreTime(), "before_drop")))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("before_drop:t already exists");
+  }
+
+  @Test
+  void restoresARowRangeUnderAnotherName() throws IOException {
+    buildChain("ranged", createDescriptor(family -> family), 4, NamespaceSettings.DEFAULT);
+    KeyRange rows = new KeyRange(toBytes(formatRow(70)), toBytes(formatRow(120)));
+
+    RestoreStatus status =
+        client.restore(
+            new RestoreRequest("ranged", null, null, "default", "t", "part", rows, false));
+
+    assertThat(status.tables()).containsExactly("part");
+    assertThat(scanCells(TableName.valueOf("part"))).containsExactly(listCells(70, 120));
+    assertThatThrownBy(() -> client.submit(createRequest("ranged", null, "bad name")))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("'bad name'");
+  }
+
+  @Test
+  void showsCellsThatExpiredAfterTheCutUnlessTtlsAreKept() throws IOException {
+    ChainBuilder chain =
+        buildChain(
+            "aged",
+            createDescriptor(family -> family.setTimeToLive(60)),
+            0,
+            NamespaceSettings.DEFAULT);
+    long time = chain.getBaseTime();
+    byte[] ttlTag = ByteBuffer.allocate(11).putShort((short) 9).put((byte) 8).putLong(5000).array();
+    chain.appendCells(
+        "t",
+        List.of(
+            createPut("expired", "f", "q", time - 61_000, toBytes("v")),
+            createPut("family", "f", "q", time, toBytes("v")),
+            new Cell(
+                toBytes("tagged"),
+                toBytes("f"),
+                toBytes("q"),
+                time,
+                CellType.PUT,
+                toBytes("v"),
+                ttlTag,
+                0,
+                0)));
+
+    RestoreStatus status = client.restore(createRequest("aged", null, "ttl_removed"));
+    client.restore(
+        new RestoreRequest("aged", null, null, "ttl_kept", null, null, KeyRange.ALL, true));
+
+    assertThat(scanCells(TableName.valueOf("ttl_removed:t")))
+        .containsExactly("family/f:q/" + time + "=v", "tagged/f:q/" + time + "=v");
+    assertThat(status.warnings()).singleElement().asString().contains("TTL of 60 s");
+    assertThat(scanCells(TableName.valueOf("ttl_kept:t"))).isEmpty();
+  }
+
+  @Test
+  void restoresPropertiesQuotasAndGrantsUnderTheTargetNamespace() throws IOException {
+    TableDescriptor table = createDescriptor(family -> family);
+    admin.createNamespace(
+        NamespaceDescriptor.create("source").addConfiguration("plan", "gold").build());
+    admin.createTable(table);
+    admin.setQuota(
+        QuotaSettingsFactory.throttleNamespace(
+            "source", ThrottleType.REQUEST_NUMBER, 9000, TimeUnit.SECONDS));
+    admin.setQuota(
+        QuotaSettingsFactory.throttleTable(
+            table.getTableName(), ThrottleType.READ_NUMBER, 8000, TimeUnit.SECONDS));
+    admin.grant(createGrant("ann", Permission.newBuilder("source")), false);
+    admin.grant(createGrant("bob", Permission.newBuilder(table.getTableName())), false);
+    buildChain("source", table, 1, NamespaceSettingsConverter.read(remote, "source"));
+
+    client.restore(createRequest("source", null, "copy"));
+
+    TableName copy = TableName.valueOf("copy:t");
+    assertThat(admin.getNamespaceDescriptor("copy").getConfiguration())
+        .containsEntry("plan", "gold");
+    assertThat(admin.getQuota(new QuotaFilter().setNamespaceFilter("copy")))
+        .singleElement()
+        .asString()
+        .contains("9000req");
+    assertThat(admin.getQuota(new QuotaFilter().setTableFilter("copy:t")))
+        .singleElement()
+        .asString()
+        .contains("8000req");
+    assertThat(admin.getUserPermissions(GetUserPermissionsRequest.newBuilder("copy").build()))
+        .contains(createGrant("ann", Permission.newBuilder("copy")));
+    assertThat(admin.getUserPermissions(GetUserPermissionsRequest.newBuilder(copy).build()))
+        .contains(createGrant("bob", Permission.newBuilder(copy)));
+  }
+
+  @Test
+  void resumesWithTheSameResultAfterEveryServerIsKilled() throws Exception {
+    ChainBuilder chain =
+        buildChain("resumed", createDescriptor(family -> family), 60, NamespaceSettings.DEFAULT);
+    String id = client.submit(createRequest("resumed", null, "resumed_copy")).id();
+    TableName target = TableName.valueOf("resumed_copy:t");
+
+    client.waitUntil(id, status -> status.progress() > 0);
+    restartServers(
+        () -> {
+          assertThat(client.getRestores().getJob(id).progress()).isLessThan(1);
+          assertThat(admin.tableExists(target)).isFalse();
+        });
+    client.waitUntil(id, status -> status.progress() == 1);
+    restartServers(() -> {});
+
+    assertThat(client.waitUntilComplete(id).rowCount()).isEqualTo(60 * ROWS_PER_CHUNK);
+    assertThat(scanCells(target)).containsExactly(listCells(0, 60 * ROWS_PER_CHUNK));
+    waitUntilCleanedUp(id, chain);
+  }
+
+  @Test
+  void cancelledJobLeavesNothing() throws IOException {
+    ChainBuilder chain =
+        buildChain("cancelled", createDescriptor(family -> family), 60, NamespaceSettings.DEFAULT);
+    String id = client.submit(createRequest("cancelled", null, "cancelled_copy")).id();
+    client.waitUntil(id, status -> status.progress() > 0);
+
+    client.getRestores().cancel(id);
+
+    waitUntilCleanedUp(id, chain);
+    assertThat(admin.listNamespaces()).doesNotContain("cancelled_copy");
+    assertThat(client.getRestores().listJobs())
+        .filteredOn(job -> job.id().equals(id))
+        .extracting(RestoreStatus::state)
+        .containsExactly(RestoreStatus.State.CANCELLED);
+  }
+
+  @Test
+  void corruptChunkFailsTheJobAndIsReported() throws IOException {
+    Storage storage = client.getContext().storage();
+    ChainBuilder chain = new ChainBuilder(storage, "damaged");
+    FullManifest.Chunk chunk =
+        chain.storeChunk("t", KeyRange.ALL, List.of(createPut("a", "f", "q", 1, toBytes("v"))));
+    chain.addTable(createDescriptor(family -> family), List.of(), List.of(chunk));
+    chain.storeFull(NamespaceSettings.DEFAULT);
+    byte[] content = storage.objects().read(chain.getChunkPath(chunk));
+    content[content.length / 2] ^= 1;
+    storage.objects().replace(chain.getChunkPath(chunk), content);
+
+    RestoreStatus status =
+        client.waitUntilFinished(
+            client.submit(createRequest("damaged", null, "damaged_copy")).id());
+
+    assertThat(status.state()).isEqualTo(RestoreStatus.State.FAILED);
+    assertThat(status.error()).contains(chunk.runs().get(0).name());
+    assertThat(Chains.listWindows(chain.getCatalog().refresh())).isEmpty();
+    waitUntilCleanedUp(status.id(), chain);
+    assertThat(admin.listNamespaces()).doesNotContain("damaged_copy");
+  }
+
+  private static void restartServers(Task whileDown) throws Exception {
+    List<String> servers = List.of("remote-server-1", "remote-server-2");
+    for (String server : servers) {
+      FIXTURE.getCluster().killNode(server);
+    }
+    try {
+      whileDown.run();
+    } finally {
+      for (String server : servers) {
+        FIXTURE.getCluster().startNode(server);
+      }
+    }
+  }
+
+  private static void waitUntilCleanedUp(String id, ChainBuilder chain) {
+    await()
+        .atMost(RestoreClient.TIMEOUT)
+        .untilAsserted(
+            () -> {
+              assertThat(admin.listNamespaces()).noneMatch(namespace -> namespace.contains(id));
+              assertThat(admin.listSnapshots())
+                  .noneMatch(snapshot -> snapshot.getName().contains(id));
+              assertThat(chain.getCatalog().refresh().garbage().pins()).doesNotContainKey(id);
+            });
+  }
+
+  private static UserPermission createGrant(String user, Permission.Builder scope) {
+    return new UserPermission(user, scope.withActions(Permission.Action.READ).build());
+  }
+
+  private static TableDescriptor createDescriptor(
+      UnaryOperator<ColumnFamilyDescriptorBuilder> options) {
+    return TableDescriptorBuilder.newBuilder(TableName.valueOf("source:t"))
+        .setColumnFamily(
+            options.apply(ColumnFamilyDescriptorBuilder.newBuilder(toBytes("f"))).build())
+        .build();
+  }
+
+  private static ChainBuilder buildChain(
+      String tenant, TableDescriptor table, int chunkCount, NamespaceSettings settings)
+      throws IOException {
+    ChainBuilder chain = new ChainBuilder(client.getContext().storage(), tenant);
+    List<FullManifest.Chunk> chunks = new ArrayList<>();
+    for (int first = 0; first < chunkCount * ROWS_PER_CHUNK; first += ROWS_PER_CHUNK) {
+      int end = first + ROWS_PER_CHUNK;
+      chunks.add(
+          chain.storeChunk(
+              "t",
+              new KeyRange(toBytes(formatRow(first)), toBytes(formatRow(end))),
+              IntStream.range(first, end)
+                  .mapToObj(row -> createPut(formatRow(row), "f", "q", 1, toBytes("v" + row)))
+                  .toList()));
+    }
+    chain.addTable(table, List.of(toBytes(formatRow(75))), chunks);
+    chain.storeFull(settings);
+    return chain;
+  }
+
+  private static String formatRow(int index) {
+    return "row%05d".formatted(index);
+  }
+
+  private static String[] listCells(int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj(row -> formatRow(row) + "/f:q/1=v" + row)
+        .toArray(String[]::new);
+  }
+
+  private static List<String> scanCells(TableName table) throws IOException {
+    return RestoreClient.scanCells(remote, table, new Scan());
+  }
+}
