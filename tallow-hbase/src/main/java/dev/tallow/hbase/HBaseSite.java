@@ -8,19 +8,23 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.HBaseConfiguration;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.ConnectionFactory;
+import org.apache.hadoop.hbase.security.UserProvider;
 import org.apache.hadoop.hbase.zookeeper.ZKConfig;
 import org.jspecify.annotations.Nullable;
 
 /** One site's HBase cluster. The connection opens on first use, so a process starts without it. */
 public final class HBaseSite implements Closeable {
   private final Configuration configuration;
+  private final Map<String, byte[]> connectionAttributes;
   private @Nullable Connection connection;
 
-  private HBaseSite(Configuration configuration) {
+  private HBaseSite(Configuration configuration, Map<String, byte[]> connectionAttributes) {
+    this.connectionAttributes = connectionAttributes;
     this.configuration = configuration;
   }
 
@@ -37,7 +41,14 @@ public final class HBaseSite implements Closeable {
         configuration.addResource(new org.apache.hadoop.fs.Path(directory.resolve(name).toUri()));
       }
     }
-    return new HBaseSite(configuration);
+    return new HBaseSite(configuration, Map.of());
+  }
+
+  /** Returns the same cluster with a separate connection, which sends {@code attributes}. */
+  public HBaseSite deriveSite(Map<String, String> overrides, Map<String, byte[]> attributes) {
+    Configuration derived = new Configuration(configuration);
+    overrides.forEach(derived::set);
+    return new HBaseSite(derived, attributes);
   }
 
   public Configuration getConfiguration() {
@@ -51,7 +62,12 @@ public final class HBaseSite implements Closeable {
   /** Returns the shared connection, which callers must not close. */
   public synchronized Connection getConnection() throws IOException {
     if (connection == null) {
-      connection = ConnectionFactory.createConnection(configuration);
+      connection =
+          ConnectionFactory.createConnection(
+              configuration,
+              null,
+              UserProvider.instantiate(configuration).getCurrent(),
+              connectionAttributes);
     }
     return connection;
   }

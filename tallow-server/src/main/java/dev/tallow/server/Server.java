@@ -14,6 +14,7 @@ import dev.tallow.rpc.membership.ZooKeeperOwnership;
 import dev.tallow.server.api.ServerApi;
 import dev.tallow.server.chain.ChainService;
 import dev.tallow.server.restore.RestoreService;
+import dev.tallow.server.standby.StandbyService;
 import dev.tallow.storage.config.SettingsFile;
 import java.io.Closeable;
 import java.io.IOException;
@@ -54,6 +55,7 @@ public final class Server implements Closeable {
 
     tasks.repeat("configuration", () -> RELOAD_INTERVAL, file::reload);
     ChainService.start(context, repository);
+    resources.register(StandbyService.start(context));
     RestoreService restores = RestoreService.start(context);
     resources.register(ServerApi.start(context, repository, restores));
   }

@@ -91,10 +91,7 @@ final class Retention {
     // A running full starts later than every completed one, so the chains' log covers its log.
     long chainFloor = chains.stream().mapToLong(Chains.Chain::logFrom).min().orElse(0);
     StandbyState standby = update.getState().standby();
-    long floor =
-        standby.phase() == StandbyState.Phase.FOLLOWING
-            ? Math.min(chainFloor, standby.watermark())
-            : chainFloor;
+    long floor = Math.min(chainFloor, standby.getRetainedFrom());
     List<Segment> unneeded =
         update.getState().log().stream().filter(segment -> segment.to() <= floor).toList();
     if (!unneeded.isEmpty()) {

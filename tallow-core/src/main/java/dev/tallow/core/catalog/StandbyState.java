@@ -1,18 +1,100 @@
 package dev.tallow.core.catalog;
 
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The standby consumer of one tenant.
  *
- * @param epoch the fencing epoch; it only increases
- * @param watermark the standby has acknowledged every change up to this time. While the phase is
- *     FOLLOWING, the repository keeps the log after it.
+ * @param epoch the fencing epoch; it only increases, and only its holder commits progress
+ * @param watermark the standby has acknowledged every change up to this time; zero if it has no
+ *     usable copy
+ * @param target committed before the range {@code (watermark, target]} is applied. While it exceeds
+ *     the watermark, the standby may hold any part of that range.
+ * @param promotionRequested whether the applier makes the copy writable once it has applied the log
+ * @param error why the last attempt failed, until one succeeds
  */
-public record StandbyState(Phase phase, long epoch, long watermark) {
-  public static final StandbyState INITIAL = new StandbyState(Phase.NEEDS_BASELINE, 0, 0);
+public record StandbyState(
+    Phase phase,
+    long epoch,
+    long watermark,
+    long target,
+    Replica replica,
+    boolean promotionRequested,
+    @Nullable String error) {
+  public static final StandbyState INITIAL =
+      new StandbyState(Phase.NEEDS_BASELINE, 0, 0, 0, Replica.NONE, false, null);
 
-  /** The life cycle. */
+  /**
+   * The life cycle: NEEDS_BASELINE, BASELINING, FOLLOWING. A gap, the cap or lost data lead back to
+   * NEEDS_BASELINE, and so does leaving DISABLED. PROMOTED and DROPPED are final.
+   */
   public enum Phase {
     NEEDS_BASELINE,
-    FOLLOWING
+    BASELINING,
+    FOLLOWING,
+    /** {@code policy.standby} is false. An existing copy stays, read-only. */
+    DISABLED,
+    PROMOTED,
+    DROPPED
+  }
+
+  /**
+   * What the standby holds at the watermark.
+   *
+   * @param fencedEpoch the epoch that last wrote; a standby that reports a lower one has lost data
+   * @param tables whether each table is enabled
+   */
+  public record Replica(long fencedEpoch, Map<String, Boolean> tables, Tombstones tombstones) {
+    public static final Replica NONE = new Replica(0, Map.of(), Tombstones.NONE);
+  }
+
+  /**
+   * Upper bounds on the timestamps of the standby's tombstones.
+   *
+   * @param maxStaleTimestamp bounds the tombstones that the source may not have: those that it has
+   *     purged, and those that the applier added to remove a discarded version
+   */
+  public record Tombstones(long maxTimestamp, long maxStaleTimestamp) {
+    public static final Tombstones NONE = new Tombstones(-1, -1);
+  }
+
+  /** Returns the time after which the repository keeps log for the standby. */
+  public long getRetainedFrom() {
+    return switch (phase) {
+      case FOLLOWING -> watermark;
+      case BASELINING -> target;
+      default -> Long.MAX_VALUE;
+    };
+  }
+
+  public boolean isFinal() {
+    return phase == Phase.PROMOTED || phase == Phase.DROPPED;
+  }
+
+  /** Whether a step or a baseline has begun and not completed. */
+  public boolean hasPendingStep() {
+    return target > watermark;
+  }
+
+  public StandbyState withPhase(Phase newPhase) {
+    return new StandbyState(newPhase, epoch, watermark, target, replica, promotionRequested, error);
+  }
+
+  public StandbyState withEpoch(long newEpoch) {
+    return new StandbyState(phase, newEpoch, watermark, target, replica, promotionRequested, error);
+  }
+
+  public StandbyState withProgress(long newWatermark, long newTarget, Replica newReplica) {
+    return new StandbyState(
+        phase, epoch, newWatermark, newTarget, newReplica, promotionRequested, error);
+  }
+
+  public StandbyState withPromotionRequested() {
+    return new StandbyState(phase, epoch, watermark, target, replica, true, error);
+  }
+
+  public StandbyState withError(@Nullable String newError) {
+    return new StandbyState(phase, epoch, watermark, target, replica, promotionRequested, newError);
   }
 }

@@ -1,9 +1,30 @@
 package dev.tallow.core.config;
 
+import java.time.Duration;
+
 /** The standby cluster. */
 public final class StandbySettings {
   public static final Setting<Integer> THREADS =
       Setting.ofCount("standby.threads", 16, "tenants that one server applies at once");
+  public static final Setting<Integer> LOAD_THREADS =
+      Setting.ofCount(
+          "standby.load-threads", 4, "key ranges that one server loads at once for baselines");
+  public static final Setting<Long> CAP =
+      Setting.ofSize(
+          "standby.cap",
+          "1TB",
+          "per-tenant cap on stored log that the standby has not applied; over it, the standby is"
+              + " re-baselined from the repository");
+  public static final Setting<Long> BULK_LOAD_THRESHOLD =
+      Setting.ofSize(
+          "standby.bulk-load-threshold",
+          "32MB",
+          "raw bytes of one table's log from which it is applied as HFiles");
+  public static final Setting<Duration> CHECK_INTERVAL =
+      Setting.ofDuration(
+          "standby.check-interval",
+          "30s",
+          "time between checks that the standby still has a tenant");
 
   private StandbySettings() {}
 }

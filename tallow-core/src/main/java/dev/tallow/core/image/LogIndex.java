@@ -1,6 +1,5 @@
 package dev.tallow.core.image;
 
-import dev.tallow.core.catalog.RestorePlan;
 import dev.tallow.core.model.CellCursors;
 import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.model.Segment;
@@ -13,11 +12,12 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The block indexes of a plan's log parts, read once on first use and shared by all tables. */
+/** The block indexes of a log's parts, read once on first use and shared by all tables. */
 final class LogIndex {
   private final RunOpener opener;
   private final String directory;
-  private final RestorePlan plan;
+  private final List<Segment> log;
+  private final long cut;
   private @Nullable Map<String, List<Part>> partsByTable;
 
   /** One table's blocks in a part whose valid commit times are {@code (from, to]}. */
@@ -32,10 +32,11 @@ final class LogIndex {
     }
   }
 
-  LogIndex(RunOpener opener, String directory, RestorePlan plan) {
+  LogIndex(RunOpener opener, String directory, List<Segment> log, long cut) {
     this.opener = opener;
     this.directory = directory;
-    this.plan = plan;
+    this.log = log;
+    this.cut = cut;
   }
 
   /** Lists the parts that may hold cells of {@code table} committed at or after {@code time}. */
@@ -50,8 +51,8 @@ final class LogIndex {
 
   private Map<String, List<Part>> readIndexes() throws IOException {
     Map<String, List<Part>> parts = new HashMap<>();
-    for (Segment segment : plan.log()) {
-      long to = Math.min(segment.to(), plan.cut());
+    for (Segment segment : log) {
+      long to = Math.min(segment.to(), cut);
       for (ObjectRef object : segment.from() < to ? segment.parts() : List.<ObjectRef>of()) {
         RunFormat.Reader reader = opener.open(directory, object);
         reader.getBlocks().stream()

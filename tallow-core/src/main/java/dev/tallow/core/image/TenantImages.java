@@ -59,7 +59,7 @@ public final class TenantImages {
         }
       }
     }
-    LogIndex logIndex = new LogIndex(opener, catalog.getDirectory(), plan);
+    LogIndex logIndex = new LogIndex(opener, catalog.getDirectory(), plan.log(), plan.cut());
     var inputs =
         new MergedTableImage.Inputs(opener, fullDirectory, logIndex, new SpillFile(), exact);
     List<TenantImage.TableImage> tables = new ArrayList<>();

@@ -1,0 +1,93 @@
+package dev.tallow.core.standby;
+
+import dev.tallow.core.catalog.StandbyState;
+import dev.tallow.core.config.StandbySettings;
+import dev.tallow.core.image.TenantImage;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursors;
+import dev.tallow.core.model.KeyRange;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Replaces a tenant's copy at the standby with an image from the repository. */
+final class BaselineLoader {
+  private static final long RANGE_BYTES = 256L << 20;
+
+  private final StandbyContext context;
+  private final StandbyReplica replica;
+  private final PinnedImage image;
+  private final AtomicLong maxTombstoneTimestamp =
+      new AtomicLong(StandbyState.Tombstones.NONE.maxTimestamp());
+
+  BaselineLoader(StandbyContext context, StandbyReplica replica, PinnedImage image) {
+    this.context = context;
+    this.replica = replica;
+    this.image = image;
+  }
+
+  /** Returns what the standby holds once it has acknowledged the whole image. */
+  StandbyState.Replica loadImage(long epoch) throws IOException, InterruptedException {
+    replica.dropAllTables();
+    Map<String, Boolean> tables = new TreeMap<>();
+    for (TenantImage.TableImage table : image.getImage().getTables()) {
+      String name = table.getSchema().name();
+      replica.createTable(table.getSchema(), table.getSplitKeys());
+      loadTable(table);
+      replica.setTableEnabled(name, table.isEnabled());
+      tables.put(name, table.isEnabled());
+    }
+    replica.applySettings(image.getImage().getSettings());
+    return new StandbyState.Replica(
+        epoch,
+        tables,
+        new StandbyState.Tombstones(
+            maxTombstoneTimestamp.get(), StandbyState.Tombstones.NONE.maxStaleTimestamp()));
+  }
+
+  /** Queues only a few ranges at a time, so that a large table does not delay other baselines. */
+  private void loadTable(TenantImage.TableImage table) throws IOException, InterruptedException {
+    int maxPendingCount = context.settings().get().get(StandbySettings.LOAD_THREADS);
+    Deque<KeyRange> ranges = new ArrayDeque<>(table.divide(RANGE_BYTES));
+    Deque<Future<?>> pending = new ArrayDeque<>();
+    try {
+      while (!ranges.isEmpty() || !pending.isEmpty()) {
+        if (!ranges.isEmpty() && pending.size() < maxPendingCount) {
+          KeyRange range = ranges.remove();
+          FutureTask<KeyRange> load = new FutureTask<>(() -> loadRange(table, range));
+          pending.add(load);
+          context.loadExecutor().execute(load);
+        } else {
+          pending.element().get();
+          pending.remove();
+        }
+      }
+    } catch (ExecutionException e) {
+      throw new IOException(
+          "loading table " + table.getSchema().name() + " failed: " + e.getCause(), e.getCause());
+    } finally {
+      pending.forEach(load -> load.cancel(true));
+    }
+  }
+
+  private KeyRange loadRange(TenantImage.TableImage table, KeyRange range) throws IOException {
+    image.renewPin();
+    replica.loadCells(
+        table.getSchema().name(),
+        CellCursors.filter(table.read(range, image.getCut()), this::trackTombstone));
+    return range;
+  }
+
+  private boolean trackTombstone(Cell cell) {
+    if (TombstoneIndex.isTombstone(cell)) {
+      maxTombstoneTimestamp.accumulateAndGet(cell.timestamp(), Math::max);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,315 @@
+package dev.tallow.core.standby;
+
+import com.google.common.base.Throwables;
+import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.catalog.Chains;
+import dev.tallow.core.catalog.StandbyState;
+import dev.tallow.core.catalog.StandbyState.Phase;
+import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.catalog.Window;
+import dev.tallow.core.config.StandbySettings;
+import dev.tallow.core.model.NamespaceSettings;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.model.TenantId;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one tenant's copy at the standby in step with the repository. Not thread-safe.
+ *
+ * <p>An applier commits a new epoch, fences the standby with it, commits the target of a step,
+ * applies the step, and commits the watermark. Both commits require its epoch. After any failure it
+ * starts again with a new epoch, so a write of unknown outcome cannot land after its replay.
+ */
+public final class StandbyApplier implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(StandbyApplier.class);
+  private static final long MIN_RETRY_DELAY_MS = 1_000;
+  private static final long MAX_RETRY_DELAY_MS = 15_000;
+
+  private final StandbyContext context;
+  private final TenantCatalog catalog;
+  private final TenantId tenant;
+  private @Nullable StandbyReplica replica;
+  private long epoch;
+  private long nextCheckTime;
+  private long retryTime;
+  private long retryDelayMs = MIN_RETRY_DELAY_MS;
+
+  public StandbyApplier(StandbyContext context) {
+    this.context = context;
+    this.catalog = context.catalog();
+    this.tenant = catalog.getTenant();
+  }
+
+  /** Takes at most one step, and returns whether another may be ready. */
+  public boolean runOnce() throws IOException, InterruptedException {
+    if (context.clock().millis() < retryTime || catalog.getState().standby().isFinal()) {
+      return false;
+    }
+    try {
+      boolean progressed = advance(catalog.refresh());
+      retryDelayMs = MIN_RETRY_DELAY_MS;
+      if (catalog.getState().standby().error() != null) {
+        catalog.updateStandby(state -> state.withError(null));
+      }
+      return progressed;
+    } catch (IOException | RuntimeException e) {
+      retryTime = context.clock().millis() + retryDelayMs;
+      retryDelayMs = Math.min(2 * retryDelayMs, MAX_RETRY_DELAY_MS);
+      nextCheckTime = 0;
+      close();
+      String error = String.valueOf(e.getMessage()).lines().findFirst().orElse(e.toString());
+      // A single failure is routine when a region or the tenant moves.
+      if (retryDelayMs > 2 * MIN_RETRY_DELAY_MS) {
+        catalog.updateStandby(
+            state -> state.error() == null && !state.isFinal() ? state.withError(error) : state);
+      }
+      throw e instanceof RefusedException ? new IOException(error, e) : rethrowUnchecked(e);
+    }
+  }
+
+  private static IOException rethrowUnchecked(Exception failure) {
+    Throwables.throwIfUnchecked(failure);
+    return (IOException) failure;
+  }
+
+  private boolean advance(CatalogState state) throws IOException, InterruptedException {
+    StandbyState standby = state.standby();
+    if (standby.epoch() != epoch) {
+      close();
+    }
+    if (standby.isFinal() || (standby.phase() == Phase.DISABLED && !standby.promotionRequested())) {
+      return false;
+    }
+    if (state.dropped()) {
+      dropCopy();
+      return false;
+    }
+    if (isCheckDue(standby) && !verifyCopy(state)) {
+      return true;
+    }
+    if (standby.phase() == Phase.FOLLOWING) {
+      return followLog(state);
+    }
+    Optional<Window> window = Chains.findNewestWindow(state);
+    if (standby.promotionRequested()
+        && standby.watermark() > 0
+        && (window.isEmpty()
+            || (!standby.hasPendingStep() && window.get().to() <= standby.watermark()))) {
+      promoteCopy(standby.watermark());
+      return false;
+    }
+    if (standby.promotionRequested() ? window.isEmpty() : Chains.findLiveChain(state).isEmpty()) {
+      return false;
+    }
+    loadBaseline();
+    return true;
+  }
+
+  private boolean followLog(CatalogState state) throws IOException, InterruptedException {
+    StandbyState standby = state.standby();
+    long reach = Chains.findReach(state, standby.watermark());
+    Optional<Step> step = reach < standby.target() ? Optional.empty() : Step.plan(state, reach);
+    if (step.isPresent()) {
+      return applyStep(state, step.get());
+    }
+    if (reach < state.logEnd()) {
+      requireBaseline(
+          state, "the log cannot reproduce the changes after " + Instant.ofEpochMilli(reach));
+      return true;
+    }
+    if (standby.promotionRequested()) {
+      promoteCopy(reach);
+    }
+    return false;
+  }
+
+  private boolean applyStep(CatalogState state, Step step)
+      throws IOException, InterruptedException {
+    if (replica == null) {
+      // The step is planned again, from the state that the new epoch protects.
+      claimCopy();
+      CatalogState claimed = catalog.refresh();
+      return claimed.standby().epoch() == epoch && advance(claimed);
+    }
+    StandbyState.Replica before = state.standby().replica();
+    commitProgress(
+        Phase.FOLLOWING,
+        step.from(),
+        step.to(),
+        new StandbyState.Replica(epoch, before.tables(), before.tombstones()));
+    try (StepApplier applier = new StepApplier(context, replica, epoch, state, step)) {
+      commitProgress(Phase.FOLLOWING, step.to(), step.to(), applier.applyStep());
+    } catch (PinnedImage.UnavailableException e) {
+      requireBaseline(catalog.refresh(), String.valueOf(e.getMessage()));
+    }
+    return true;
+  }
+
+  private void loadBaseline() throws IOException, InterruptedException {
+    StandbyReplica claimed = claimCopy();
+    try (PinnedImage image = new PinnedImage(context, epoch, null)) {
+      long cut = image.getCut();
+      commitProgress(Phase.BASELINING, 0, cut, StandbyState.Replica.NONE);
+      commitProgress(
+          Phase.FOLLOWING, cut, cut, new BaselineLoader(context, claimed, image).loadImage(epoch));
+      LOG.info("the standby of {} has a baseline at {}", tenant, Instant.ofEpochMilli(cut));
+    }
+  }
+
+  private void promoteCopy(long cut) throws IOException, InterruptedException {
+    StandbyReplica claimed = claimCopy();
+    StandbyState standby = catalog.getState().standby();
+    // Another applier may have begun a step since the decision to promote.
+    if (standby.phase() == Phase.BASELINING
+        || standby.watermark() > cut
+        || (standby.phase() == Phase.FOLLOWING && standby.hasPendingStep())) {
+      return;
+    }
+    NamespaceSettings settings = null;
+    try (PinnedImage image = new PinnedImage(context, epoch, cut)) {
+      settings = image.getImage().getSettings();
+    } catch (PinnedImage.UnavailableException e) {
+      LOG.warn("tenant {} is promoted without its quotas: {}", tenant, e.getMessage());
+    }
+    commitProgress(standby.phase(), cut, cut, standby.replica());
+    claimed.promote(settings);
+    completePromotion();
+  }
+
+  private void completePromotion() throws IOException {
+    close();
+    long cut = catalog.updateStandby(state -> state.withPhase(Phase.PROMOTED)).watermark();
+    StandbyControl.recordEvent(
+        catalog,
+        context.clock().millis(),
+        "standby_promoted",
+        "the standby is writable and holds every write up to " + Instant.ofEpochMilli(cut));
+  }
+
+  private void dropCopy() throws IOException, InterruptedException {
+    Optional<StandbyCluster.Holder> owner = context.cluster().inspect(tenant.name());
+    if (owner.isPresent()
+        && owner.get().incarnation() == tenant.incarnation()
+        && !owner.get().promoted()) {
+      StandbyReplica claimed = claimCopy();
+      commitProgress(Phase.NEEDS_BASELINE, 0, 0, StandbyState.Replica.NONE);
+      claimed.dropNamespace();
+    }
+    retire();
+  }
+
+  private void retire() throws IOException {
+    close();
+    catalog.updateStandby(
+        state -> state.withPhase(Phase.DROPPED).withProgress(0, 0, StandbyState.Replica.NONE));
+  }
+
+  private boolean isCheckDue(StandbyState standby) {
+    return standby.promotionRequested() || context.clock().millis() >= nextCheckTime;
+  }
+
+  /** Compares the standby with the catalog; returns false after correcting the catalog. */
+  private boolean verifyCopy(CatalogState state) throws IOException {
+    StandbyState standby = state.standby();
+    StandbyCluster.Holder owner = context.cluster().inspect(tenant.name()).orElse(null);
+    boolean owned = owner != null && owner.incarnation() == tenant.incarnation();
+    if (owner != null && owner.incarnation() > tenant.incarnation()) {
+      retire();
+      return false;
+    }
+    if (owner != null && owned && owner.promoted()) {
+      completePromotion();
+      return false;
+    }
+    boolean intact =
+        owner != null
+            && owned
+            && owner.epoch() >= standby.replica().fencedEpoch()
+            && (standby.hasPendingStep()
+                || owner.tables().equals(standby.replica().tables().keySet()));
+    if (standby.watermark() > 0 && !intact) {
+      if (catalog.refresh().standby().equals(standby)) {
+        discardCopy(standby);
+      }
+      return false;
+    }
+    nextCheckTime =
+        context.clock().millis()
+            + context.settings().get().get(StandbySettings.CHECK_INTERVAL).toMillis();
+    return true;
+  }
+
+  private void discardCopy(StandbyState standby) throws IOException {
+    StandbyControl.recordEvent(
+        catalog,
+        context.clock().millis(),
+        "standby_data_loss",
+        "the standby no longer has the copy that it acknowledged; it will be re-baselined from the repository");
+    catalog.updateStandby(
+        state ->
+            state.epoch() != standby.epoch()
+                ? state
+                : state
+                    .withPhase(Phase.NEEDS_BASELINE)
+                    .withEpoch(state.epoch() + 1)
+                    .withProgress(0, 0, StandbyState.Replica.NONE));
+  }
+
+  private void requireBaseline(CatalogState state, String cause) throws IOException {
+    StandbyControl.recordEvent(
+        catalog,
+        context.clock().millis(),
+        "standby_rebaseline",
+        "the standby will be re-baselined from the repository: " + cause);
+    StandbyControl.stopFollowing(catalog, state, Phase.NEEDS_BASELINE);
+  }
+
+  private StandbyReplica claimCopy() throws IOException, InterruptedException {
+    if (replica == null) {
+      // A new fence would hide that the standby has lost data.
+      CatalogState state = catalog.refresh();
+      if (!verifyCopy(state)) {
+        throw new IOException("the standby of " + tenant + " changed while it was being claimed");
+      }
+      // The standby's epoch is the greater one if the repository has returned to an older state.
+      long fencedEpoch =
+          context.cluster().inspect(tenant.name()).map(StandbyCluster.Holder::epoch).orElse(0L);
+      epoch =
+          catalog
+              .updateStandby(
+                  current -> current.withEpoch(Math.max(current.epoch(), fencedEpoch) + 1))
+              .epoch();
+      replica = context.cluster().claim(tenant, epoch);
+    }
+    return replica;
+  }
+
+  private void commitProgress(
+      Phase phase, long watermark, long target, StandbyState.Replica content) throws IOException {
+    catalog.updateStandby(
+        state -> {
+          if (state.epoch() != epoch || state.isFinal()) {
+            throw new RefusedException(
+                "standby epoch %d of tenant %s was superseded by epoch %d"
+                    .formatted(epoch, tenant, state.epoch()));
+          }
+          return state.withPhase(phase).withProgress(watermark, target, content);
+        });
+  }
+
+  /** Gives up the current epoch; a later {@link #runOnce} claims a new one. */
+  @Override
+  public void close() throws IOException {
+    StandbyReplica claimed = replica;
+    replica = null;
+    if (claimed != null) {
+      claimed.close();
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package dev.tallow.core.standby;
+
+import dev.tallow.core.model.TenantId;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.Set;
+
+/** The table store at the remote site. Implementations are thread-safe. */
+public interface StandbyCluster {
+  /** Reads the fence of a namespace; empty if the namespace is missing or has none. */
+  Optional<Holder> inspect(String namespace) throws IOException;
+
+  /**
+   * Creates the tenant's namespace if it is missing, and makes the returned handle its only writer.
+   * When this returns, no write of an earlier handle is in flight, and none will be accepted.
+   *
+   * @param epoch greater than the epoch of the tenant's current fence
+   * @throws RefusedException if the namespace exists and is not a standby
+   */
+  StandbyReplica claim(TenantId tenant, long epoch) throws IOException, InterruptedException;
+
+  /** Who holds a namespace, and which tables it has. */
+  record Holder(long incarnation, long epoch, boolean promoted, Set<String> tables) {}
+}

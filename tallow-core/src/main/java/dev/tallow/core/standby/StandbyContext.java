@@ -1,0 +1,21 @@
+package dev.tallow.core.standby;
+
+import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.store.Storage;
+import java.time.InstantSource;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * What one tenant's applier works with.
+ *
+ * @param loadExecutor runs the key ranges of baselines, for all tenants
+ */
+public record StandbyContext(
+    TenantCatalog catalog,
+    Storage storage,
+    StandbyCluster cluster,
+    Supplier<Settings> settings,
+    InstantSource clock,
+    Executor loadExecutor) {}

@@ -1,0 +1,102 @@
+package dev.tallow.core.standby;
+
+import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.catalog.Chains;
+import dev.tallow.core.catalog.StandbyState;
+import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.config.PolicySettings;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.config.StandbySettings;
+import dev.tallow.core.model.Event;
+import dev.tallow.core.model.RefusedException;
+import java.io.IOException;
+
+/** Changes of the standby's state that need no access to the standby cluster. */
+public final class StandbyControl {
+  private static final String CONSUMER = "standby";
+
+  private StandbyControl() {}
+
+  /**
+   * Enforces {@code policy.standby} and {@code standby.cap}. It runs apart from the applier, which
+   * an unreachable standby can block.
+   */
+  public static void enforcePolicy(TenantCatalog catalog, Settings settings, long time)
+      throws IOException {
+    CatalogState state = catalog.getState();
+    StandbyState standby = state.standby();
+    if (standby.isFinal() || standby.promotionRequested()) {
+      return;
+    }
+    boolean disabled = standby.phase() == StandbyState.Phase.DISABLED;
+    long retainedBytes = StandbyStatus.compute(state).retainedBytes();
+    long cap = settings.get(StandbySettings.CAP);
+    if (settings.get(PolicySettings.STANDBY, catalog.getTenant().name()) == disabled) {
+      stopFollowing(
+          catalog,
+          state,
+          disabled ? StandbyState.Phase.NEEDS_BASELINE : StandbyState.Phase.DISABLED);
+    } else if (retainedBytes > cap && catalog.refresh().standby().equals(standby)) {
+      String message =
+          "the standby has %d bytes of log to apply, over standby.cap=%d; it will be re-baselined from the repository"
+              .formatted(retainedBytes, cap);
+      catalog.recordEvent(
+          new Event(
+              time,
+              "cap_breach",
+              catalog.getTenant().name(),
+              CONSUMER,
+              standby.getRetainedFrom(),
+              state.logEnd(),
+              message));
+      stopFollowing(catalog, state, StandbyState.Phase.NEEDS_BASELINE);
+    }
+  }
+
+  /**
+   * Asks the applier to apply the remaining log and make the tenant's copy writable. The phase
+   * becomes PROMOTED when that is done; the watermark is then the last time that the copy holds.
+   */
+  public static void requestPromotion(TenantCatalog catalog) throws IOException {
+    CatalogState state = catalog.refresh();
+    if (state.standby().phase() == StandbyState.Phase.PROMOTED) {
+      return;
+    }
+    if (state.dropped()) {
+      throw new RefusedException(
+          "namespace %s was dropped, so it has no standby; use 'tallow restore' instead"
+              .formatted(catalog.getTenant().name()));
+    }
+    if (state.standby().watermark() == 0 && Chains.findNewestWindow(state).isEmpty()) {
+      throw new RefusedException(
+          "tenant %s has no standby copy and no complete full; run 'tallow backup list %1$s'"
+              .formatted(catalog.getTenant().name()));
+    }
+    catalog.updateStandby(StandbyState::withPromotionRequested);
+  }
+
+  static void recordEvent(TenantCatalog catalog, long time, String type, String message)
+      throws IOException {
+    catalog.recordEvent(
+        new Event(time, type, catalog.getTenant().name(), CONSUMER, null, null, message));
+  }
+
+  /** Releases the log and revokes the epoch, unless the epoch or phase has changed meanwhile. */
+  static void stopFollowing(TenantCatalog catalog, CatalogState state, StandbyState.Phase phase)
+      throws IOException {
+    long syncPoint = StandbyStatus.computeSyncPoint(state);
+    catalog.updateStandby(
+        current -> {
+          if (current.epoch() != state.standby().epoch()
+              || current.phase() != state.standby().phase()) {
+            return current;
+          }
+          long watermark = Math.max(current.watermark(), syncPoint);
+          return current
+              .withPhase(phase)
+              .withEpoch(current.epoch() + 1)
+              .withProgress(watermark, Math.max(current.target(), watermark), current.replica())
+              .withError(null);
+        });
+  }
+}

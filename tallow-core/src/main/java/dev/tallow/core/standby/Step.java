@@ -1,0 +1,68 @@
+package dev.tallow.core.standby;
+
+import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.catalog.StandbyState;
+import dev.tallow.core.model.Operation;
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.model.TimedOperation;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The log of {@code (from, to]}, applied as a unit. Operations that change a table lie only at its
+ * first instant, so a replay never crosses one and can repeat them before the cells.
+ */
+record Step(long from, long to, List<Operation> operations) {
+  /** Bounds the work that a failure repeats. One segment may exceed it. */
+  private static final long MAX_RAW_BYTES = 512L << 20;
+
+  /**
+   * Returns the pending step, or the next one that ends by {@code reach}; empty if that is idle.
+   */
+  static Optional<Step> plan(CatalogState state, long reach) {
+    StandbyState standby = state.standby();
+    long from =
+        standby.hasPendingStep() ? standby.watermark() : StandbyStatus.computeSyncPoint(state);
+    long to = standby.hasPendingStep() ? standby.target() : findEnd(state, from, reach);
+    if (to <= from) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Step(
+            from, to, listOperations(state, from, to).map(TimedOperation::operation).toList()));
+  }
+
+  private static long findEnd(CatalogState state, long from, long reach) {
+    long end = from;
+    long rawBytes = 0;
+    for (Segment segment : state.listSegments(from, reach)) {
+      rawBytes += segment.getRawBytes();
+      if (end > from && rawBytes > MAX_RAW_BYTES) {
+        break;
+      }
+      if (!segment.isIdle()) {
+        end = Math.min(segment.to(), reach);
+      }
+    }
+    return listOperations(state, from + 1, end)
+        .filter(timed -> !(timed.operation() instanceof Operation.PurgeTombstones))
+        .mapToLong(timed -> timed.commitTime() - 1)
+        .min()
+        .orElse(end);
+  }
+
+  private static Stream<TimedOperation> listOperations(CatalogState state, long from, long to) {
+    return state.listSegments(from, to).stream()
+        .flatMap(segment -> segment.operations().stream())
+        .filter(timed -> timed.commitTime() > from && timed.commitTime() <= to);
+  }
+
+  boolean purgesTombstones(String table) {
+    return operations.stream()
+        .anyMatch(
+            operation ->
+                operation instanceof Operation.PurgeTombstones purge
+                    && purge.table().equals(table));
+  }
+}

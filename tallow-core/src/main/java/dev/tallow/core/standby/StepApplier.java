@@ -1,0 +1,133 @@
+package dev.tallow.core.standby;
+
+import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.catalog.StandbyState;
+import dev.tallow.core.config.StandbySettings;
+import dev.tallow.core.image.LogRange;
+import dev.tallow.core.image.TenantImage;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.Operation;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.model.TableSchema;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Applies one step to the standby: its operations, then each table's cells. */
+final class StepApplier implements Closeable {
+  private final StandbyContext context;
+  private final StandbyReplica replica;
+  private final CatalogState state;
+  private final Step step;
+  private final long epoch;
+  private final Map<String, Boolean> tables;
+  private StandbyState.Tombstones tombstones;
+  private @Nullable PinnedImage image;
+
+  /** {@code state} is the catalog before this attempt committed the step's target. */
+  StepApplier(
+      StandbyContext context, StandbyReplica replica, long epoch, CatalogState state, Step step) {
+    this.context = context;
+    this.replica = replica;
+    this.epoch = epoch;
+    this.state = state;
+    this.step = step;
+    this.tables = new TreeMap<>(state.standby().replica().tables());
+    this.tombstones = state.standby().replica().tombstones();
+  }
+
+  /** Returns what the standby holds once it has acknowledged the whole step. */
+  StandbyState.Replica applyStep() throws IOException {
+    for (Operation operation : step.operations()) {
+      applyOperation(operation);
+    }
+    try (LogRange log =
+        new LogRange(context.storage(), context.catalog(), state, step.from(), step.to())) {
+      for (String table : tables.keySet()) {
+        if (log.getRawBytes(table) > 0) {
+          applyCells(table, log);
+        }
+      }
+    }
+    if (tables.keySet().stream().anyMatch(step::purgesTombstones)) {
+      long maxTimestamp = Math.max(tombstones.maxTimestamp(), tombstones.maxStaleTimestamp());
+      tombstones = new StandbyState.Tombstones(maxTimestamp, maxTimestamp);
+    }
+    return new StandbyState.Replica(epoch, tables, tombstones);
+  }
+
+  private void applyOperation(Operation operation) throws IOException {
+    if (operation instanceof Operation.DefineNamespace define) {
+      replica.applySettings(define.settings());
+    } else if (operation instanceof Operation.CreateTable create) {
+      replica.createTable(create.schema(), create.splitKeys());
+      tables.put(create.schema().name(), true);
+    } else if (operation instanceof Operation.AlterTable alter) {
+      replica.alterTable(alter.schema());
+    } else if (operation instanceof Operation.SetTableEnabled set) {
+      replica.setTableEnabled(set.table(), set.enabled());
+      tables.replace(set.table(), set.enabled());
+    } else if (operation instanceof Operation.TruncateTable truncate) {
+      replica.truncateTable(truncate.table());
+      tables.replace(truncate.table(), true);
+    } else if (operation instanceof Operation.DropTable drop) {
+      replica.dropTable(drop.table());
+      tables.remove(drop.table());
+    } else if (!(operation instanceof Operation.PurgeTombstones)) {
+      throw new IllegalArgumentException("operation " + operation + " cannot be part of a step");
+    }
+  }
+
+  private void applyCells(String table, LogRange log) throws IOException {
+    TableSchema schema =
+        replica
+            .findSchema(table)
+            .orElseThrow(() -> new IOException("the standby lacks table " + table));
+    // A table's last cells can have later commit times than the operation that disabled it.
+    boolean disabled = !tables.getOrDefault(table, true);
+    if (disabled) {
+      replica.setTableEnabled(table, true);
+    }
+    TableWriter writer = new TableWriter(replica, schema, tombstones);
+    TableStep.Options options =
+        new TableStep.Options(
+            state.standby().hasPendingStep(), step.purgesTombstones(table), () -> openImage(table));
+    try (CellCursor cells = log.read(table)) {
+      TableStep tableStep = new TableStep(writer, cells, options);
+      if (log.getRawBytes(table)
+          >= context.settings().get().get(StandbySettings.BULK_LOAD_THRESHOLD)) {
+        tableStep.loadFiles(replica);
+      } else {
+        tableStep.writeMutations(replica);
+      }
+    }
+    tombstones = writer.getTombstones();
+    if (disabled) {
+      replica.setTableEnabled(table, false);
+    }
+  }
+
+  private TenantImage.TableImage openImage(String table) throws IOException {
+    if (image == null) {
+      image = new PinnedImage(context, epoch, step.to());
+    }
+    image.renewPin();
+    return image
+        .getImage()
+        .findTable(table)
+        .orElseThrow(
+            () ->
+                new PinnedImage.UnavailableException(
+                    new RefusedException(
+                        "the repository has no table " + table + " at " + step.to())));
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (image != null) {
+      image.close();
+    }
+  }
+}

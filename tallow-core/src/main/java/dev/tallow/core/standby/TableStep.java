@@ -1,0 +1,200 @@
+package dev.tallow.core.standby;
+
+import dev.tallow.core.image.CellResolver;
+import dev.tallow.core.image.TenantImage;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.CellCursors;
+import dev.tallow.core.model.CellType;
+import dev.tallow.core.model.TableSchema;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns one table's log of a step into writes that give the standby the source's visible content.
+ *
+ * <p>The standby keeps every tombstone, so a put that the source masks is masked there too. The
+ * converse can fail only for a put at or below the newest stale tombstone. Only rows with such a
+ * put, a column reset or an ordered tombstone are read from the standby, and only those that remain
+ * undecided are read from the repository.
+ */
+final class TableStep {
+  private static final int BATCH_BYTES = 4 << 20;
+  private static final int BATCH_ROW_COUNT = 4000;
+
+  /** A repair may cost a major compaction, so its rows are collected across batches. */
+  private static final int REPAIR_BYTES = 16 << 20;
+
+  private final TableWriter writer;
+  private final TableSchema schema;
+  private final CellCursor log;
+  private final Options options;
+  private final long maxStaleTimestamp;
+  private final List<RowChange> undecided = new ArrayList<>();
+  private long undecidedBytes;
+  private @Nullable Cell nextCell;
+
+  /** Opens the table's image at the end of the step. */
+  @FunctionalInterface
+  interface ImageSource {
+    TenantImage.TableImage open() throws IOException;
+  }
+
+  /**
+   * The circumstances of a step.
+   *
+   * @param replay whether an earlier attempt may have applied part of it
+   * @param purge whether the source purged tombstones of this table during it
+   */
+  record Options(boolean replay, boolean purge, ImageSource image) {}
+
+  TableStep(TableWriter writer, CellCursor log, Options options) throws IOException {
+    this.writer = writer;
+    this.schema = writer.getSchema();
+    this.log = CellCursors.filter(log, cell -> schema.findFamily(cell.family()).isPresent());
+    this.options = options;
+    this.maxStaleTimestamp =
+        options.purge() ? Long.MAX_VALUE : writer.getTombstones().maxStaleTimestamp();
+    this.nextCell = this.log.next();
+  }
+
+  /** Applies the step as mutations. */
+  void writeMutations(StandbyReplica replica) throws IOException {
+    while (nextCell != null) {
+      replica.writeCells(schema.name(), prepareBatch());
+    }
+    repairUndecidedRows();
+  }
+
+  /** Applies the step as HFiles. */
+  void loadFiles(StandbyReplica replica) throws IOException {
+    Deque<Cell> batch = new ArrayDeque<>();
+    replica.loadCells(
+        schema.name(),
+        () -> {
+          while (batch.isEmpty() && nextCell != null) {
+            batch.addAll(prepareBatch());
+          }
+          return batch.poll();
+        });
+    repairUndecidedRows();
+  }
+
+  /** Returns the sorted cells that complete the next rows, after writing what must precede them. */
+  private List<Cell> prepareBatch() throws IOException {
+    if (undecidedBytes >= REPAIR_BYTES) {
+      repairUndecidedRows();
+    }
+    List<RowChange> changes = readChanges();
+    Map<RowChange, List<Cell>> raw =
+        writer.readRawCells(changes.stream().filter(this::needsRawCells).toList());
+    Map<RowChange, List<Cell>> visible =
+        writer.readVisibleCells(
+            changes.stream().filter(change -> !change.getOrderedCells().isEmpty()).toList());
+    List<Cell> firstWrites = new ArrayList<>();
+    List<Cell> batch = new ArrayList<>();
+    for (RowChange change : changes) {
+      List<Cell> stored = raw.get(change);
+      List<Cell> visibleCells = visible.get(change);
+      // Resolving ordered tombstones twice could push a version over the limit.
+      if ((visibleCells != null && options.replay())
+          || (stored != null && isUndecided(change, stored))) {
+        undecided.add(change);
+        undecidedBytes += change.getRawBytes();
+        continue;
+      }
+      int rowStart = batch.size();
+      batch.addAll(change.getUnorderedCells());
+      writer.trackTombstones(change.getUnorderedCells());
+      if (stored != null) {
+        batch.addAll(
+            writer.deleteExtraPuts(stored, change.getUnorderedCells(), change::resetsColumn));
+      }
+      if (visibleCells != null) {
+        List<Cell> expected = resolveOrderedCells(change, visibleCells);
+        firstWrites.addAll(writer.deleteExtraPuts(visibleCells, expected, change::isOrdered));
+        batch.addAll(TableWriter.listMissing(visibleCells, expected));
+      }
+      if (stored != null || visibleCells != null) {
+        batch.subList(rowStart, batch.size()).sort(Cell.ORDER);
+      }
+    }
+    writer.writeCells(firstWrites);
+    return batch;
+  }
+
+  private List<RowChange> readChanges() throws IOException {
+    List<RowChange> changes = new ArrayList<>();
+    long rawBytes = 0;
+    Cell cell = nextCell;
+    while (cell != null && rawBytes < BATCH_BYTES && changes.size() < BATCH_ROW_COUNT) {
+      byte[] row = cell.row();
+      List<Cell> cells = new ArrayList<>();
+      for (; cell != null && Arrays.equals(cell.row(), row); cell = log.next()) {
+        cells.add(cell);
+        rawBytes += cell.rawSize();
+      }
+      changes.add(new RowChange(cells, schema));
+    }
+    nextCell = cell;
+    return changes;
+  }
+
+  private boolean needsRawCells(RowChange change) {
+    return change.hasResets() || change.getUnorderedCells().stream().anyMatch(this::isBackdatedPut);
+  }
+
+  private boolean isBackdatedPut(Cell cell) {
+    return cell.type() == CellType.PUT
+        && cell.timestamp() <= maxStaleTimestamp
+        && !RowChange.hasNewVersionBehavior(schema, cell);
+  }
+
+  /** Whether a put would be masked, and only by tombstones that the source may not have. */
+  private boolean isUndecided(RowChange change, List<Cell> stored) {
+    TombstoneIndex storedTombstones = new TombstoneIndex(stored);
+    for (Cell put : change.getUnorderedCells()) {
+      if (!isBackdatedPut(put)) {
+        continue;
+      }
+      List<Cell> logged = change.getTombstones().listMasking(put);
+      List<Cell> older = storedTombstones.listMasking(put);
+      boolean maskedAtSource =
+          logged.stream()
+                  .anyMatch(
+                      tombstone -> !options.purge() || Cell.compareCommitOrder(tombstone, put) >= 0)
+              || older.stream().anyMatch(tombstone -> tombstone.timestamp() > maxStaleTimestamp);
+      if (!maskedAtSource && !(logged.isEmpty() && older.isEmpty())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<Cell> resolveOrderedCells(RowChange change, List<Cell> visibleCells)
+      throws IOException {
+    List<Cell> cells =
+        Stream.concat(
+                visibleCells.stream().filter(change::isOrdered), change.getOrderedCells().stream())
+            .sorted(Cell.ORDER)
+            .toList();
+    return RowChange.collectCells(
+            List.of(change), CellResolver.resolve(CellCursor.of(cells), schema, 0))
+        .getOrDefault(change, List.of());
+  }
+
+  private void repairUndecidedRows() throws IOException {
+    if (!undecided.isEmpty()) {
+      RowRepair.repairRows(writer, options.image().open(), undecided);
+      undecided.clear();
+      undecidedBytes = 0;
+    }
+  }
+}

@@ -1,0 +1,239 @@
+package dev.tallow.hbase.standby;
+
+import com.google.common.base.Throwables;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.CellType;
+import dev.tallow.hbase.CellConverter;
+import dev.tallow.plugin.standby.Fence;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.apache.hadoop.hbase.CallQueueTooBigException;
+import org.apache.hadoop.hbase.NotServingRegionException;
+import org.apache.hadoop.hbase.RegionTooBusyException;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.AsyncTable;
+import org.apache.hadoop.hbase.client.CompactionState;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Durability;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.RegionInfo;
+import org.apache.hadoop.hbase.client.RegionLocator;
+import org.apache.hadoop.hbase.client.Result;
+import org.apache.hadoop.hbase.client.ResultScanner;
+import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.filter.MultiRowRangeFilter;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.FutureUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and writes the cells of one standby table. */
+final class CellClient {
+  /** Well under HBase's limit of 256 MB for a request. A larger row change is not atomic. */
+  private static final int MAX_REQUEST_BYTES = 64 << 20;
+
+  private static final Duration REJECTION_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration PURGE_TIMEOUT = Duration.ofHours(1);
+  private static final long POLL_INTERVAL_MS = 100;
+  private static final long MAX_POLL_INTERVAL_MS = 2_000;
+  private static final byte[] PURGE_VALUE = Bytes.toBytes(Fence.PURGE_VALUE);
+
+  private final Session session;
+  private final TableName table;
+
+  CellClient(Session session, TableName table) {
+    this.session = session;
+    this.table = table;
+  }
+
+  void writeCells(List<Cell> cells) throws IOException {
+    List<Put> puts = new ArrayList<>();
+    Put put = null;
+    long requestBytes = 0;
+    for (Cell cell : cells) {
+      if (requestBytes >= MAX_REQUEST_BYTES) {
+        sendPuts(puts);
+        puts = new ArrayList<>();
+        put = null;
+        requestBytes = 0;
+      }
+      if (put == null || !Arrays.equals(put.getRow(), cell.row())) {
+        // A Put carries tombstones too. Unlike a Delete, the server stores its cells as they are.
+        put = new Put(cell.row()).setDurability(Durability.FSYNC_WAL);
+        puts.add(put);
+      }
+      put.add(CellConverter.toHBase(cell));
+      requestBytes += cell.rawSize();
+    }
+    sendPuts(puts);
+  }
+
+  /**
+   * Sends each put with the client's retries off: a request that timed out may still execute, so
+   * only one that the server has rejected is repeated under the same epoch.
+   */
+  private void sendPuts(List<Put> puts) throws IOException {
+    AsyncTable<?> client =
+        session.getAsyncConnection().getTableBuilder(table).setMaxAttempts(1).build();
+    long deadline = System.nanoTime() + REJECTION_TIMEOUT.toNanos();
+    List<Put> pending = puts;
+    while (!pending.isEmpty()) {
+      List<CompletableFuture<Void>> results = client.put(pending);
+      List<Put> rejected = new ArrayList<>();
+      for (int index = 0; index < results.size(); index++) {
+        try {
+          FutureUtils.get(results.get(index));
+        } catch (IOException e) {
+          if (!isRejection(e) || System.nanoTime() - deadline > 0) {
+            throw new IOException(
+                "writing to standby table " + table + " failed: " + Throwables.getRootCause(e), e);
+          }
+          rejected.add(pending.get(index));
+        }
+      }
+      pending = rejected;
+      if (!pending.isEmpty()) {
+        sleep(POLL_INTERVAL_MS);
+      }
+    }
+  }
+
+  private static boolean isRejection(IOException failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(
+            cause ->
+                cause instanceof NotServingRegionException
+                    || cause instanceof RegionTooBusyException
+                    || cause instanceof CallQueueTooBigException);
+  }
+
+  /** Reads sorted rows with one scan, which seeks from each to the next. */
+  CellCursor readRows(List<byte[]> rows, Scan scan) throws IOException {
+    scan.withStartRow(rows.get(0))
+        .withStopRow(rows.get(rows.size() - 1), true)
+        .readAllVersions()
+        .setReadType(Scan.ReadType.PREAD)
+        .setAllowPartialResults(true)
+        .setFilter(
+            new MultiRowRangeFilter(
+                rows.stream()
+                    .map(row -> new MultiRowRangeFilter.RowRange(row, true, row, true))
+                    .collect(Collectors.toList())));
+    ResultScanner scanner = session.getAsyncConnection().getTable(table).getScanner(scan);
+    return new CellCursor() {
+      private @Nullable Result result = Result.EMPTY_RESULT;
+      private int index;
+
+      @Override
+      public @Nullable Cell next() throws IOException {
+        while (result != null && index == result.size()) {
+          result = scanner.next();
+          index = 0;
+        }
+        return result == null ? null : CellConverter.fromHBase(result.rawCells()[index++], 0);
+      }
+
+      @Override
+      public void close() {
+        scanner.close();
+      }
+    };
+  }
+
+  /**
+   * Overwrites the tombstones with marked copies, and compacts until the plugin has dropped them.
+   */
+  void purgeTombstones(List<Cell> tombstones) throws IOException {
+    List<Cell> marked =
+        tombstones.stream()
+            .map(
+                cell ->
+                    new Cell(
+                        cell.row(),
+                        cell.family(),
+                        cell.qualifier(),
+                        cell.timestamp(),
+                        cell.type(),
+                        PURGE_VALUE,
+                        Cell.EMPTY,
+                        0,
+                        0))
+            .toList();
+    writeCells(marked);
+    long deadline = System.nanoTime() + PURGE_TIMEOUT.toNanos();
+    for (long intervalMs = POLL_INTERVAL_MS;
+        !marked.isEmpty();
+        intervalMs = Math.min(2 * intervalMs, MAX_POLL_INTERVAL_MS)) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new IOException(
+            "standby table %s was not compacted within %s; check that compactions are switched on"
+                .formatted(table, PURGE_TIMEOUT));
+      }
+      requestCompactions(marked);
+      sleep(intervalMs);
+      marked = listMarkedTombstones(marked);
+    }
+  }
+
+  private void requestCompactions(List<Cell> cells) throws IOException {
+    Connection connection = session.getSite().getConnection();
+    Map<RegionInfo, Set<byte[]>> stores = new TreeMap<>();
+    try (RegionLocator locator = connection.getRegionLocator(table);
+        Admin admin = connection.getAdmin()) {
+      RegionInfo region = null;
+      for (Cell cell : cells) {
+        if (region == null || !region.containsRow(cell.row())) {
+          region = locator.getRegionLocation(cell.row(), true).getRegion();
+        }
+        stores
+            .computeIfAbsent(region, key -> new TreeSet<>(Bytes.BYTES_COMPARATOR))
+            .add(cell.family());
+      }
+      for (Map.Entry<RegionInfo, Set<byte[]>> entry : stores.entrySet()) {
+        byte[] regionName = entry.getKey().getRegionName();
+        if (admin.getCompactionStateForRegion(regionName) == CompactionState.NONE) {
+          admin.flushRegion(regionName);
+          for (byte[] family : entry.getValue()) {
+            admin.majorCompactRegion(regionName, family);
+          }
+        }
+      }
+    } catch (IllegalArgumentException e) {
+      throw new IOException("a region of standby table " + table + " was split or merged", e);
+    }
+  }
+
+  private List<Cell> listMarkedTombstones(List<Cell> cells) throws IOException {
+    Set<byte[]> rows = new TreeSet<>(Bytes.BYTES_COMPARATOR);
+    cells.forEach(cell -> rows.add(cell.row()));
+    List<Cell> marked = new ArrayList<>();
+    try (CellCursor stored = readRows(List.copyOf(rows), new Scan().setRaw(true))) {
+      for (Cell cell = stored.next(); cell != null; cell = stored.next()) {
+        if (cell.type() != CellType.PUT && Arrays.equals(cell.value(), PURGE_VALUE)) {
+          marked.add(cell);
+        }
+      }
+    }
+    return marked;
+  }
+
+  private static void sleep(long milliseconds) throws InterruptedIOException {
+    try {
+      Thread.sleep(milliseconds);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for the standby");
+    }
+  }
+}

@@ -1,0 +1,260 @@
+package dev.tallow.hbase.standby;
+
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.NamespaceSettings;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.model.TableSchema;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.standby.StandbyReplica;
+import dev.tallow.hbase.NamespaceSettingsConverter;
+import dev.tallow.hbase.SchemaConverter;
+import dev.tallow.hbase.restore.TableLoader;
+import dev.tallow.plugin.standby.Fence;
+import dev.tallow.plugin.standby.StandbyPluginSettings;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.TableNotFoundException;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.RegionLocator;
+import org.apache.hadoop.hbase.client.Result;
+import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.FutureUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A tenant's namespace at the remote HBase, as one epoch sees it. */
+final class HBaseReplica implements StandbyReplica {
+  private static final Logger LOG = LoggerFactory.getLogger(HBaseReplica.class);
+
+  private final Session session;
+  private final String namespace;
+  private final Fence fence;
+  private final TableLoader loader;
+
+  HBaseReplica(Session session, TenantId tenant, long epoch) {
+    this.session = session;
+    this.namespace = tenant.name();
+    this.fence = new Fence(tenant.incarnation(), epoch, session.getId(), false);
+    this.loader = new TableLoader(session.getSite());
+  }
+
+  private Admin openAdmin() throws IOException {
+    return session.getSite().getConnection().getAdmin();
+  }
+
+  private TableName qualify(String table) {
+    return TableName.valueOf(namespace, table);
+  }
+
+  void installFence() throws IOException {
+    try (Admin admin = openAdmin()) {
+      if (NamespaceSettingsConverter.createNamespace(
+          admin, namespace, Map.of(Fence.PROPERTY, fence.format()))) {
+        return;
+      }
+      NamespaceDescriptor current = admin.getNamespaceDescriptor(namespace);
+      Fence previous = Fence.find(current);
+      boolean unusedDefault =
+          namespace.equals(NamespaceDescriptor.DEFAULT_NAMESPACE_NAME_STR)
+              && admin.listTableNamesByNamespace(namespace).length == 0;
+      if (previous == null ? !unusedDefault : previous.promoted()) {
+        throw new RefusedException(
+            "namespace %s exists at the remote site and is not a standby; drop it there, or set tenants.%1$s.standby to false"
+                .formatted(namespace));
+      }
+      NamespaceDescriptor fenced =
+          NamespaceDescriptor.create(current)
+              .addConfiguration(Fence.PROPERTY, fence.format())
+              .build();
+      admin.modifyNamespace(fenced);
+      // The master answers the holder's own modification only after all earlier DDL has ended.
+      admin.modifyNamespace(fenced);
+      reloadFences(admin);
+    }
+  }
+
+  private void reloadFences(Admin admin) throws IOException {
+    for (TableName table : admin.listTableNamesByNamespace(namespace)) {
+      if (admin.isTableEnabled(table)) {
+        reloadFences(table);
+      }
+    }
+  }
+
+  /** A region that opens after the listing of start keys reads the new fence by itself. */
+  private void reloadFences(TableName table) throws IOException {
+    byte[] attribute = Bytes.toBytes(Fence.RELOAD_ATTRIBUTE);
+    List<Get> gets = new ArrayList<>();
+    try (RegionLocator locator = session.getSite().getConnection().getRegionLocator(table)) {
+      for (byte[] startKey : locator.getStartKeys()) {
+        gets.add(
+            new Get(startKey.length == 0 ? new byte[1] : startKey)
+                .setAttribute(Fence.RELOAD_ATTRIBUTE, attribute));
+      }
+    }
+    for (Result result :
+        FutureUtils.get(session.getAsyncConnection().getTable(table).getAll(gets))) {
+      if (!result.containsColumn(attribute, attribute)) {
+        throw new RefusedException(
+            "a region of standby table %s runs without the Tallow plugin; set %s in the remote hbase-site.xml"
+                .formatted(table, StandbyPluginSettings.getProperties()));
+      }
+    }
+  }
+
+  @Override
+  public void applySettings(NamespaceSettings settings) throws IOException {
+    applySettings(
+        new NamespaceSettings(settings.properties(), Cell.EMPTY, settings.permissions()), fence);
+  }
+
+  private void applySettings(NamespaceSettings settings, Fence newFence) throws IOException {
+    Map<String, String> properties = new TreeMap<>(settings.properties());
+    properties.put(Fence.PROPERTY, newFence.format());
+    NamespaceSettingsConverter.apply(
+            session.getSite().getConnection(),
+            namespace,
+            new NamespaceSettings(properties, settings.quotas(), settings.permissions()))
+        .forEach(warning -> LOG.warn("standby of {}: {}", namespace, warning));
+  }
+
+  private TableDescriptor toDescriptor(TableSchema schema) throws IOException {
+    return StandbyDescriptors.suspendAttributes(
+        SchemaConverter.toHBase(schema, qualify(schema.name())));
+  }
+
+  @Override
+  public void createTable(TableSchema schema, List<byte[]> splitKeys) throws IOException {
+    dropTable(schema.name());
+    loader.createTable(toDescriptor(schema), splitKeys);
+    reloadFences(qualify(schema.name()));
+  }
+
+  @Override
+  public void alterTable(TableSchema schema) throws IOException {
+    try (Admin admin = openAdmin()) {
+      if (admin.tableExists(qualify(schema.name()))) {
+        admin.modifyTable(toDescriptor(schema));
+      }
+    }
+  }
+
+  @Override
+  public void truncateTable(String table) throws IOException {
+    setTableEnabled(table, false);
+    try (Admin admin = openAdmin()) {
+      if (admin.tableExists(qualify(table))) {
+        admin.truncateTable(qualify(table), true);
+      }
+    }
+  }
+
+  @Override
+  public void dropTable(String table) throws IOException {
+    loader.dropTable(qualify(table));
+  }
+
+  @Override
+  public void setTableEnabled(String table, boolean enabled) throws IOException {
+    TableName name = qualify(table);
+    try (Admin admin = openAdmin()) {
+      if (!admin.tableExists(name) || admin.isTableEnabled(name) == enabled) {
+        return;
+      }
+      if (enabled) {
+        admin.enableTable(name);
+      } else {
+        admin.disableTable(name);
+      }
+    }
+  }
+
+  @Override
+  public Optional<TableSchema> findSchema(String table) throws IOException {
+    try (Admin admin = openAdmin()) {
+      return Optional.of(SchemaConverter.fromHBase(admin.getDescriptor(qualify(table))));
+    } catch (TableNotFoundException e) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public void dropAllTables() throws IOException {
+    try (Admin admin = openAdmin()) {
+      for (TableName table : admin.listTableNamesByNamespace(namespace)) {
+        loader.dropTable(table);
+      }
+    }
+  }
+
+  @Override
+  public void dropNamespace() throws IOException {
+    dropAllTables();
+    try (Admin admin = openAdmin()) {
+      admin.deleteNamespace(namespace);
+    }
+  }
+
+  @Override
+  public void writeCells(String table, List<Cell> cells) throws IOException {
+    new CellClient(session, qualify(table)).writeCells(cells);
+  }
+
+  @Override
+  public void loadCells(String table, CellCursor cells) throws IOException {
+    loader.load(qualify(table), cells);
+  }
+
+  @Override
+  public CellCursor readRawCells(String table, List<byte[]> rows) throws IOException {
+    return new CellClient(session, qualify(table)).readRows(rows, new Scan().setRaw(true));
+  }
+
+  @Override
+  public CellCursor readVisibleCells(String table, List<byte[]> rows) throws IOException {
+    return new CellClient(session, qualify(table)).readRows(rows, new Scan());
+  }
+
+  @Override
+  public void purgeTombstones(String table, List<Cell> tombstones) throws IOException {
+    new CellClient(session, qualify(table)).purgeTombstones(tombstones);
+  }
+
+  @Override
+  public void promote(@Nullable NamespaceSettings settings) throws IOException {
+    try (Admin admin = openAdmin()) {
+      for (TableDescriptor table :
+          admin.listTableDescriptorsByNamespace(Bytes.toBytes(namespace))) {
+        TableDescriptor resumed = StandbyDescriptors.resumeAttributes(table);
+        if (!resumed.equals(table)) {
+          admin.modifyTable(resumed);
+        }
+      }
+      if (settings != null) {
+        applySettings(settings, fence);
+      }
+      Fence promoted = new Fence(fence.incarnation(), fence.epoch(), fence.session(), true);
+      admin.modifyNamespace(
+          NamespaceDescriptor.create(admin.getNamespaceDescriptor(namespace))
+              .addConfiguration(Fence.PROPERTY, promoted.format())
+              .build());
+      reloadFences(admin);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    session.release();
+  }
+}

@@ -1,0 +1,70 @@
+package dev.tallow.hbase.standby;
+
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.standby.StandbyCluster;
+import dev.tallow.core.standby.StandbyReplica;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.plugin.standby.Fence;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.hadoop.hbase.NamespaceNotFoundException;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+
+/** The remote HBase cluster as a standby. */
+public final class HBaseStandby implements StandbyCluster, Closeable {
+  private final HBaseSite site;
+  private Session session;
+
+  public HBaseStandby(HBaseSite site) {
+    this.site = site;
+    this.session = new Session(site);
+  }
+
+  @Override
+  public Optional<Holder> inspect(String namespace) throws IOException {
+    try (Admin admin = site.getConnection().getAdmin()) {
+      Fence fence = Fence.find(admin.getNamespaceDescriptor(namespace));
+      if (fence == null) {
+        return Optional.empty();
+      }
+      Set<String> tables =
+          Stream.of(admin.listTableNamesByNamespace(namespace))
+              .map(TableName::getQualifierAsString)
+              .collect(Collectors.toSet());
+      return Optional.of(new Holder(fence.incarnation(), fence.epoch(), fence.promoted(), tables));
+    } catch (NamespaceNotFoundException e) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public StandbyReplica claim(TenantId tenant, long epoch) throws IOException {
+    HBaseReplica replica = new HBaseReplica(acquireSession(tenant.name()), tenant, epoch);
+    try {
+      replica.installFence();
+      return replica;
+    } catch (IOException | RuntimeException e) {
+      replica.close();
+      throw e;
+    }
+  }
+
+  private synchronized Session acquireSession(String namespace) throws IOException {
+    while (!session.tryAcquire(namespace)) {
+      Session previous = session;
+      session = new Session(site);
+      previous.release();
+    }
+    return session;
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    session.release();
+  }
+}

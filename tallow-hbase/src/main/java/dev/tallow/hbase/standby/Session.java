@@ -1,0 +1,80 @@
+package dev.tallow.hbase.standby;
+
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.plugin.standby.Fence;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.client.AsyncConnection;
+import org.apache.hadoop.hbase.client.ConnectionFactory;
+import org.apache.hadoop.hbase.codec.KeyValueCodecWithTags;
+import org.apache.hadoop.hbase.security.UserProvider;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.FutureUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Connections that identify themselves to the standby's fences. Many tenants share a session. */
+final class Session {
+  private static final Map<String, String> OVERRIDES =
+      Map.of(
+          HConstants.RPC_CODEC_CONF_KEY,
+          KeyValueCodecWithTags.class.getName(),
+          "hbase.client.keyvalue.maxsize",
+          "0",
+          // The applier retries with a new epoch, and must not hold a thread for minutes.
+          HConstants.HBASE_CLIENT_RETRIES_NUMBER,
+          "10");
+
+  private final String id = UUID.randomUUID().toString();
+  private final Map<String, byte[]> attributes = Map.of(Fence.SESSION_ATTRIBUTE, Bytes.toBytes(id));
+  private final HBaseSite site;
+  private final Set<String> usedNamespaces = new HashSet<>();
+  private @Nullable AsyncConnection asyncConnection;
+  private int referenceCount = 1;
+
+  Session(HBaseSite remote) {
+    site = remote.deriveSite(OVERRIDES, attributes);
+  }
+
+  String getId() {
+    return id;
+  }
+
+  HBaseSite getSite() {
+    return site;
+  }
+
+  synchronized AsyncConnection getAsyncConnection() throws IOException {
+    if (asyncConnection == null) {
+      asyncConnection =
+          FutureUtils.get(
+              ConnectionFactory.createAsyncConnection(
+                  site.getConfiguration(),
+                  UserProvider.instantiate(site.getConfiguration()).getCurrent(),
+                  attributes));
+    }
+    return asyncConnection;
+  }
+
+  /** Takes a reference, unless the session has already served an epoch of {@code namespace}. */
+  synchronized boolean tryAcquire(String namespace) {
+    boolean unused = usedNamespaces.add(namespace);
+    if (unused) {
+      referenceCount++;
+    }
+    return unused;
+  }
+
+  synchronized void release() throws IOException {
+    if (--referenceCount == 0) {
+      try (site) {
+        if (asyncConnection != null) {
+          asyncConnection.close();
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package dev.tallow.plugin.standby;
+
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.ipc.RpcServer;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only writer of a standby namespace, stored as a property of its descriptor.
+ *
+ * @param session identifies the writer's connections. A session is never used for two epochs of one
+ *     namespace, so it stands for the epoch in requests that cannot carry attributes of their own.
+ * @param promoted whether the namespace is now writable for everyone except appliers
+ */
+public record Fence(long incarnation, long epoch, String session, boolean promoted) {
+  /** The namespace property. */
+  public static final String PROPERTY = "tallow.standby.fence";
+
+  /** The connection attribute that holds an applier's session. */
+  public static final String SESSION_ATTRIBUTE = "tallow.standby.session";
+
+  /** A Get with this attribute makes a region reload its fence and drain its writes. */
+  public static final String RELOAD_ATTRIBUTE = "tallow.standby.reload";
+
+  /** The value of a tombstone that the next major compaction removes. */
+  public static final String PURGE_VALUE = "tallow.standby.purge";
+
+  private static final Pattern FORMAT =
+      Pattern.compile("1:(\\d{1,18}):(\\d{1,18}):([\\w-]+):(standby|promoted)");
+
+  /** Returns the namespace's fence, or null if it has none. */
+  public static @Nullable Fence find(NamespaceDescriptor namespace) throws DoNotRetryIOException {
+    String text = namespace.getConfigurationValue(PROPERTY);
+    if (text == null) {
+      return null;
+    }
+    Matcher matcher = FORMAT.matcher(text);
+    if (!matcher.matches()) {
+      throw new DoNotRetryIOException(
+          "namespace %s has %s='%s', which this release of Tallow cannot read"
+              .formatted(namespace.getName(), PROPERTY, text));
+    }
+    return new Fence(
+        Long.parseLong(matcher.group(1)),
+        Long.parseLong(matcher.group(2)),
+        matcher.group(3),
+        matcher.group(4).equals("promoted"));
+  }
+
+  public String format() {
+    return "1:" + incarnation + ":" + epoch + ":" + session + (promoted ? ":promoted" : ":standby");
+  }
+
+  boolean supersedes(Fence other) {
+    return incarnation != other.incarnation ? incarnation > other.incarnation : epoch > other.epoch;
+  }
+
+  static boolean isStandby(@Nullable Fence fence) {
+    return fence != null && !fence.promoted;
+  }
+
+  /** Returns the session of the current RPC, or null if its client is not an applier. */
+  static @Nullable String findCallerSession() {
+    return RpcServer.getCurrentCall()
+        .map(call -> call.getConnectionAttributes().get(SESSION_ATTRIBUTE))
+        .map(Bytes::toString)
+        .orElse(null);
+  }
+
+  /** Throws unless the current RPC may change {@code namespace}, whose fence is {@code fence}. */
+  static void checkCaller(String namespace, @Nullable Fence fence) throws DoNotRetryIOException {
+    String caller = findCallerSession();
+    String writer = fence == null || fence.promoted ? null : fence.session;
+    if (Objects.equals(caller, writer)) {
+      return;
+    }
+    throw new DoNotRetryIOException(
+        caller == null
+            ? "namespace %s is a read-only Tallow standby; 'tallow standby promote %1$s' makes it writable"
+                .formatted(namespace)
+            : "applier session %s is fenced off namespace %s".formatted(caller, namespace));
+  }
+}

@@ -1,0 +1,103 @@
+package dev.tallow.plugin.standby;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
+import org.jspecify.annotations.Nullable;
+
+/** One open region's copy of its namespace's {@link Fence}, and the writes that have passed it. */
+final class RegionGate {
+  private static final long DRAIN_TIMEOUT_MS = 20_000;
+
+  private static final long MAX_FENCE_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final Set<Thread> writers = new HashSet<>();
+  private final Object loadLock = new Object();
+  private volatile boolean loaded;
+  private volatile long loadTime;
+  private volatile @Nullable Fence fence;
+
+  /** Returns the fence, which the first call after the region opens reads from the master. */
+  @Nullable Fence getFence(RegionCoprocessorEnvironment region) throws IOException {
+    if (!loaded) {
+      synchronized (loadLock) {
+        if (!loaded) {
+          loadFence(region);
+        }
+      }
+    }
+    return fence;
+  }
+
+  /** Loads are serialized, so an older fence never replaces a newer one. */
+  private void loadFence(RegionCoprocessorEnvironment region) throws IOException {
+    synchronized (loadLock) {
+      loadTime = System.nanoTime();
+      TableName table = region.getRegionInfo().getTable();
+      if (!table.isSystemTable()) {
+        try (Admin admin = region.getConnection().getAdmin()) {
+          fence = Fence.find(admin.getNamespaceDescriptor(table.getNamespaceAsString()));
+        } catch (RuntimeException e) {
+          throw new IOException("cannot read the standby fence of table " + table, e);
+        }
+      }
+      loaded = true;
+    }
+  }
+
+  /** Admits the current thread's write until {@link #endWrite}, or throws. */
+  void beginWrite(RegionCoprocessorEnvironment region) throws IOException {
+    String namespace = region.getRegionInfo().getTable().getNamespaceAsString();
+    if (Fence.isStandby(getFence(region))
+        && Fence.findCallerSession() == null
+        && System.nanoTime() - loadTime > MAX_FENCE_AGE_NANOS) {
+      // An applier can crash between promoting the namespace and telling its regions.
+      loadFence(region);
+    }
+    if (!Fence.isStandby(fence)) {
+      Fence.checkCaller(namespace, null);
+      return;
+    }
+    synchronized (this) {
+      Fence.checkCaller(namespace, fence);
+      writers.add(Thread.currentThread());
+    }
+  }
+
+  void endWrite() {
+    if (fence != null) {
+      synchronized (this) {
+        writers.remove(Thread.currentThread());
+        notifyAll();
+      }
+    }
+  }
+
+  /** Reads the fence again and waits for the writes that an earlier one admitted. */
+  void reloadAndDrain(RegionCoprocessorEnvironment region) throws IOException {
+    loadFence(region);
+    long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(DRAIN_TIMEOUT_MS);
+    synchronized (this) {
+      while (!writers.isEmpty()) {
+        long remainingNanos = deadline - System.nanoTime();
+        if (remainingNanos <= 0) {
+          throw new IOException(
+              "region %s still has %d writes in flight after %d ms"
+                  .formatted(
+                      region.getRegionInfo().getEncodedName(), writers.size(), DRAIN_TIMEOUT_MS));
+        }
+        try {
+          TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+        } catch (InterruptedException e) {
+          Thread.currentThread().interrupt();
+          throw new InterruptedIOException("interrupted while draining writes");
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,207 @@
+package dev.tallow.plugin.standby;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.hadoop.hbase.CoprocessorEnvironment;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.NamespaceNotFoundException;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.RegionInfo;
+import org.apache.hadoop.hbase.client.SnapshotDescription;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.coprocessor.CoreCoprocessor;
+import org.apache.hadoop.hbase.coprocessor.HasMasterServices;
+import org.apache.hadoop.hbase.coprocessor.MasterCoprocessor;
+import org.apache.hadoop.hbase.coprocessor.MasterCoprocessorEnvironment;
+import org.apache.hadoop.hbase.coprocessor.MasterObserver;
+import org.apache.hadoop.hbase.coprocessor.ObserverContext;
+import org.apache.hadoop.hbase.ipc.RpcCall;
+import org.apache.hadoop.hbase.ipc.RpcServer;
+import org.apache.hadoop.hbase.master.MasterServices;
+import org.apache.hadoop.hbase.master.procedure.TableProcedureInterface;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Restricts the DDL of a standby namespace to the holder of its {@link Fence}. A holder that
+ * rewrites its own fence is answered only when no earlier DDL of the namespace is in flight.
+ */
+@CoreCoprocessor
+public final class StandbyMasterObserver implements MasterCoprocessor, MasterObserver {
+  private static final Set<TableProcedureInterface.TableOperationType> DDL_TYPES =
+      Set.of(
+          TableProcedureInterface.TableOperationType.CREATE,
+          TableProcedureInterface.TableOperationType.DELETE,
+          TableProcedureInterface.TableOperationType.DISABLE,
+          TableProcedureInterface.TableOperationType.ENABLE,
+          TableProcedureInterface.TableOperationType.EDIT);
+
+  /** By handler thread, so that a call that is dropped without a response does not stay. */
+  private final Map<Thread, Admission> admissions = new ConcurrentHashMap<>();
+
+  private @Nullable MasterServices master;
+
+  private record Admission(String namespace, RpcCall call) {}
+
+  @Override
+  @SuppressWarnings("rawtypes") // The signature is HBase's.
+  public void start(CoprocessorEnvironment environment) {
+    master = ((HasMasterServices) environment).getMasterServices();
+  }
+
+  @Override
+  public Optional<MasterObserver> getMasterObserver() {
+    return Optional.of(this);
+  }
+
+  @Override
+  public void preCreateTable(
+      ObserverContext<MasterCoprocessorEnvironment> context,
+      TableDescriptor table,
+      RegionInfo[] regions)
+      throws IOException {
+    checkTable(table.getTableName());
+  }
+
+  @Override
+  public void preDeleteTable(ObserverContext<MasterCoprocessorEnvironment> context, TableName table)
+      throws IOException {
+    checkTable(table);
+  }
+
+  @Override
+  public void preTruncateTable(
+      ObserverContext<MasterCoprocessorEnvironment> context, TableName table) throws IOException {
+    checkTable(table);
+  }
+
+  @Override
+  public TableDescriptor preModifyTable(
+      ObserverContext<MasterCoprocessorEnvironment> context,
+      TableName table,
+      TableDescriptor current,
+      TableDescriptor modified)
+      throws IOException {
+    checkTable(table);
+    return modified;
+  }
+
+  @Override
+  public void preEnableTable(ObserverContext<MasterCoprocessorEnvironment> context, TableName table)
+      throws IOException {
+    checkTable(table);
+  }
+
+  @Override
+  public void preDisableTable(
+      ObserverContext<MasterCoprocessorEnvironment> context, TableName table) throws IOException {
+    checkTable(table);
+  }
+
+  @Override
+  public void preTruncateRegion(
+      ObserverContext<MasterCoprocessorEnvironment> context, RegionInfo region) {
+    try {
+      checkTable(region.getTable());
+    } catch (IOException e) {
+      // The hook declares no exception, and an unchecked one would abort the master.
+      StandbyMasterObserver.<RuntimeException>throwUndeclared(e);
+    }
+  }
+
+  @SuppressWarnings("unchecked") // HBase's caller catches Throwable and rethrows an IOException.
+  private static <T extends Throwable> void throwUndeclared(IOException failure) throws T {
+    throw (T) failure;
+  }
+
+  @Override
+  public void preCloneSnapshot(
+      ObserverContext<MasterCoprocessorEnvironment> context,
+      SnapshotDescription snapshot,
+      TableDescriptor table)
+      throws IOException {
+    checkTable(table.getTableName());
+  }
+
+  @Override
+  public void preRestoreSnapshot(
+      ObserverContext<MasterCoprocessorEnvironment> context,
+      SnapshotDescription snapshot,
+      TableDescriptor table)
+      throws IOException {
+    checkTable(table.getTableName());
+  }
+
+  @Override
+  public void preDeleteNamespace(
+      ObserverContext<MasterCoprocessorEnvironment> context, String namespace) throws IOException {
+    Fence.checkCaller(namespace, admitCall(namespace));
+  }
+
+  @Override
+  public void preModifyNamespace(
+      ObserverContext<MasterCoprocessorEnvironment> context,
+      NamespaceDescriptor current,
+      NamespaceDescriptor modified)
+      throws IOException {
+    String namespace = modified.getName();
+    Fence fence = admitCall(namespace);
+    Fence proposed = Fence.find(modified);
+    if (proposed != null
+        && proposed.session().equals(Fence.findCallerSession())
+        && (fence == null || (!fence.promoted() && proposed.supersedes(fence)))) {
+      return;
+    }
+    Fence.checkCaller(namespace, fence);
+    if (Fence.isStandby(fence) && hasOtherDdl(namespace)) {
+      throw new IOException("earlier DDL of namespace " + namespace + " is still running");
+    }
+  }
+
+  private void checkTable(TableName table) throws IOException {
+    if (!table.isSystemTable()) {
+      Fence.checkCaller(table.getNamespaceAsString(), admitCall(table.getNamespaceAsString()));
+    }
+  }
+
+  /** Registers the call before it reads the fence, so that a later fence finds it in flight. */
+  private @Nullable Fence admitCall(String namespace) throws IOException {
+    Thread thread = Thread.currentThread();
+    RpcServer.getCurrentCall()
+        .ifPresent(
+            call -> {
+              Admission admission = new Admission(namespace, call);
+              admissions.put(thread, admission);
+              call.setCallBack(() -> admissions.remove(thread, admission));
+            });
+    try {
+      return Fence.find(Objects.requireNonNull(master).getClusterSchema().getNamespace(namespace));
+    } catch (NamespaceNotFoundException e) {
+      return null;
+    }
+  }
+
+  private boolean hasOtherDdl(String namespace) {
+    // Calls first: one that ends after this check has already submitted its procedure.
+    return admissions.entrySet().stream()
+            .anyMatch(
+                entry ->
+                    entry.getKey() != Thread.currentThread()
+                        && entry.getValue().namespace().equals(namespace))
+        || Objects.requireNonNull(master)
+            .getMasterProcedureExecutor()
+            .getActiveProceduresNoCopy()
+            .stream()
+            .anyMatch(
+                procedure ->
+                    !procedure.isFinished()
+                        && procedure instanceof TableProcedureInterface ddl
+                        && ddl.getTableOperationType() != null
+                        && DDL_TYPES.contains(ddl.getTableOperationType())
+                        && ddl.getTableName() != null
+                        && ddl.getTableName().getNamespaceAsString().equals(namespace));
+  }
+}

@@ -1,0 +1,116 @@
+package dev.tallow.plugin.standby;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.KeyValue;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Mutation;
+import org.apache.hadoop.hbase.coprocessor.ObserverContext;
+import org.apache.hadoop.hbase.coprocessor.RegionCoprocessor;
+import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
+import org.apache.hadoop.hbase.coprocessor.RegionObserver;
+import org.apache.hadoop.hbase.regionserver.InternalScanner;
+import org.apache.hadoop.hbase.regionserver.MiniBatchOperationInProgress;
+import org.apache.hadoop.hbase.regionserver.ScanOptions;
+import org.apache.hadoop.hbase.regionserver.ScanType;
+import org.apache.hadoop.hbase.regionserver.Store;
+import org.apache.hadoop.hbase.regionserver.compactions.CompactionLifeCycleTracker;
+import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequest;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.Pair;
+
+/**
+ * Restricts the writes and bulk loads of a standby region to the holder of its {@link Fence}, and
+ * keeps its tombstones: the source may still have them, and mask a later put with them.
+ */
+public final class StandbyRegionObserver implements RegionCoprocessor, RegionObserver {
+  private final RegionGate gate = new RegionGate();
+
+  @Override
+  public Optional<RegionObserver> getRegionObserver() {
+    return Optional.of(this);
+  }
+
+  @Override
+  public void preBatchMutate(
+      ObserverContext<RegionCoprocessorEnvironment> context,
+      MiniBatchOperationInProgress<Mutation> batch)
+      throws IOException {
+    gate.beginWrite(context.getEnvironment());
+  }
+
+  @Override
+  public void postBatchMutateIndispensably(
+      ObserverContext<RegionCoprocessorEnvironment> context,
+      MiniBatchOperationInProgress<Mutation> batch,
+      boolean success) {
+    gate.endWrite();
+  }
+
+  @Override
+  public void preBulkLoadHFile(
+      ObserverContext<RegionCoprocessorEnvironment> context, List<Pair<byte[], String>> files)
+      throws IOException {
+    gate.beginWrite(context.getEnvironment());
+  }
+
+  @Override
+  public void postBulkLoadHFile(
+      ObserverContext<RegionCoprocessorEnvironment> context,
+      List<Pair<byte[], String>> stagedFiles,
+      Map<byte[], List<Path>> loadedFiles) {
+    gate.endWrite();
+  }
+
+  /** Answers a reload with one cell whose qualifier is the attribute, as proof of coverage. */
+  @Override
+  public void preGetOp(
+      ObserverContext<RegionCoprocessorEnvironment> context, Get get, List<Cell> result)
+      throws IOException {
+    if (get.getAttribute(Fence.RELOAD_ATTRIBUTE) != null) {
+      gate.reloadAndDrain(context.getEnvironment());
+      byte[] name = Bytes.toBytes(Fence.RELOAD_ATTRIBUTE);
+      result.add(new KeyValue(get.getRow(), name, name, name));
+      context.bypass();
+    }
+  }
+
+  @Override
+  public void preCompactScannerOpen(
+      ObserverContext<RegionCoprocessorEnvironment> context,
+      Store store,
+      ScanType type,
+      ScanOptions options,
+      CompactionLifeCycleTracker tracker,
+      CompactionRequest request)
+      throws IOException {
+    if (keepsTombstones(context, store, type)) {
+      options.setTimeToPurgeDeletes(Long.MAX_VALUE);
+    }
+  }
+
+  @Override
+  public InternalScanner preCompact(
+      ObserverContext<RegionCoprocessorEnvironment> context,
+      Store store,
+      InternalScanner scanner,
+      ScanType type,
+      CompactionLifeCycleTracker tracker,
+      CompactionRequest request)
+      throws IOException {
+    return keepsTombstones(context, store, type) ? new PurgingScanner(scanner) : scanner;
+  }
+
+  /** Under NEW_VERSION_BEHAVIOR a tombstone masks no later put, so HBase may drop it. */
+  private boolean keepsTombstones(
+      ObserverContext<RegionCoprocessorEnvironment> context, Store store, ScanType type)
+      throws IOException {
+    return type == ScanType.COMPACT_DROP_DELETES
+        && !store.getColumnFamilyDescriptor().isNewVersionBehavior()
+        && Fence.isStandby(gate.getFence(context.getEnvironment()));
+  }
+}

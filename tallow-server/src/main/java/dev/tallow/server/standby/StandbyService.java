@@ -1,0 +1,102 @@
+package dev.tallow.server.standby;
+
+import dev.tallow.core.config.StandbySettings;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.standby.StandbyApplier;
+import dev.tallow.core.standby.StandbyContext;
+import dev.tallow.core.standby.StandbyControl;
+import dev.tallow.hbase.standby.HBaseStandby;
+import dev.tallow.server.ServerContext;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+
+/** Runs the appliers of the tenants that this server owns. */
+public final class StandbyService implements Closeable {
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final int POLICY_THREAD_COUNT = 2;
+
+  /** After this time a tenant with a backlog yields its thread to the others. */
+  private static final Duration TIME_SLICE = Duration.ofSeconds(10);
+
+  private final ServerContext context;
+  private final HBaseStandby cluster;
+  private final Executor loadExecutor;
+  private final Map<TenantId, StandbyApplier> appliers = new ConcurrentHashMap<>();
+
+  private StandbyService(ServerContext context) {
+    this.context = context;
+    this.cluster = new HBaseStandby(context.site());
+    this.loadExecutor =
+        context
+            .tasks()
+            .newExecutor(
+                "standby-load", context.settings().get().get(StandbySettings.LOAD_THREADS));
+  }
+
+  public static StandbyService start(ServerContext context) {
+    StandbyService service = new StandbyService(context);
+    context
+        .tasks()
+        .repeatForEach(
+            "standby",
+            () -> INTERVAL,
+            context.settings().get().get(StandbySettings.THREADS),
+            service::listTenants,
+            service::applyLog);
+    context
+        .tasks()
+        .repeatForEach(
+            "standby-policy",
+            () -> INTERVAL,
+            POLICY_THREAD_COUNT,
+            context::listOwnedTenants,
+            tenant ->
+                StandbyControl.enforcePolicy(
+                    context.catalog().open(tenant),
+                    context.settings().get(),
+                    context.clock().millis()));
+    return service;
+  }
+
+  /** Includes tenants that have moved to another server, so that their appliers get closed. */
+  private Set<TenantId> listTenants() throws IOException {
+    Set<TenantId> tenants = new TreeSet<>(context.listOwnedTenants());
+    tenants.addAll(appliers.keySet());
+    return tenants;
+  }
+
+  private void applyLog(TenantId tenant) throws IOException, InterruptedException {
+    StandbyApplier applier = appliers.computeIfAbsent(tenant, this::createApplier);
+    Instant deadline = context.clock().instant().plus(TIME_SLICE);
+    while (context.ownership().owns(tenant.name())) {
+      if (!applier.runOnce() || context.clock().instant().isAfter(deadline)) {
+        return;
+      }
+    }
+    appliers.remove(tenant);
+    applier.close();
+  }
+
+  private StandbyApplier createApplier(TenantId tenant) {
+    return new StandbyApplier(
+        new StandbyContext(
+            context.catalog().open(tenant),
+            context.storage(),
+            cluster,
+            context.settings(),
+            context.clock(),
+            loadExecutor));
+  }
+
+  @Override
+  public void close() throws IOException {
+    cluster.close();
+  }
+}
