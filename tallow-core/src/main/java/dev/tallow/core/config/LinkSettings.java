@@ -1,5 +1,6 @@
 package dev.tallow.core.config;
 
+import java.time.Duration;
 import java.util.List;
 
 /** The link between the sites. */
@@ -14,6 +15,21 @@ public final class LinkSettings {
       Setting.ofList("link.servers", null, "host:port of each server, as the agents reach it");
   public static final Setting<String> LISTEN =
       Setting.ofText("link.listen", "127.0.0.1:7420", "host:port on which a server accepts agents");
+  public static final Setting<Duration> TIMEOUT =
+      Setting.ofDuration(
+          "link.timeout", "5s", "time after which a silent server's tenants move to the others");
+  public static final Setting<Long> SEND_BUFFER =
+      Setting.ofSize("link.send-buffer", "256MiB", "memory of an agent for log on its way out");
+  public static final Setting<Long> RECEIVE_BUFFER =
+      Setting.ofSize(
+          "link.receive-buffer", "512MiB", "memory of a server for requests that are not stored yet");
+  public static final Setting<Boolean> TLS =
+      Setting.ofBoolean("link.tls", true, "authenticate both ends of the link, and encrypt it");
+  public static final Setting<String> TLS_DIRECTORY =
+      Setting.ofText(
+          "link.tls-directory",
+          null,
+          "directory with ca.pem, and agent.pem and agent.key or server.pem and server.key");
 
   private LinkSettings() {}
 }

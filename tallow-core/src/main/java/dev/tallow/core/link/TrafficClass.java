@@ -11,5 +11,10 @@ public enum TrafficClass {
   /** A first baseline or a re-baseline. */
   BASELINE,
   /** Any other full. */
-  FULL
+  FULL;
+
+  /** Returns the lane of a class other than CONTROL. */
+  public Lane getLane() {
+    return this == LIVE_LOG || this == BACKLOG ? Lane.LOG : Lane.FULL;
+  }
 }

@@ -1,0 +1,130 @@
+package dev.tallow.core.link;
+
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.EnumMap;
+
+/**
+ * One agent's unsent transfers. Spends credit on them in order of rank, and within a tenant in
+ * order of arrival. Not thread-safe.
+ */
+public final class SendQueue {
+  /** Later demands are reported as one, which keeps a report small. */
+  private static final int MAX_DEMAND_COUNT = 6;
+
+  /** Adjacent ranks that differ by less than one part in this many are reported as one. */
+  private static final int RANK_RESOLUTION = 1 << 4;
+
+  private static final Duration RATE_DECAY = Duration.ofSeconds(10);
+
+  private final Priorities priorities;
+  private final InstantSource clock;
+  private final List<Transfer> transfers = new ArrayList<>();
+  private final Map<TrafficClass, Long> sentBytes = new EnumMap<>(TrafficClass.class);
+  private final RateMeter sendRate = new RateMeter(RATE_DECAY);
+
+  /** A request that is sent in slices. */
+  public interface Transfer {
+    String getTenant();
+
+    /** Never CONTROL. Log is classified again whenever a slice is sent. */
+    TrafficClass getTrafficClass();
+
+    /** Returns the unsent bytes, or zero while the destination cannot take any. */
+    long getSendableBytes();
+
+    void sendSlice(int byteCount);
+
+    /** Whether every byte was sent, or the transfer failed. */
+    boolean isFinished();
+  }
+
+  private record Ranked(Transfer transfer, long rank) {}
+
+  public SendQueue(Priorities priorities, InstantSource clock) {
+    this.priorities = priorities;
+    this.clock = clock;
+  }
+
+  public void add(Transfer transfer) {
+    transfers.add(transfer);
+  }
+
+  /** Sends up to {@code creditBytes}. Credit that nothing waits for is given up. */
+  public void spendCredit(Lane lane, long creditBytes) {
+    long remainingBytes = creditBytes;
+    for (Ranked ranked : listSendable(lane)) {
+      Transfer transfer = ranked.transfer();
+      int byteCount = (int) Math.min(remainingBytes, transfer.getSendableBytes());
+      if (byteCount > 0) {
+        transfer.sendSlice(byteCount);
+        remainingBytes -= byteCount;
+        priorities.recordSent(transfer.getTenant(), lane, byteCount);
+        recordSent(
+            lane == Lane.LOG
+                ? priorities.classifyLog(transfer.getTenant())
+                : transfer.getTrafficClass(),
+            byteCount);
+      }
+    }
+  }
+
+  public List<SenderReport.Demand> listDemands(Lane lane) {
+    List<SenderReport.Demand> demands = new ArrayList<>();
+    for (Ranked ranked : listSendable(lane)) {
+      long rank = ranked.rank();
+      long byteCount = ranked.transfer().getSendableBytes();
+      if (!demands.isEmpty()) {
+        SenderReport.Demand last = demands.get(demands.size() - 1);
+        if (demands.size() == MAX_DEMAND_COUNT
+            || rank - last.rank() <= Priorities.getRankInClass(rank) / RANK_RESOLUTION) {
+          demands.remove(demands.size() - 1);
+          rank = last.rank();
+          byteCount += last.byteCount();
+        }
+      }
+      demands.add(new SenderReport.Demand(rank, byteCount));
+    }
+    return demands;
+  }
+
+  /** Counts bytes for status. {@link #spendCredit} counts its own. */
+  public void recordSent(TrafficClass trafficClass, long byteCount) {
+    sentBytes.merge(trafficClass, byteCount, Long::sum);
+    sendRate.add(byteCount, clock.millis());
+  }
+
+  public Map<TrafficClass, Long> getSentBytes() {
+    return new EnumMap<>(sentBytes);
+  }
+
+  public long getSendRate() {
+    return sendRate.getBytesPerSecond(clock.millis());
+  }
+
+  private List<Ranked> listSendable(Lane lane) {
+    transfers.removeIf(Transfer::isFinished);
+    // One rank per tenant, so that the stable sort keeps a tenant's transfers in order.
+    Map<String, Long> ranks = new HashMap<>();
+    List<Ranked> sendable = new ArrayList<>();
+    for (Transfer transfer : transfers) {
+      if (transfer.getTrafficClass().getLane() == lane && transfer.getSendableBytes() > 0) {
+        long rank =
+            ranks.computeIfAbsent(
+                transfer.getTenant(),
+                tenant ->
+                    lane == Lane.LOG
+                        ? priorities.getLogRank(tenant)
+                        : priorities.getFullRank(tenant, transfer.getTrafficClass()));
+        sendable.add(new Ranked(transfer, rank));
+      }
+    }
+    sendable.sort(Comparator.comparingLong(Ranked::rank));
+    return sendable;
+  }
+}
