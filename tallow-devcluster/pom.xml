@@ -30,6 +30,10 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.tallow</groupId>
+      <artifactId>tallow-rpc</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -2,6 +2,7 @@ package dev.tallow.agent;
 
 import com.google.common.io.Closer;
 import dev.tallow.agent.api.AgentApi;
+import dev.tallow.agent.link.LinkService;
 import dev.tallow.agent.spool.SpoolService;
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.LinkSettings;
@@ -59,6 +60,7 @@ public final class Agent implements Closeable {
 
     tasks.repeat("configuration", () -> RELOAD_INTERVAL, file::reload);
     SpoolService.start(context, spool);
+    resources.register(LinkService.start(context));
     resources.register(AgentApi.start(context));
   }
 

@@ -1,6 +1,7 @@
 package dev.tallow.devcluster;
 
 import dev.tallow.core.config.Settings;
+import dev.tallow.rpc.link.Certificates;
 import dev.tallow.storage.crypto.MasterKeys;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -25,6 +26,10 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
 
   Path getLinkFile() {
     return directory.resolve("link.json");
+  }
+
+  Path getTlsDirectory() {
+    return directory.resolve("tls");
   }
 
   Path getHBaseLib() {
@@ -81,6 +86,9 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
       MasterKeys.generate().write(getKeyFile());
     }
     writeTallowConfig();
+    if (!Files.exists(getTlsDirectory())) {
+      Certificates.generate(getTlsDirectory());
+    }
     JsonFiles.writeJson(getLinkFile(), new LinkConditions(true, true, spec.getLinkMbps(), 0));
     JsonFiles.writeJson(
         directory.resolve("cluster.json"),
@@ -111,6 +119,7 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
         "link.bandwidth",
         BigDecimal.valueOf(spec.getLinkMbps()).stripTrailingZeros().toPlainString() + "Mbps");
     values.put("link.servers", joinAddresses(Site.REMOTE, "", Node::getProxiedLinkPort));
+    values.put("link.tls-directory", getTlsDirectory().toString());
     values.put("api.source", joinAddresses(Site.SOURCE, "http://", Node::port));
     values.put("api.remote", joinAddresses(Site.REMOTE, "http://", Node::port));
     values.put("repository.key-file", getKeyFile().toString());

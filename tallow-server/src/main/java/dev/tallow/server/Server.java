@@ -13,6 +13,7 @@ import dev.tallow.hbase.store.RepositoryStore;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
 import dev.tallow.server.api.ServerApi;
 import dev.tallow.server.chain.ChainService;
+import dev.tallow.server.link.LinkServer;
 import dev.tallow.server.restore.RestoreService;
 import dev.tallow.server.standby.StandbyService;
 import dev.tallow.storage.config.SettingsFile;
@@ -57,6 +58,7 @@ public final class Server implements Closeable {
     ChainService.start(context, repository);
     resources.register(StandbyService.start(context));
     RestoreService restores = RestoreService.start(context);
+    resources.register(LinkServer.start(context));
     resources.register(ServerApi.start(context, repository, restores));
   }
 

@@ -22,7 +22,9 @@ public final class LinkSettings {
       Setting.ofSize("link.send-buffer", "256MiB", "memory of an agent for log on its way out");
   public static final Setting<Long> RECEIVE_BUFFER =
       Setting.ofSize(
-          "link.receive-buffer", "512MiB", "memory of a server for requests that are not stored yet");
+          "link.receive-buffer",
+          "512MiB",
+          "memory of a server for requests that are not stored yet");
   public static final Setting<Boolean> TLS =
       Setting.ofBoolean("link.tls", true, "authenticate both ends of the link, and encrypt it");
   public static final Setting<String> TLS_DIRECTORY =

@@ -1,10 +1,10 @@
 package dev.tallow.core.link;
 
 import dev.tallow.core.work.Task;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 
 /** Runs blocking work on an executor, with its checked exceptions in the future. */
 public final class AsyncTasks {

@@ -1,6 +1,5 @@
 package dev.tallow.core.link;
 
-
 /** The two kinds of scheduled traffic. Each has its own queue and its own credit. */
 public enum Lane {
   LOG,

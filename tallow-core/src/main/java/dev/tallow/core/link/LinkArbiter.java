@@ -84,9 +84,8 @@ public final class LinkArbiter {
     if (!senders.contains(sender)) {
       senders.add(sender);
     }
-    tokens -= report.unscheduledBytes() - sender.report.unscheduledBytes();
-    window.recordDelivery(
-        report.deliveredBytes() - sender.report.deliveredBytes(), report.roundTripMillis());
+    tokens -= report.unscheduledBytes();
+    window.recordDelivery(report.deliveredBytes(), report.roundTripMillis());
     sender.report = report;
     sender.reportTime = clock.millis();
   }

@@ -1,5 +1,6 @@
 package dev.tallow.core.link;
 
+import com.google.common.cache.CacheBuilder;
 import dev.tallow.core.catalog.Catalog;
 import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.model.ObjectRef;
@@ -17,12 +18,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import com.google.common.cache.CacheBuilder;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 
 /**
  * Stores the log that agents send. It can only extend a tenant's log, and only with parts that it

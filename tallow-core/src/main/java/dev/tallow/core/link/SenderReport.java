@@ -5,12 +5,12 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * What an agent tells the {@link LinkArbiter}. Counters are cumulative over one connection, so a
- * report replaces all earlier ones.
+ * What an agent tells the {@link LinkArbiter}.
  *
  * @param bandwidth the configured budget of all agents, in bytes per second
- * @param deliveredBytes bytes that any server acknowledged
- * @param unscheduledBytes bytes sent without credit: control requests and framing
+ * @param deliveredBytes bytes that any server acknowledged since the last report
+ * @param unscheduledBytes bytes sent without credit since the last report: control requests and
+ *     framing
  * @param inFlightBytes bytes sent and not yet acknowledged
  * @param roundTripMillis the latest time from a send to its acknowledgement
  */
@@ -22,13 +22,18 @@ public record SenderReport(
     long roundTripMillis,
     Map<Lane, LaneReport> lanes) {
   static final SenderReport INITIAL =
-      new SenderReport(0, 0, 0, 0, 0,
+      new SenderReport(
+          0,
+          0,
+          0,
+          0,
+          0,
           Map.of(Lane.LOG, new LaneReport(0, List.of()), Lane.FULL, new LaneReport(0, List.of())));
 
   /**
    * One lane of the agent.
    *
-   * @param consumedBytes credit that was spent or given up
+   * @param consumedBytes credit that was spent or given up, since the connection's start
    * @param demands unsent bytes in ascending order of rank
    */
   public record LaneReport(long consumedBytes, List<Demand> demands) {}

@@ -13,11 +13,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Ships the log of the tenants that this agent owns. Parts are read into memory in order of rank,
@@ -71,7 +71,8 @@ public final class Shipper {
             name,
             known != null
                 ? known
-                : new TenantShipper(name, spool.open(name), transport, priorities, clock, executor));
+                : new TenantShipper(
+                    name, spool.open(name), transport, priorities, clock, executor));
       }
     }
     tenants = owned;

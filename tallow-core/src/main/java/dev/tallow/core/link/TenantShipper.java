@@ -1,5 +1,6 @@
 package dev.tallow.core.link;
 
+import com.google.common.primitives.Bytes;
 import dev.tallow.core.model.Gap;
 import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.model.Segment;
@@ -16,12 +17,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import com.google.common.primitives.Bytes;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Ships one namespace's queue, and releases what the remote site confirms. After a failure it backs
@@ -254,7 +254,10 @@ final class TenantShipper {
     long now = clock.millis();
     if (failure == null) {
       // Uploads that succeed say nothing about an append that keeps failing.
-      failureCount = shipment.segments().isEmpty() ? failureCount : 0;
+      failureCount =
+          receipt == null || receipt.partsMissing() || shipment.segments().isEmpty()
+              ? failureCount
+              : 0;
     } else if (AsyncTasks.unwrap(failure) instanceof LinkDownException) {
       retryTime = Math.max(retryTime, now + MIN_BACKOFF_MILLIS);
     } else if (now >= retryTime) {

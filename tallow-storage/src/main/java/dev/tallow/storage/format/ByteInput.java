@@ -3,31 +3,32 @@ package dev.tallow.storage.format;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.store.CorruptObjectException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** Reads what {@link ByteOutput} wrote. Every read is bounds-checked. */
-final class ByteInput {
+public final class ByteInput {
   private final String objectName;
   private final byte[] buffer;
   private final int limit;
   private int position;
 
-  ByteInput(String objectName, byte[] buffer, int offset, int limit) {
+  public ByteInput(String objectName, byte[] buffer, int offset, int limit) {
     this.objectName = objectName;
     this.buffer = buffer;
     this.position = offset;
     this.limit = limit;
   }
 
-  int getRemaining() {
+  public int getRemaining() {
     return limit - position;
   }
 
-  int getPosition() {
+  public int getPosition() {
     return position;
   }
 
-  byte[] getBuffer() {
+  public byte[] getBuffer() {
     return buffer;
   }
 
@@ -35,21 +36,25 @@ final class ByteInput {
     return objectName;
   }
 
-  int readByte() throws CorruptObjectException {
+  public int readByte() throws CorruptObjectException {
     return buffer[skip(1)] & 0xFF;
   }
 
-  int readFixedInt() throws CorruptObjectException {
+  public int readFixedInt() throws CorruptObjectException {
     return ByteBuffer.wrap(buffer).getInt(skip(Integer.BYTES));
   }
 
-  byte[] readBytes(int length) throws CorruptObjectException {
+  public byte[] readBytes(int length) throws CorruptObjectException {
     int offset = skip(length);
     return length == 0 ? Cell.EMPTY : Arrays.copyOfRange(buffer, offset, offset + length);
   }
 
+  public String readText() throws CorruptObjectException {
+    return new String(readBytes(readBounded("text length", limit)), StandardCharsets.UTF_8);
+  }
+
   /** Advances by {@code length} bytes and returns the offset of the first. */
-  int skip(int length) throws CorruptObjectException {
+  public int skip(int length) throws CorruptObjectException {
     if (length > limit - position) {
       throw newError("a field of " + length + " bytes exceeds the remaining " + getRemaining());
     }
@@ -57,7 +62,7 @@ final class ByteInput {
     return position - length;
   }
 
-  long readUnsigned() throws CorruptObjectException {
+  public long readUnsigned() throws CorruptObjectException {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       int next = readByte();
@@ -69,13 +74,13 @@ final class ByteInput {
     throw newError("an integer is longer than 10 bytes");
   }
 
-  long readSigned() throws CorruptObjectException {
+  public long readSigned() throws CorruptObjectException {
     long value = readUnsigned();
     return (value >>> 1) ^ -(value & 1);
   }
 
   /** Reads an integer in {@code [0, maximum]}; {@code field} appears in the error message. */
-  int readBounded(String field, int maximum) throws CorruptObjectException {
+  public int readBounded(String field, int maximum) throws CorruptObjectException {
     long value = readUnsigned();
     if (value < 0 || value > maximum) {
       throw newError(field + " is " + Long.toUnsignedString(value) + ", over the limit " + maximum);
@@ -84,7 +89,7 @@ final class ByteInput {
   }
 
   /** Reads a prefix-coded key of at most {@code maxLength} bytes. */
-  byte[] readPrefixCoded(byte[] previous, int maxLength) throws CorruptObjectException {
+  public byte[] readPrefixCoded(byte[] previous, int maxLength) throws CorruptObjectException {
     int sharedLength = readBounded("shared prefix length", Math.min(previous.length, maxLength));
     int suffixLength = readBounded("key suffix length", maxLength - sharedLength);
     if (suffixLength == 0 && sharedLength == previous.length) {
@@ -97,7 +102,7 @@ final class ByteInput {
   }
 
   /** Consumes a two-byte magic number and a format version, which must equal {@code expected}. */
-  void expectHeader(byte[] expected, String formatName) throws CorruptObjectException {
+  public void expectHeader(byte[] expected, String formatName) throws CorruptObjectException {
     if (getRemaining() < expected.length
         || readByte() != expected[0]
         || readByte() != expected[1]) {
@@ -111,7 +116,7 @@ final class ByteInput {
     }
   }
 
-  CorruptObjectException newError(String problem) {
+  public CorruptObjectException newError(String problem) {
     return new CorruptObjectException(objectName, problem);
   }
 }

@@ -1,48 +1,49 @@
 package dev.tallow.storage.format;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** A growable buffer of bytes and variable-length integers; the inverse of {@link ByteInput}. */
-final class ByteOutput {
+public final class ByteOutput {
   private byte[] buffer;
   private int size;
 
-  ByteOutput() {
+  public ByteOutput() {
     this(64);
   }
 
-  ByteOutput(int capacity) {
+  public ByteOutput(int capacity) {
     buffer = new byte[capacity];
   }
 
-  int getSize() {
+  public int getSize() {
     return size;
   }
 
-  void writeByte(int value) {
+  public void writeByte(int value) {
     reserve(1);
     buffer[size++] = (byte) value;
   }
 
-  void writeBytes(byte[] bytes) {
+  public void writeBytes(byte[] bytes) {
     writeBytes(bytes, 0, bytes.length);
   }
 
-  void writeBytes(byte[] bytes, int offset, int length) {
+  public void writeBytes(byte[] bytes, int offset, int length) {
     reserve(length);
     System.arraycopy(bytes, offset, buffer, size, length);
     size += length;
   }
 
-  void writeFixedInt(int value) {
+  public void writeFixedInt(int value) {
     reserve(Integer.BYTES);
     ByteBuffer.wrap(buffer).putInt(size, value);
     size += Integer.BYTES;
   }
 
   /** Writes an unsigned LEB128 integer. */
-  void writeUnsigned(long value) {
+  public void writeUnsigned(long value) {
     reserve(10);
     long remainder = value;
     while ((remainder & ~0x7FL) != 0) {
@@ -52,13 +53,20 @@ final class ByteOutput {
     buffer[size++] = (byte) remainder;
   }
 
+  /** Writes the length and the UTF-8 bytes of {@code text}. */
+  public void writeText(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    writeUnsigned(bytes.length);
+    writeBytes(bytes);
+  }
+
   /** Writes a zigzag-coded integer. */
-  void writeSigned(long value) {
+  public void writeSigned(long value) {
     writeUnsigned((value << 1) ^ (value >> 63));
   }
 
   /** Writes the length of the prefix shared with {@code previous}, then the remaining bytes. */
-  void writePrefixCoded(byte[] previous, byte[] bytes) {
+  public void writePrefixCoded(byte[] previous, byte[] bytes) {
     int mismatch = Arrays.mismatch(previous, bytes);
     int sharedLength = mismatch < 0 ? bytes.length : mismatch;
     writeUnsigned(sharedLength);
@@ -67,7 +75,7 @@ final class ByteOutput {
   }
 
   /** Returns the content, which may share memory with this buffer. */
-  byte[] toArray() {
+  public byte[] toArray() {
     return size == buffer.length ? buffer : Arrays.copyOf(buffer, size);
   }
 

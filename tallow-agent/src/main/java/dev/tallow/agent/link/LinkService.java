@@ -1,0 +1,123 @@
+package dev.tallow.agent.link;
+
+import dev.tallow.agent.AgentContext;
+import dev.tallow.core.config.CaptureSettings;
+import dev.tallow.core.config.LinkSettings;
+import dev.tallow.core.link.AgentLinkReport;
+import dev.tallow.core.link.Priorities;
+import dev.tallow.core.link.Shipper;
+import dev.tallow.core.work.TaskRunner;
+import dev.tallow.rpc.LinkClient;
+import dev.tallow.rpc.link.AgentLink;
+import dev.tallow.rpc.link.LinkSender;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Connects the agent to the remote site, and ships the log of the tenants that it owns. */
+public final class LinkService implements Closeable {
+  private static final Duration SHIPPER_INTERVAL = Duration.ofMillis(25);
+  private static final Duration TENANT_INTERVAL = Duration.ofMillis(500);
+  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration MAX_REMOTE_REPORT_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration REPORT_SLACK = Duration.ofSeconds(8);
+  private static final int SPOOL_THREAD_COUNT = 32;
+
+  /** Each kind of periodic request may take one byte in this many, over all agents. */
+  private static final int PERIODIC_SHARE_DIVISOR = 1000;
+
+  private final AgentContext context;
+  private final LinkSender sender;
+  private final AgentLink link;
+  private final Shipper shipper;
+  private volatile int reportBytes;
+
+  private LinkService(AgentContext context) {
+    this.context = context;
+    Priorities priorities = new Priorities(context.settings(), context.clock());
+    sender = new LinkSender(context.settings(), context.clock(), priorities);
+    link = new AgentLink(sender, context.storage().documents(), context.ownership().getSelf());
+    shipper =
+        new Shipper(
+            context.spool(),
+            context.ownership(),
+            link,
+            priorities,
+            context.settings(),
+            context.clock(),
+            context.tasks().newExecutor("shipper-spool", SPOOL_THREAD_COUNT));
+  }
+
+  public static LinkService start(AgentContext context) {
+    LinkService service = new LinkService(context);
+    TaskRunner tasks = context.tasks();
+    tasks.repeat("shipper-tenants", () -> TENANT_INTERVAL, service.shipper::updateTenants);
+    tasks.repeat("shipper", () -> SHIPPER_INTERVAL, service.shipper::runOnce);
+    tasks.repeat("heartbeat", service::getHeartbeatInterval, service.shipper::sendHeartbeat);
+    tasks.repeat("link-status", () -> REPORT_INTERVAL, service::storeReport);
+    tasks.repeat("link-remote-status", service::getRemoteReportInterval, service::sendReport);
+    return service;
+  }
+
+  public LinkClient getClient() {
+    return link;
+  }
+
+  /** Idle tenants are never older than tenants whose segments are sealed by age. */
+  private Duration getHeartbeatInterval() {
+    return computeInterval(
+        link.getHeartbeatBytes(), context.settings().get().get(CaptureSettings.SEAL_INTERVAL));
+  }
+
+  private Duration getRemoteReportInterval() {
+    return computeInterval(reportBytes, MAX_REMOTE_REPORT_INTERVAL);
+  }
+
+  private Duration computeInterval(long requestBytes, Duration maximum) {
+    long bandwidth = context.settings().get().get(LinkSettings.BANDWIDTH);
+    long budgetBytes =
+        requestBytes * context.ownership().getMembers().size() * PERIODIC_SHARE_DIVISOR;
+    long millis = Math.max(REPORT_INTERVAL.toMillis(), budgetBytes * 1000 / bandwidth);
+    return Duration.ofMillis(Math.min(millis, maximum.toMillis()));
+  }
+
+  private void storeReport() throws IOException {
+    buildReport().store(context.storage(), context.ownership().getSelf());
+  }
+
+  private void sendReport() {
+    if (link.isUp()) {
+      reportBytes =
+          link.sendReport(
+              buildReport(), getRemoteReportInterval().multipliedBy(2).plus(REPORT_SLACK));
+    }
+  }
+
+  private AgentLinkReport buildReport() {
+    Map<String, AgentLinkReport.TenantLoad> backlogs = new TreeMap<>();
+    long liveWriteRate = 0;
+    for (Map.Entry<String, AgentLinkReport.TenantLoad> entry : shipper.getLoads().entrySet()) {
+      if (entry.getValue().backlogBytes() > 0) {
+        backlogs.put(entry.getKey(), entry.getValue());
+      } else {
+        liveWriteRate += entry.getValue().writeRate();
+      }
+    }
+    LinkSender.Totals totals = sender.getTotals();
+    return new AgentLinkReport(
+        context.clock().millis() + REPORT_SLACK.toMillis(),
+        link.isUp(),
+        context.settings().get().get(LinkSettings.BANDWIDTH),
+        totals.sendRate(),
+        totals.sentBytes(),
+        liveWriteRate,
+        backlogs);
+  }
+
+  @Override
+  public void close() {
+    sender.close();
+  }
+}

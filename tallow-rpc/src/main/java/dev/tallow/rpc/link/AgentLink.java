@@ -1,0 +1,121 @@
+package dev.tallow.rpc.link;
+
+import com.google.common.base.Throwables;
+import dev.tallow.core.link.AgentLinkReport;
+import dev.tallow.core.link.AsyncTasks;
+import dev.tallow.core.link.LogTransport;
+import dev.tallow.core.link.Shipment;
+import dev.tallow.core.link.TrafficClass;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.store.DocumentFormat;
+import dev.tallow.rpc.LinkClient;
+import dev.tallow.rpc.RpcMethod;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The typed requests that an agent sends. {@link ServerLink} is the other end. */
+public final class AgentLink implements LinkClient, LogTransport {
+  private static final Logger LOG = LoggerFactory.getLogger(AgentLink.class);
+
+  private final LinkSender sender;
+  private final DocumentFormat documents;
+  private final LogCodec codec;
+  private final String agentName;
+  private volatile int heartbeatBytes;
+
+  public AgentLink(LinkSender sender, DocumentFormat documents, String agentName) {
+    this.sender = sender;
+    this.documents = documents;
+    this.codec = new LogCodec(documents);
+    this.agentName = agentName;
+  }
+
+  @Override
+  public boolean isUp() {
+    return sender.isUp();
+  }
+
+  @Override
+  public <Q, R> R call(
+      RpcMethod<Q, R> method, String tenant, TrafficClass trafficClass, Q request, byte[] payload)
+      throws IOException, InterruptedException {
+    return waitForResponse(
+        method, sender.send(tenant, trafficClass, encodeRequest(method, request, payload)));
+  }
+
+  @Override
+  public <Q, R> List<R> broadcast(RpcMethod<Q, R> method, Q request) throws InterruptedException {
+    List<R> responses = new ArrayList<>();
+    for (CompletableFuture<byte[]> result :
+        sender.broadcast(encodeRequest(method, request, Cell.EMPTY))) {
+      try {
+        responses.add(waitForResponse(method, result));
+      } catch (IOException | RefusedException e) {
+        LOG.debug("a server did not answer {}", method.name(), e);
+      }
+    }
+    return responses;
+  }
+
+  private <Q> Request encodeRequest(RpcMethod<Q, ?> method, Q request, byte[] payload) {
+    return new Request(method.name(), documents.encode(Objects.requireNonNull(request)), payload);
+  }
+
+  private <R> R waitForResponse(RpcMethod<?, R> method, CompletableFuture<byte[]> result)
+      throws IOException, InterruptedException {
+    try {
+      return documents.decode("response to " + method.name(), result.get(), method.responseType());
+    } catch (ExecutionException e) {
+      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+      Throwables.throwIfInstanceOf(cause, IOException.class);
+      Throwables.throwIfUnchecked(cause);
+      throw new IOException(cause);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Shipment.Receipt> sendShipment(Shipment shipment, byte[] payload) {
+    Request request = new Request(ServerLink.SHIPMENT, codec.encodeShipment(shipment), payload);
+    TrafficClass trafficClass = payload.length == 0 ? TrafficClass.CONTROL : TrafficClass.LIVE_LOG;
+    return sender
+        .send(shipment.tenant().name(), trafficClass, request)
+        .thenCompose(
+            response -> AsyncTasks.call(() -> LogCodec.decodeReceipt(response), Runnable::run));
+  }
+
+  @Override
+  public CompletableFuture<?> sendIdleRanges(Map<TenantId, Segment> ranges) {
+    Request request = new Request(ServerLink.IDLE, LogCodec.encodeIdleRanges(ranges), Cell.EMPTY);
+    heartbeatBytes = request.getLength();
+    return sender.send(agentName, TrafficClass.CONTROL, request);
+  }
+
+  /** Returns the size of the last request of {@link #sendIdleRanges}. */
+  public int getHeartbeatBytes() {
+    return heartbeatBytes;
+  }
+
+  /**
+   * Stores the agent's report in the repository for {@code lifetime}, without waiting.
+   *
+   * @return the size of the request
+   */
+  public int sendReport(AgentLinkReport report, Duration lifetime) {
+    byte[] header =
+        documents.encode(new ServerLink.StatusRequest(agentName, lifetime.toMillis(), report));
+    sender.send(
+        agentName, TrafficClass.CONTROL, new Request(ServerLink.STATUS, header, Cell.EMPTY));
+    return header.length;
+  }
+}

@@ -1,0 +1,162 @@
+package dev.tallow.rpc.link;
+
+import com.google.common.net.HostAndPort;
+import dev.tallow.core.config.LinkSettings;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.config.SiteSettings;
+import dev.tallow.core.link.AsyncTasks;
+import dev.tallow.core.link.Lane;
+import dev.tallow.core.link.LinkArbiter;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.work.TaskRunner;
+import io.grpc.Server;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A server's end of the link: accepts agents, reassembles their requests and runs handlers. */
+public final class LinkListener implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(LinkListener.class);
+  private static final Duration ARBITER_INTERVAL = Duration.ofMillis(10);
+  private static final Duration SESSION_INTERVAL = Duration.ofMillis(100);
+  private static final int HANDLER_THREAD_COUNT = 64;
+  private static final long IDLE_CONNECTION_SECONDS = 30;
+
+  private final Supplier<Settings> settings;
+  private final InstantSource clock;
+  private final TaskRunner tasks;
+  private final LinkArbiter arbiter;
+  private final UploadTable uploads;
+  private final Map<Lane, Executor> executors;
+  private final Map<String, Route> routes = new ConcurrentHashMap<>();
+  private final Set<AgentSession> sessions = ConcurrentHashMap.newKeySet();
+  private @Nullable Server server;
+
+  /** Serves one method, on many threads at once, and returns the encoded response. */
+  @FunctionalInterface
+  public interface RequestHandler {
+    byte[] handle(Request request) throws IOException;
+  }
+
+  private record Route(Lane lane, RequestHandler handler) {}
+
+  public LinkListener(Supplier<Settings> settings, InstantSource clock, TaskRunner tasks) {
+    this.settings = settings;
+    this.clock = clock;
+    this.tasks = tasks;
+    this.arbiter = new LinkArbiter(clock);
+    this.uploads = new UploadTable(settings);
+    this.executors =
+        Map.of(
+            Lane.LOG, tasks.newExecutor("link-log", HANDLER_THREAD_COUNT),
+            Lane.FULL, tasks.newExecutor("link-full", HANDLER_THREAD_COUNT));
+  }
+
+  /** Each lane has its own threads, so slow handlers of fulls never delay log. */
+  public void register(String method, Lane lane, RequestHandler handler) {
+    if (routes.putIfAbsent(method, new Route(lane, handler)) != null) {
+      throw new IllegalArgumentException("link method " + method + " already has a handler");
+    }
+  }
+
+  /** Binds {@code link.listen}, and returns the port. */
+  public int start() throws IOException {
+    String name = settings.get().get(SiteSettings.NODE_NAME);
+    HostAndPort address =
+        LinkProtocol.parseAddress(LinkSettings.LISTEN, settings.get().get(LinkSettings.LISTEN));
+    ServerServiceDefinition service =
+        ServerServiceDefinition.builder(LinkProtocol.SERVICE)
+            .addMethod(
+                LinkProtocol.STREAM,
+                (stream, headers) -> {
+                  AgentSession session = new AgentSession(stream, this, clock);
+                  session.start(name);
+                  sessions.add(session);
+                  return session;
+                })
+            .build();
+    Server started =
+        NettyServerBuilder.forAddress(
+                new InetSocketAddress(address.getHost(), address.getPort()),
+                LinkTls.loadServerCredentials(settings, tasks))
+            .addService(service)
+            .flowControlWindow(LinkProtocol.FLOW_CONTROL_BYTES)
+            .maxInboundMessageSize(LinkProtocol.MAX_MESSAGE_BYTES)
+            .maxConcurrentCallsPerConnection(1)
+            .maxConnectionIdle(IDLE_CONNECTION_SECONDS, TimeUnit.SECONDS)
+            .keepAliveTime(IDLE_CONNECTION_SECONDS, TimeUnit.SECONDS)
+            .build()
+            .start();
+    server = started;
+    tasks.repeat("link-arbiter", () -> ARBITER_INTERVAL, arbiter::runOnce);
+    tasks.repeat("link-sessions", () -> SESSION_INTERVAL, this::maintainSessions);
+    return started.getPort();
+  }
+
+  /** An agent's messages may queue behind data, so it gets twice the time that a server gets. */
+  private void maintainSessions() {
+    Duration timeout = settings.get().get(LinkSettings.TIMEOUT).multipliedBy(2);
+    sessions.forEach(session -> session.maintainStream(timeout));
+  }
+
+  LinkArbiter getArbiter() {
+    return arbiter;
+  }
+
+  UploadTable getUploads() {
+    return uploads;
+  }
+
+  void removeSession(AgentSession session) {
+    sessions.remove(session);
+  }
+
+  Lane findLane(String method) throws IOException {
+    Route route = routes.get(method);
+    if (route == null) {
+      throw new IOException("it has no method '" + method + "', or is still starting");
+    }
+    return route.lane();
+  }
+
+  void dispatch(Upload upload, Request request) {
+    Route route = Objects.requireNonNull(routes.get(upload.getMethod()));
+    AsyncTasks.call(
+            () -> route.handler().handle(request),
+            Objects.requireNonNull(executors.get(route.lane())))
+        .whenComplete(
+            (response, failure) -> {
+              uploads.complete(upload, response);
+              if (failure == null) {
+                upload.getResponse().complete(response);
+                return;
+              }
+              Throwable cause = AsyncTasks.unwrap(failure);
+              if (!(cause instanceof IOException || cause instanceof RefusedException)) {
+                LOG.error("link method {} failed", upload.getMethod(), cause);
+              }
+              upload.getResponse().completeExceptionally(cause);
+            });
+  }
+
+  @Override
+  public void close() {
+    if (server != null) {
+      server.shutdownNow();
+    }
+  }
+}

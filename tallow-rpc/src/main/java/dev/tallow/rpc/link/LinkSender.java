@@ -1,0 +1,233 @@
+package dev.tallow.rpc.link;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import dev.tallow.core.config.ConfigException;
+import dev.tallow.core.config.LinkSettings;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.link.Lane;
+import dev.tallow.core.link.LinkDownException;
+import dev.tallow.core.link.Priorities;
+import dev.tallow.core.link.SendQueue;
+import dev.tallow.core.link.SenderReport;
+import dev.tallow.core.link.TrafficClass;
+import dev.tallow.core.model.RefusedException;
+import java.io.Closeable;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An agent's end of the link: routes requests, reports its demand to the arbiter, and spends the
+ * credit that comes back. Thread-safe; all of its state lives on one thread, which also completes
+ * the returned futures.
+ */
+public final class LinkSender implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(LinkSender.class);
+  private static final long TICK_MILLIS = 10;
+  private static final long REPORT_MILLIS = 50;
+  private static final int MAX_INTERRUPTED_COUNT = 10_000;
+
+  /** Without demand, outstanding bytes below this are not worth a report. */
+  private static final long MIN_REPORTED_BYTES = 8 << 10;
+
+  private final Supplier<Settings> settings;
+  private final InstantSource clock;
+  private final ScheduledExecutorService loop =
+      Executors.newSingleThreadScheduledExecutor(
+          new ThreadFactoryBuilder().setNameFormat("link").setDaemon(true).build());
+  private final ServerSet servers;
+  private final SendQueue queue;
+
+  /** The keys of requests that a server may hold in part. */
+  private final Map<Long, Boolean> interruptedKeys =
+      CacheBuilder.newBuilder().maximumSize(MAX_INTERRUPTED_COUNT).<Long, Boolean>build().asMap();
+
+  private long deliveredBytes;
+  private long unscheduledBytes;
+  private long roundTripMillis;
+  private long reportTime;
+  private long reportedOutstandingBytes;
+  private volatile boolean up;
+
+  /**
+   * What the agent has sent.
+   *
+   * @param sendRate bytes per second over the last few seconds
+   */
+  public record Totals(Map<TrafficClass, Long> sentBytes, long sendRate) {}
+
+  /** Starts connecting, or throws {@link ConfigException}. */
+  public LinkSender(Supplier<Settings> settings, InstantSource clock, Priorities priorities) {
+    for (String address : settings.get().get(LinkSettings.SERVERS)) {
+      LinkProtocol.parseAddress(LinkSettings.SERVERS, address);
+    }
+    LinkTls.loadAgentCredentials(settings.get());
+    this.settings = settings;
+    this.clock = clock;
+    this.queue = new SendQueue(priorities, clock);
+    this.servers = new ServerSet(settings, clock, loop, new ConnectionEvents());
+    loop.scheduleWithFixedDelay(this::runTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  public boolean isUp() {
+    return up;
+  }
+
+  /** Sends a request to the server that owns {@code tenant}, and returns the response's bytes. */
+  public CompletableFuture<byte[]> send(String tenant, TrafficClass trafficClass, Request request) {
+    int largestBytes = Math.max(request.header().length, request.payload().length);
+    if (largestBytes > LinkProtocol.MAX_BODY_BYTES) {
+      return CompletableFuture.failedFuture(
+          new RefusedException(
+              "request %s of tenant %s has %d bytes, over the link's limit of %d"
+                  .formatted(request.method(), tenant, largestBytes, LinkProtocol.MAX_BODY_BYTES)));
+    }
+    OutboundCall call = new OutboundCall(tenant, trafficClass, request);
+    loop.execute(
+        () -> {
+          try {
+            startCall(call, servers.route(tenant));
+          } catch (LinkDownException e) {
+            call.getResult().completeExceptionally(e);
+          }
+        });
+    return call.getResult();
+  }
+
+  /** Sends a control request to every responsive server. */
+  public List<CompletableFuture<byte[]>> broadcast(Request request) {
+    return CompletableFuture.supplyAsync(
+            () -> {
+              List<CompletableFuture<byte[]>> results = new ArrayList<>();
+              for (ServerConnection connection : servers.listResponsive()) {
+                OutboundCall call = new OutboundCall("", TrafficClass.CONTROL, request);
+                startCall(call, connection);
+                results.add(call.getResult());
+              }
+              return results;
+            },
+            loop)
+        .join();
+  }
+
+  public Totals getTotals() {
+    return CompletableFuture.supplyAsync(
+            () -> new Totals(queue.getSentBytes(), queue.getSendRate()), loop)
+        .join();
+  }
+
+  private void startCall(OutboundCall call, ServerConnection connection) {
+    call.attach(connection, interruptedKeys.remove(call.getResumeKey()) != null);
+    if (call.getTrafficClass() == TrafficClass.CONTROL) {
+      call.sendSlice(call.getLength());
+      queue.recordSent(TrafficClass.CONTROL, call.getLength());
+    } else {
+      queue.add(call);
+    }
+    connection.flush();
+  }
+
+  private void runTick() {
+    try {
+      servers.maintainConnections();
+      up = !servers.listUp().isEmpty();
+      reportIfDue();
+      servers.flushAll();
+    } catch (RuntimeException e) {
+      LOG.error("link maintenance failed and will run again", e);
+    }
+  }
+
+  private void reportIfDue() {
+    long now = clock.millis();
+    if (Math.abs(now - reportTime) < REPORT_MILLIS) {
+      return;
+    }
+    Optional<ServerConnection> arbiter = servers.findArbiter();
+    Map<Lane, SenderReport.LaneReport> lanes = new EnumMap<>(Lane.class);
+    long demandBytes = 0;
+    for (Lane lane : Lane.values()) {
+      List<SenderReport.Demand> demands = queue.listDemands(lane);
+      demandBytes += demands.stream().mapToLong(SenderReport.Demand::byteCount).sum();
+      long consumedBytes = arbiter.map(server -> server.getGrantedBytes(lane)).orElse(0L);
+      lanes.put(lane, new SenderReport.LaneReport(consumedBytes, demands));
+    }
+    if (arbiter.isEmpty() || (demandBytes == 0 && reportedOutstandingBytes < MIN_REPORTED_BYTES)) {
+      return;
+    }
+    // Bytes that a stalled server has not acknowledged must not block the other servers.
+    long inFlightBytes =
+        servers.listResponsive().stream().mapToLong(ServerConnection::getInFlightBytes).sum();
+    long bandwidth = settings.get().get(LinkSettings.BANDWIDTH);
+    SenderReport report =
+        new SenderReport(
+            bandwidth,
+            deliveredBytes,
+            Math.max(0, unscheduledBytes),
+            inFlightBytes,
+            roundTripMillis,
+            lanes);
+    deliveredBytes = 0;
+    unscheduledBytes = 0;
+    reportTime = now;
+    reportedOutstandingBytes = demandBytes + inFlightBytes;
+    arbiter.get().getWriter().write(new Frame.Report(report));
+  }
+
+  private final class ConnectionEvents implements ServerConnection.Events {
+    @Override
+    public void onHello(ServerConnection connection) {
+      servers.recordHello(connection);
+    }
+
+    @Override
+    public void onSend(int byteCount) {
+      unscheduledBytes += byteCount + LinkProtocol.MESSAGE_OVERHEAD_BYTES;
+    }
+
+    @Override
+    public void onAck(int byteCount, long latestRoundTripMillis) {
+      deliveredBytes += byteCount;
+      roundTripMillis = latestRoundTripMillis;
+    }
+
+    @Override
+    public void onCredit(Lane lane, long creditBytes) {
+      queue.spendCredit(lane, creditBytes);
+      servers.flushAll();
+      unscheduledBytes -= creditBytes;
+    }
+
+    @Override
+    public void onClose(ServerConnection connection, Collection<OutboundCall> calls, String cause) {
+      servers.recordFailure(connection.getAddress(), cause);
+      for (OutboundCall call : calls) {
+        if (call.isOpened() && call.getResumeKey() != 0) {
+          interruptedKeys.put(call.getResumeKey(), true);
+        }
+        call.getResult()
+            .completeExceptionally(
+                new LinkDownException("lost server " + connection.getAddress() + ": " + cause));
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    CompletableFuture.runAsync(servers::closeAll, loop).join();
+    up = false;
+    loop.shutdown();
+  }
+}

@@ -1,0 +1,173 @@
+package dev.tallow.rpc.link;
+
+import dev.tallow.core.link.Shipment;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.Gap;
+import dev.tallow.core.model.ObjectRef;
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.model.TimedOperation;
+import dev.tallow.core.store.CorruptObjectException;
+import dev.tallow.core.store.DocumentFormat;
+import dev.tallow.storage.format.ByteInput;
+import dev.tallow.storage.format.ByteOutput;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The wire form of the log stream's requests. A segment can be as small as a few hundred bytes, so
+ * times are deltas, and nothing has a field name.
+ */
+final class LogCodec {
+  private static final String OBJECT_NAME = "log request";
+  private static final int MAX_TENANT_NAME_BYTES = 4096;
+
+  private final DocumentFormat documents;
+
+  /** The rare content of a segment, which is encoded as a document. */
+  record Extras(List<TimedOperation> operations, @Nullable Gap gap) {}
+
+  LogCodec(DocumentFormat documents) {
+    this.documents = documents;
+  }
+
+  byte[] encodeShipment(Shipment shipment) {
+    ByteOutput output = new ByteOutput();
+    output.writeText(shipment.tenant().name());
+    output.writeUnsigned(shipment.tenant().incarnation());
+    output.writeSigned(shipment.releasedTo() - shipment.tenant().incarnation());
+    output.writeUnsigned(shipment.uploads().size());
+    shipment.uploads().forEach(part -> writePart(part, output));
+    long time = shipment.releasedTo();
+    for (Segment segment : shipment.segments()) {
+      output.writeSigned(segment.from() - time);
+      output.writeUnsigned(segment.to() - segment.from());
+      time = segment.to();
+      output.writeUnsigned(segment.parts().size());
+      for (ObjectRef part : segment.parts()) {
+        int uploadIndex = shipment.uploads().indexOf(part);
+        output.writeUnsigned(uploadIndex + 1L);
+        if (uploadIndex < 0) {
+          writePart(part, output);
+        }
+      }
+      byte[] extras =
+          segment.operations().isEmpty() && segment.gap() == null
+              ? Cell.EMPTY
+              : documents.encode(new Extras(segment.operations(), segment.gap()));
+      output.writeUnsigned(extras.length);
+      output.writeBytes(extras);
+    }
+    return output.toArray();
+  }
+
+  private static void writePart(ObjectRef part, ByteOutput output) {
+    output.writeUnsigned(part.size());
+    output.writeUnsigned(part.checksum());
+    output.writeUnsigned(part.rawBytes());
+  }
+
+  Shipment decodeShipment(byte[] content) throws CorruptObjectException {
+    ByteInput input = new ByteInput(OBJECT_NAME, content, 0, content.length);
+    TenantId tenant = parseTenant(input.readText(), input.readUnsigned());
+    long releasedTo = tenant.incarnation() + input.readSigned();
+    List<ObjectRef> uploads = new ArrayList<>();
+    for (int count = input.readBounded("part count", content.length); count > 0; count--) {
+      uploads.add(readPart(input));
+    }
+    List<Segment> segments = new ArrayList<>();
+    long time = releasedTo;
+    while (input.getRemaining() > 0) {
+      long from = time + input.readSigned();
+      time = readEnd(input, from, input.readUnsigned());
+      List<ObjectRef> parts = new ArrayList<>();
+      for (int count = input.readBounded("part count", content.length); count > 0; count--) {
+        int uploadNumber = input.readBounded("part number", uploads.size());
+        parts.add(uploadNumber == 0 ? readPart(input) : uploads.get(uploadNumber - 1));
+      }
+      byte[] encoded = input.readBytes(input.readBounded("document length", content.length));
+      Extras extras =
+          encoded.length == 0
+              ? new Extras(List.of(), null)
+              : documents.decode(OBJECT_NAME, encoded, Extras.class);
+      segments.add(new Segment(from, time, parts, extras.operations(), extras.gap()));
+    }
+    return new Shipment(tenant, releasedTo, uploads, segments);
+  }
+
+  private static long readEnd(ByteInput input, long from, long length)
+      throws CorruptObjectException {
+    if (from < 0 || from + length <= from) {
+      throw input.newError("a segment has from=" + from + " and length " + length);
+    }
+    return from + length;
+  }
+
+  private static ObjectRef readPart(ByteInput input) throws CorruptObjectException {
+    int size = input.readBounded("part size", LinkProtocol.MAX_BODY_BYTES);
+    return new ObjectRef("received part", size, input.readUnsigned(), input.readUnsigned());
+  }
+
+  /** The id becomes a directory name, so it must be a valid one. */
+  private static TenantId parseTenant(String name, long incarnation) throws CorruptObjectException {
+    try {
+      return TenantId.parse(name + "@" + incarnation);
+    } catch (IllegalArgumentException e) {
+      throw new CorruptObjectException(OBJECT_NAME, e.getMessage() + "");
+    }
+  }
+
+  static byte[] encodeReceipt(Shipment.Receipt receipt) {
+    ByteOutput output = new ByteOutput();
+    output.writeUnsigned(receipt.logEnd());
+    output.writeByte(receipt.partsMissing() ? 1 : 0);
+    return output.toArray();
+  }
+
+  static Shipment.Receipt decodeReceipt(byte[] content) throws CorruptObjectException {
+    ByteInput input = new ByteInput("receipt", content, 0, content.length);
+    return new Shipment.Receipt(input.readUnsigned(), input.readByte() != 0);
+  }
+
+  /** Encodes each range as its difference from the previous one. */
+  static byte[] encodeIdleRanges(Map<TenantId, Segment> ranges) {
+    ByteOutput output = new ByteOutput();
+    byte[] previousName = Cell.EMPTY;
+    long previousIncarnation = 0;
+    long previousTo = 0;
+    for (Map.Entry<TenantId, Segment> entry : ranges.entrySet()) {
+      byte[] name = entry.getKey().name().getBytes(StandardCharsets.UTF_8);
+      Segment idle = entry.getValue();
+      output.writePrefixCoded(previousName, name);
+      output.writeSigned(entry.getKey().incarnation() - previousIncarnation);
+      output.writeSigned(idle.to() - previousTo);
+      output.writeUnsigned(idle.to() - idle.from());
+      previousName = name;
+      previousIncarnation = entry.getKey().incarnation();
+      previousTo = idle.to();
+    }
+    return output.toArray();
+  }
+
+  static Map<TenantId, Segment> decodeIdleRanges(byte[] content) throws CorruptObjectException {
+    ByteInput input = new ByteInput(OBJECT_NAME, content, 0, content.length);
+    Map<TenantId, Segment> ranges = new TreeMap<>();
+    byte[] name = Cell.EMPTY;
+    long incarnation = 0;
+    long to = 0;
+    while (input.getRemaining() > 0) {
+      name = input.readPrefixCoded(name, MAX_TENANT_NAME_BYTES);
+      incarnation += input.readSigned();
+      to += input.readSigned();
+      long length = input.readUnsigned();
+      ranges.put(
+          parseTenant(new String(name, StandardCharsets.UTF_8), incarnation),
+          Segment.ofIdle(to - length, readEnd(input, to - length, length)));
+    }
+    return ranges;
+  }
+}

@@ -1,0 +1,70 @@
+package dev.tallow.rpc.link;
+
+import dev.tallow.core.link.AgentLinkReport;
+import dev.tallow.core.link.Lane;
+import dev.tallow.core.link.LogReceiver;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.store.DocumentFormat;
+import dev.tallow.core.store.Storage;
+import dev.tallow.rpc.LinkHandlers;
+import dev.tallow.rpc.RpcMethod;
+import java.time.InstantSource;
+import java.util.Objects;
+
+/** The typed requests that a server handles. {@link AgentLink} is the other end. */
+public final class ServerLink implements LinkHandlers {
+  static final String SHIPMENT = "log";
+  static final String IDLE = "idle";
+  static final String STATUS = "status";
+
+  private final LinkListener listener;
+  private final DocumentFormat documents;
+
+  record StatusRequest(String agent, long lifetimeMillis, AgentLinkReport report) {}
+
+  /** Registers the methods of the log stream with {@code listener}. */
+  public ServerLink(
+      LinkListener listener, LogReceiver receiver, Storage storage, InstantSource clock) {
+    this.listener = listener;
+    this.documents = storage.documents();
+    LogCodec codec = new LogCodec(documents);
+    listener.register(
+        SHIPMENT,
+        Lane.LOG,
+        request ->
+            LogCodec.encodeReceipt(
+                receiver.receiveShipment(
+                    codec.decodeShipment(request.header()), request.payload())));
+    listener.register(
+        IDLE,
+        Lane.LOG,
+        request -> {
+          receiver.receiveIdleRanges(LogCodec.decodeIdleRanges(request.header()));
+          return Cell.EMPTY;
+        });
+    listener.register(
+        STATUS,
+        Lane.LOG,
+        request -> {
+          StatusRequest status =
+              storage.documents().decode(STATUS, request.header(), StatusRequest.class);
+          status
+              .report()
+              .withExpiry(clock.millis() + status.lifetimeMillis())
+              .store(storage, status.agent());
+          return Cell.EMPTY;
+        });
+  }
+
+  @Override
+  public <Q, R> void register(RpcMethod<Q, R> method, Handler<Q, R> handler) {
+    listener.register(
+        method.name(),
+        Lane.FULL,
+        request -> {
+          Q decoded = documents.decode(method.name(), request.header(), method.requestType());
+          return documents.encode(
+              Objects.requireNonNull(handler.handle(decoded, request.payload())));
+        });
+  }
+}

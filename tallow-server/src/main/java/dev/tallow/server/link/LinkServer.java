@@ -1,0 +1,42 @@
+package dev.tallow.server.link;
+
+import dev.tallow.core.link.LogReceiver;
+import dev.tallow.rpc.LinkHandlers;
+import dev.tallow.rpc.link.LinkListener;
+import dev.tallow.rpc.link.ServerLink;
+import dev.tallow.server.ServerContext;
+import java.io.Closeable;
+import java.io.IOException;
+
+/** Accepts agents and stores their log. Other services register their own link methods. */
+public final class LinkServer implements Closeable {
+  private static final int STORAGE_THREAD_COUNT = 64;
+
+  private final LinkListener listener;
+  private final ServerLink link;
+
+  private LinkServer(ServerContext context) {
+    listener = new LinkListener(context.settings(), context.clock(), context.tasks());
+    LogReceiver receiver =
+        new LogReceiver(
+            context.catalog(),
+            context.clock(),
+            context.tasks().newExecutor("log-receiver", STORAGE_THREAD_COUNT));
+    link = new ServerLink(listener, receiver, context.storage(), context.clock());
+  }
+
+  public static LinkServer start(ServerContext context) throws IOException {
+    LinkServer server = new LinkServer(context);
+    server.listener.start();
+    return server;
+  }
+
+  public LinkHandlers getHandlers() {
+    return link;
+  }
+
+  @Override
+  public void close() {
+    listener.close();
+  }
+}
