@@ -12,6 +12,7 @@ import dev.tallow.core.model.Event;
 import dev.tallow.core.model.Gap;
 import dev.tallow.core.model.Segment;
 import dev.tallow.core.model.TenantId;
+import dev.tallow.core.standby.StandbyStatus;
 import dev.tallow.core.store.Storage;
 import dev.tallow.core.work.Ownership;
 import java.io.IOException;
@@ -115,16 +116,13 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
     private static RemoteTenant.Standby describeStandby(
         CatalogState state, RemoteTenant.@Nullable Standby previous, long now) {
       StandbyState standby = state.standby();
-      boolean isFollowing = standby.phase() == StandbyState.Phase.FOLLOWING;
+      StandbyStatus status = StandbyStatus.compute(state);
       return new RemoteTenant.Standby(
           standby.phase(),
           RemoteTenant.Position.of(
-              standby.watermark(), previous == null ? null : previous.watermark(), now),
-          isFollowing
-              ? state.listSegments(standby.watermark(), state.logEnd()).stream()
-                  .mapToLong(Segment::getStoredBytes)
-                  .sum()
-              : 0);
+              status.syncPoint(), previous == null ? null : previous.watermark(), now),
+          status.retainedBytes(),
+          standby.error());
     }
 
     private static RemoteTenant.Usage measureUsage(TenantId id, CatalogState state) {

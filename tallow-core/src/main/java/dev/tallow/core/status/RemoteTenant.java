@@ -41,7 +41,8 @@ public record RemoteTenant(
   }
 
   /** The standby consumer; {@code retainedBytes} is the log after its watermark. */
-  public record Standby(StandbyState.Phase phase, Position watermark, long retainedBytes) {}
+  public record Standby(
+      StandbyState.Phase phase, Position watermark, long retainedBytes, @Nullable String error) {}
 
   /** The input of capacity planning; {@code fullBytes} is the size of the newest full. */
   public record Usage(double rawBytesPerSecond, double storedBytesPerSecond, long fullBytes) {}

@@ -184,7 +184,15 @@ record TenantView(
 
   private Diagnosis diagnoseStandby(RemoteTenant.Standby standby, long logEnd, Diagnosis backup) {
     RemoteTenant.Position watermark = standby.watermark();
-    if (standby.phase() == StandbyState.Phase.NEEDS_BASELINE) {
+    if (standby.error() != null
+        && (standby.phase() == StandbyState.Phase.FOLLOWING || watermark.time() == 0)) {
+      return new Diagnosis(
+          State.STALLED,
+          "the standby fails: " + standby.error(),
+          "check the remote HBase cluster and the servers' logs");
+    }
+    if (standby.phase() == StandbyState.Phase.NEEDS_BASELINE
+        || standby.phase() == StandbyState.Phase.BASELINING) {
       return new Diagnosis(
           watermark.time() == 0 ? State.BASELINING : State.NEEDS_REBASELINE, null, null);
     }
