@@ -117,6 +117,12 @@ public final class DevCluster {
     updateLink(conditions -> conditions.withUp(up, up));
   }
 
+  /** Changes both the emulated rate and {@code link.bandwidth}. */
+  public void setLinkMbps(long mbps) throws IOException {
+    updateSetting("link.bandwidth", mbps + "Mbps");
+    updateLink(conditions -> conditions.withMbps((double) mbps));
+  }
+
   /** Rewrites {@code tallow.yaml} with one more key. Running processes reload the file. */
   public void updateSetting(String key, String value) throws IOException {
     files.spec().withSetting(key, value);

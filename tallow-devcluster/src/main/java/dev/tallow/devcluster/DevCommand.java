@@ -10,7 +10,10 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ParentCommand;
 
 /** {@code tallow dev}. */
-@Command(name = "dev", description = "Run a local two-site cluster.")
+@Command(
+    name = "dev",
+    description = "Run a local two-site cluster.",
+    subcommands = LoadCommand.class)
 final class DevCommand {
   @ParentCommand DevMain root;
 

@@ -34,8 +34,8 @@ public final class RecordedTable {
   }
 
   /**
-   * Creates the table and, if absent, its namespace. Regions divide keys that start with hex digits
-   * evenly.
+   * Creates the namespace and the table if absent; checks report rows of earlier runs as extra.
+   * Regions divide keys that start with hex digits evenly.
    */
   public static RecordedTable create(
       Connection connection, TableDescriptor descriptor, int regionCount) throws IOException {
@@ -57,6 +57,9 @@ public final class RecordedTable {
                           HexFormat.of().toHexDigits((short) (65536L * index / regionCount))))
               .toArray(byte[][]::new);
       long beginTime = System.currentTimeMillis();
+      if (admin.tableExists(descriptor.getTableName())) {
+        return new RecordedTable(descriptor, Long.MIN_VALUE);
+      }
       admin.createTable(descriptor, splitKeys);
       return new RecordedTable(descriptor, beginTime);
     }

@@ -2,6 +2,7 @@ package dev.tallow.workload;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import org.apache.hadoop.hbase.client.Connection;
 
 /** Writes through the stock HBase client and judges copies by what the client observed. */
@@ -21,4 +22,15 @@ public interface Workload extends Closeable {
    */
   CheckResult check(String tenant, Connection connection, String namespace, Cut cut)
       throws IOException;
+
+  /** Checks one copy against several workloads that all have a table of {@code tenant}. */
+  static CheckResult checkAll(
+      List<Workload> workloads, String tenant, Connection connection, String namespace, Cut cut)
+      throws IOException {
+    CheckResult result = CheckResult.EMPTY;
+    for (Workload workload : workloads) {
+      result = result.merge(workload.check(tenant, connection, namespace, cut));
+    }
+    return result;
+  }
 }

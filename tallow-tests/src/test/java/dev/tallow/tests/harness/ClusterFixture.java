@@ -9,6 +9,7 @@ import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Installation;
 import dev.tallow.devcluster.Site;
+import dev.tallow.devcluster.client.TallowCli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +18,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.ConnectionFactory;
 import org.junit.jupiter.api.extension.AfterAllCallback;
@@ -55,24 +55,8 @@ public final class ClusterFixture implements BeforeAllCallback, AfterAllCallback
   /** Runs {@code bin/tallow} with exactly these arguments. */
   public static CommandResult runLauncher(List<String> arguments)
       throws IOException, InterruptedException {
-    ProcessBuilder builder = new ProcessBuilder(Installation.getCurrent().getLauncher().toString());
-    builder.command().addAll(arguments);
-    builder.environment().put("TALLOW_SKIP_BUILD", "1");
-    Path stdout = Files.createTempFile("tallow", ".stdout");
-    Path stderr = Files.createTempFile("tallow", ".stderr");
-    Process process =
-        builder.redirectOutput(stdout.toFile()).redirectError(stderr.toFile()).start();
-    try {
-      assertThat(process.waitFor(COMMAND_TIMEOUT.toSeconds(), TimeUnit.SECONDS))
-          .as("tallow %s exits within %s", arguments, COMMAND_TIMEOUT)
-          .isTrue();
-      return new CommandResult(
-          process.exitValue(), Files.readString(stdout), Files.readString(stderr));
-    } finally {
-      process.destroyForcibly();
-      Files.delete(stdout);
-      Files.delete(stderr);
-    }
+    TallowCli.Output output = TallowCli.runLauncher(arguments, COMMAND_TIMEOUT);
+    return new CommandResult(output.exitCode(), output.stdout(), output.stderr());
   }
 
   public DevCluster getCluster() {

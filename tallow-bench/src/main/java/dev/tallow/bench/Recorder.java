@@ -1,0 +1,107 @@
+package dev.tallow.bench;
+
+import dev.tallow.core.config.Units;
+import dev.tallow.workload.traffic.TrafficWorkload;
+import java.io.IOException;
+import java.io.Writer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Takes samples, keeps them, and writes them as a CSV time series. */
+final class Recorder {
+  static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final long PROGRESS_INTERVAL_MILLIS = 10_000;
+
+  /** Decides when a phase ends. */
+  interface Condition {
+    boolean isMet(Sample sample) throws IOException, InterruptedException;
+  }
+
+  private final Testbed testbed;
+  private final SystemUnderTest system;
+  private final TrafficWorkload traffic;
+  private final Writer csv;
+  private final List<Sample> samples = new ArrayList<>();
+  private final long startTime = System.currentTimeMillis();
+
+  Recorder(Testbed testbed, SystemUnderTest system, TrafficWorkload traffic, Writer csv)
+      throws IOException {
+    this.testbed = testbed;
+    this.system = system;
+    this.traffic = traffic;
+    this.csv = csv;
+    csv.write(
+        "seconds,phase,age_worst,age_p99,age_median,lag_worst,lag_p99,lag_median,wal_bytes,link_bytes,retained_bytes,archived_wal_bytes\n");
+  }
+
+  List<Sample> getSamples() {
+    return List.copyOf(samples);
+  }
+
+  /**
+   * Samples until {@code condition} is met or {@code timeout} has passed, and returns whether it
+   * was met.
+   */
+  boolean recordUntil(Phase phase, Duration timeout, Condition condition)
+      throws IOException, InterruptedException {
+    long deadline = System.currentTimeMillis() + timeout.toMillis();
+    long progressTime = 0;
+    while (true) {
+      long nextTime = System.currentTimeMillis() + INTERVAL.toMillis();
+      Sample sample = takeSample(phase);
+      if (phase != Phase.SETUP && sample.time() >= progressTime) {
+        progressTime = sample.time() + PROGRESS_INTERVAL_MILLIS;
+        System.err.printf(
+            "%5d s  %-8s  age %s; %s retained%n",
+            (sample.time() - startTime) / 1000,
+            phase,
+            Distribution.fromMillis(sample.streamAges()),
+            Units.formatSize(sample.retention().ownBytes()));
+      }
+      if (condition.isMet(sample)) {
+        return true;
+      }
+      if (System.currentTimeMillis() >= deadline) {
+        return false;
+      }
+      Thread.sleep(Math.max(0, Math.min(nextTime, deadline) - System.currentTimeMillis()));
+    }
+  }
+
+  Sample takeSample(Phase phase) throws IOException, InterruptedException {
+    List<SystemUnderTest.Progress> progress = system.getProgress(traffic.getTenants());
+    Sample sample =
+        new Sample(
+            System.currentTimeMillis(),
+            phase,
+            progress,
+            traffic.getWalBytes(),
+            testbed.getLinkBytes(),
+            system.measureRetention());
+    samples.add(sample);
+    if (phase != Phase.SETUP) {
+      Distribution age = Distribution.fromMillis(sample.streamAges());
+      Distribution lag = Distribution.fromMillis(sample.streamLags());
+      csv.write(
+          String.format(
+              Locale.ROOT,
+              "%.1f,%s,%.2f,%.2f,%.2f,%.2f,%.2f,%.2f,%d,%d,%d,%d\n",
+              (sample.time() - startTime) / 1e3,
+              phase,
+              age.worst(),
+              age.p99(),
+              age.median(),
+              lag.worst(),
+              lag.p99(),
+              lag.median(),
+              sample.walBytes(),
+              sample.linkBytes(),
+              sample.retention().ownBytes(),
+              sample.retention().archivedWalBytes()));
+      csv.flush();
+    }
+    return sample;
+  }
+}

@@ -1,0 +1,168 @@
+package dev.tallow.bench;
+
+import dev.tallow.core.config.Units;
+import dev.tallow.workload.CheckResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The figures of one run. A time is null if the run ended before it.
+ *
+ * @param linkBytesPerWalByte with log alone, backup and sync together
+ * @param fullGoodput TCP payload as a fraction of the link's rate while the full ran
+ * @param catchUpBoundSeconds the backlog at the measured ratio, divided by the link's spare rate
+ */
+public record Report(
+    double walBytesPerSecond,
+    Distribution recoveryPointAge,
+    Distribution standbyLag,
+    double linkBytesPerWalByte,
+    @Nullable Double fullSeconds,
+    double fullGoodput,
+    double outageSeconds,
+    @Nullable Double catchUpSeconds,
+    @Nullable Double catchUpBoundSeconds,
+    double catchUpGoodput,
+    @Nullable Double medianInTargetSeconds,
+    @Nullable Double p90InTargetSeconds,
+    long outageWalBytes,
+    long peakRetainedBytes,
+    long peakArchivedWalBytes,
+    int restoreCount,
+    long checkedRowCount,
+    List<String> violations) {
+
+  /** What the samples do not hold. */
+  record Observations(
+      double linkBytesPerWalByte, boolean fullComplete, long capBytes, List<CheckResult> checks) {}
+
+  /** Returns the age at which a tenant counts as caught up: the worst with log alone. */
+  static long getCaughtUpAgeMillis(List<Sample> samples) {
+    return samples.stream()
+        .filter(sample -> sample.phase() == Phase.STEADY)
+        .mapToLong(Sample::getWorstAgeMillis)
+        .max()
+        .orElseThrow();
+  }
+
+  static Report compute(ScenarioPlan plan, List<Sample> samples, Observations observations) {
+    Map<Phase, List<Sample>> phases =
+        samples.stream().collect(Collectors.groupingBy(Sample::phase));
+    List<Sample> full = Objects.requireNonNull(phases.get(Phase.FULL));
+    List<Sample> outage = Objects.requireNonNull(phases.get(Phase.OUTAGE));
+    List<Sample> catchUp = Objects.requireNonNull(phases.get(Phase.CATCH_UP));
+    Sample fullStart = full.get(0);
+    Sample outageStart = full.get(full.size() - 1);
+    Sample outageEnd = outage.get(outage.size() - 1);
+    Sample last = catchUp.get(catchUp.size() - 1);
+
+    double walRate = (last.walBytes() - fullStart.walBytes()) / getSeconds(fullStart, last);
+    long outageWalBytes = outageEnd.walBytes() - outageStart.walBytes();
+    double spareRate = plan.getLinkBytesPerSecond() - walRate * observations.linkBytesPerWalByte();
+    long peakRetainedBytes =
+        samples.stream().mapToLong(sample -> sample.retention().ownBytes()).max().orElseThrow();
+    CheckResult checks =
+        observations.checks().stream().reduce(CheckResult.EMPTY, CheckResult::merge);
+    List<String> violations = new ArrayList<>(checks.violations());
+    if (peakRetainedBytes > observations.capBytes()) {
+      violations.add(
+          peakRetainedBytes + " bytes were retained, above the cap of " + observations.capBytes());
+    }
+    List<Sample> measured =
+        samples.stream().filter(sample -> sample.phase() != Phase.SETUP).toList();
+    return new Report(
+        walRate,
+        Distribution.fromMillis(full.stream().flatMapToLong(Sample::streamAges)),
+        Distribution.fromMillis(full.stream().flatMapToLong(Sample::streamLags)),
+        observations.linkBytesPerWalByte(),
+        observations.fullComplete() ? getSeconds(fullStart, outageStart) : null,
+        computeGoodput(plan, fullStart, outageStart),
+        getSeconds(outageStart, outageEnd),
+        findRecoverySeconds(outageEnd, catchUp, getCaughtUpAgeMillis(samples), 100),
+        spareRate > 0 ? outageWalBytes * observations.linkBytesPerWalByte() / spareRate : null,
+        computeGoodput(plan, outageEnd, last),
+        findRecoverySeconds(outageEnd, catchUp, plan.target().toMillis(), 50),
+        findRecoverySeconds(outageEnd, catchUp, plan.target().toMillis(), 90),
+        outageWalBytes,
+        measured.stream().mapToLong(sample -> sample.retention().ownBytes()).max().orElseThrow(),
+        measured.stream()
+            .mapToLong(sample -> sample.retention().archivedWalBytes())
+            .max()
+            .orElseThrow(),
+        observations.checks().size(),
+        checks.rowCount(),
+        violations);
+  }
+
+  /** Formats the figures as a table. */
+  public String formatTable() {
+    return String.format(
+        Locale.ROOT,
+        """
+        Raw WAL rate achieved          %s/s
+        Link bytes per raw WAL byte    %.3f
+        Full beside the log            %s, link goodput %.0f%%
+          Recovery-point age           %s
+          Standby lag                  %s
+        Outage                         %.0f s, %s of raw WAL
+          Peak retained at the source  %s (and %s of archived WALs)
+        Catch-up                       %s, bound %s, link goodput %.0f%%
+          Median tenant in target      %s
+          90%% of tenants in target     %s
+        Restores and standby scans     %d of each, %,d rows, %d violations%s""",
+        Units.formatSize((long) walBytesPerSecond),
+        linkBytesPerWalByte,
+        formatSeconds(fullSeconds),
+        100 * fullGoodput,
+        recoveryPointAge,
+        standbyLag,
+        outageSeconds,
+        Units.formatSize(outageWalBytes),
+        Units.formatSize(peakRetainedBytes),
+        Units.formatSize(peakArchivedWalBytes),
+        formatSeconds(catchUpSeconds),
+        formatSeconds(catchUpBoundSeconds),
+        100 * catchUpGoodput,
+        formatSeconds(medianInTargetSeconds),
+        formatSeconds(p90InTargetSeconds),
+        restoreCount,
+        checkedRowCount,
+        violations.size(),
+        violations.stream().limit(5).map(text -> "\n" + text).collect(Collectors.joining()));
+  }
+
+  /**
+   * Returns the time until {@code percent} of the tenants are at once no older than {@code
+   * ageMillis}.
+   */
+  private static @Nullable Double findRecoverySeconds(
+      Sample outageEnd, List<Sample> catchUp, long ageMillis, int percent) {
+    return catchUp.stream()
+        .filter(
+            sample ->
+                100 * sample.streamAges().filter(age -> age <= ageMillis).count()
+                    >= (long) percent * sample.progress().size())
+        .findFirst()
+        .map(sample -> getSeconds(outageEnd, sample))
+        .orElse(null);
+  }
+
+  private static double computeGoodput(ScenarioPlan plan, Sample first, Sample last) {
+    return (last.linkBytes() - first.linkBytes())
+        / getSeconds(first, last)
+        / plan.getLinkBytesPerSecond();
+  }
+
+  private static double getSeconds(Sample first, Sample last) {
+    return Math.max(1, last.time() - first.time()) / 1e3;
+  }
+
+  private static String formatSeconds(@Nullable Double seconds) {
+    return seconds == null ? "not reached" : String.format(Locale.ROOT, "%.1f s", seconds);
+  }
+}

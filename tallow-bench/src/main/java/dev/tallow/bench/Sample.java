@@ -1,0 +1,35 @@
+package dev.tallow.bench;
+
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * One observation.
+ *
+ * @param time when the progress had been read, so the time of reading counts toward every age
+ * @param walBytes cumulative cell bytes that clients had acknowledged
+ * @param linkBytes cumulative bytes sent to the remote site
+ */
+public record Sample(
+    long time,
+    Phase phase,
+    List<SystemUnderTest.Progress> progress,
+    long walBytes,
+    long linkBytes,
+    SystemUnderTest.Retention retention) {
+  public long getAgeMillis(int tenantIndex) {
+    return time - progress.get(tenantIndex).recoveryPoint();
+  }
+
+  public LongStream streamAges() {
+    return progress.stream().mapToLong(tenant -> time - tenant.recoveryPoint());
+  }
+
+  public LongStream streamLags() {
+    return progress.stream().mapToLong(tenant -> time - tenant.syncPoint());
+  }
+
+  public long getWorstAgeMillis() {
+    return streamAges().max().orElseThrow();
+  }
+}

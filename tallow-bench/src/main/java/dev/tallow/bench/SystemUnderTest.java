@@ -1,0 +1,38 @@
+package dev.tallow.bench;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * A way of protecting tenants at the remote site. The standby's namespaces have the tenants' names.
+ */
+public interface SystemUnderTest {
+  /** How far a tenant is protected, in epoch milliseconds; 0 if not at all. */
+  record Progress(long recoveryPoint, long syncPoint) {}
+
+  /**
+   * Bytes at the source, found by listing HDFS.
+   *
+   * @param ownBytes the system's own files
+   * @param archivedWalBytes WALs in the archive, whether held by the system or waiting for HBase's
+   *     cleaner
+   */
+  record Retention(long ownBytes, long archivedWalBytes) {}
+
+  /** Returns each tenant's progress, in the order of {@code tenants}. */
+  List<Progress> getProgress(List<String> tenants) throws IOException, InterruptedException;
+
+  Retention measureRetention() throws IOException;
+
+  /** Returns the limit on {@link Retention#ownBytes}. */
+  long getRetentionCap();
+
+  /** Starts sending all of a tenant's data over the link. */
+  void startFull(String tenant) throws IOException, InterruptedException;
+
+  /** Returns whether that full is complete, and throws if it failed. */
+  boolean isFullComplete() throws IOException, InterruptedException;
+
+  /** Restores a tenant at the remote site, and returns the new namespace. */
+  String restoreTenant(String tenant, long time) throws IOException, InterruptedException;
+}

@@ -1,0 +1,77 @@
+package dev.tallow.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.workload.CheckResult;
+import dev.tallow.workload.traffic.Shape;
+import dev.tallow.workload.traffic.TrafficPlan;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ReportTest {
+  /** The link carries 1,000,000 bytes/s and the log takes half of it. */
+  private static final ScenarioPlan PLAN =
+      new ScenarioPlan(
+          TrafficPlan.of(2, Shape.MIX, 1_000_000, 0),
+          0,
+          8,
+          Duration.ofSeconds(20),
+          Duration.ZERO,
+          Duration.ZERO,
+          Duration.ZERO,
+          0);
+
+  private static final List<Sample> SAMPLES =
+      List.of(
+          createSample(90, Phase.STEADY, 0, 5, 3),
+          createSample(100, Phase.FULL, 0, 4, 2),
+          createSample(110, Phase.FULL, 9, 8, 2),
+          createSample(170, Phase.OUTAGE, 9, 68, 62),
+          createSample(180, Phase.CATCH_UP, 19, 60, 4),
+          createSample(220, Phase.CATCH_UP, 59, 15, 4),
+          createSample(240, Phase.CATCH_UP, 79, 5, 4));
+
+  @Test
+  void computesFiguresFromSamples() {
+    Report report =
+        Report.compute(PLAN, SAMPLES, new Report.Observations(0.5, true, 1000, List.of()));
+    assertThat(report.recoveryPointAge().worst()).isEqualTo(8);
+    assertThat(report.recoveryPointAge().median()).isEqualTo(3);
+    assertThat(report.fullGoodput()).isEqualTo(0.9);
+    assertThat(report.catchUpBoundSeconds()).isEqualTo(60);
+    assertThat(report.catchUpSeconds()).isEqualTo(70);
+    assertThat(report.medianInTargetSeconds()).isEqualTo(10);
+    assertThat(report.p90InTargetSeconds()).isEqualTo(50);
+    assertThat(report.violations()).isEmpty();
+  }
+
+  @Test
+  void reportsAnExceededCapAndAnInvalidRestore() {
+    Report report =
+        Report.compute(
+            PLAN,
+            SAMPLES,
+            new Report.Observations(
+                0.5, false, 67, List.of(new CheckResult(1, List.of("row r is missing")))));
+    assertThat(report.formatTable())
+        .contains("not reached", "row r is missing", "above the cap of 67");
+  }
+
+  private static Sample createSample(
+      long seconds, Phase phase, long linkMegabytes, long... ageSeconds) {
+    List<SystemUnderTest.Progress> progress =
+        LongStream.of(ageSeconds)
+            .map(age -> (seconds - age) * 1000)
+            .mapToObj(point -> new SystemUnderTest.Progress(point, point))
+            .toList();
+    return new Sample(
+        seconds * 1000,
+        phase,
+        progress,
+        seconds * 1_000_000,
+        linkMegabytes * 1_000_000,
+        new SystemUnderTest.Retention(ageSeconds[0], 0));
+  }
+}
