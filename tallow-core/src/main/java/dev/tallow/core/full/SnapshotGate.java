@@ -2,8 +2,8 @@ package dev.tallow.core.full;
 
 import dev.tallow.core.config.FullSettings;
 import dev.tallow.core.config.Settings;
-import dev.tallow.core.work.Ownership;
 import java.time.InstantSource;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -16,15 +16,16 @@ final class SnapshotGate {
 
   private final Supplier<Settings> settings;
   private final InstantSource clock;
-  private final Ownership ownership;
+  private final IntSupplier agentCount;
   private int activeCount;
   private long busySince;
+  private long pausedUntil;
   private long lastEnd = Long.MIN_VALUE;
 
-  SnapshotGate(Supplier<Settings> settings, InstantSource clock, Ownership ownership) {
+  SnapshotGate(Supplier<Settings> settings, InstantSource clock, IntSupplier agentCount) {
     this.settings = settings;
     this.clock = clock;
-    this.ownership = ownership;
+    this.agentCount = agentCount;
   }
 
   /** Returns whether a snapshot may start now; if so, the caller must {@link #leave}. */
@@ -35,10 +36,12 @@ final class SnapshotGate {
     if (activeCount == 0 && lastEnd <= now - pause) {
       busySince = now;
     }
-    boolean paused =
-        pause > 0 && now - busySince >= busyLimit && now % (PAUSES_PER_CYCLE * pause) >= busyLimit;
-    int share = settings.get().get(FullSettings.CONCURRENCY) / ownership.getMembers().size();
-    if (paused || activeCount >= Math.max(1, share)) {
+    long cycle = PAUSES_PER_CYCLE * pause;
+    if (pause > 0 && now - busySince >= busyLimit && now % cycle >= busyLimit) {
+      pausedUntil = now - now % cycle + cycle;
+    }
+    int share = settings.get().get(FullSettings.CONCURRENCY) / agentCount.getAsInt();
+    if (now < pausedUntil || activeCount >= Math.max(1, share)) {
       return false;
     }
     activeCount++;

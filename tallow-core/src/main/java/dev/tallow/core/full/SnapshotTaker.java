@@ -37,7 +37,9 @@ public final class SnapshotTaker {
   SnapshotTaker(FullAgentContext context, BooleanSupplier pinnedCapReached) {
     this.context = context;
     this.pinnedCapReached = pinnedCapReached;
-    gate = new SnapshotGate(context.settings(), context.clock(), context.ownership());
+    gate =
+        new SnapshotGate(
+            context.settings(), context.clock(), () -> context.ownership().getMembers().size());
   }
 
   /** Tells the server how large a queued full is. */

@@ -1,0 +1,244 @@
+package dev.tallow.tests.full;
+
+import com.google.common.reflect.Reflection;
+import dev.tallow.core.capture.CaptureClock;
+import dev.tallow.core.catalog.Backup;
+import dev.tallow.core.catalog.Chains;
+import dev.tallow.core.catalog.Repository;
+import dev.tallow.core.catalog.RestorePlan;
+import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.full.ChunkRequest;
+import dev.tallow.core.full.FullAgentContext;
+import dev.tallow.core.full.FullRemote;
+import dev.tallow.core.full.FullServer;
+import dev.tallow.core.full.RangeSender;
+import dev.tallow.core.full.SnapshotCollector;
+import dev.tallow.core.full.WorkPoller;
+import dev.tallow.core.image.TenantImage;
+import dev.tallow.core.image.TenantImages;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.Gap;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.Operation;
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.model.TimedOperation;
+import dev.tallow.core.spool.CappedSpool;
+import dev.tallow.core.spool.Spool;
+import dev.tallow.core.store.DocumentFormat;
+import dev.tallow.core.store.Storage;
+import dev.tallow.core.work.Ownership;
+import dev.tallow.storage.Storages;
+import dev.tallow.storage.store.FileObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Random;
+
+/**
+ * One agent and one server on real repositories, joined by a link that loses requests and replies
+ * and restarts either side. The simulation writes the log itself.
+ */
+final class FullSimulation implements CaptureClock {
+  final SimulatedSource source = new SimulatedSource();
+  final Storage repositoryStorage;
+  final Repository repository;
+  final Spool spool;
+  final Random random;
+  double faultProbability;
+  int chunkBudget = Integer.MAX_VALUE;
+  long now = 1_700_000_000_000L;
+
+  private final Settings settings;
+  private final InstantSource clock = () -> Instant.ofEpochMilli(now);
+  private final Ownership ownership = new SoleOwner();
+  private FullServer server;
+  private WorkPoller poller;
+  private SnapshotCollector collector;
+  private RangeSender sender;
+
+  private record SoleOwner() implements Ownership {
+    @Override
+    public String getSelf() {
+      return "node";
+    }
+
+    @Override
+    public List<String> getMembers() {
+      return List.of(getSelf());
+    }
+  }
+
+  FullSimulation(Path directory, long seed, Map<String, String> overrides) throws IOException {
+    Map<String, String> values =
+        new HashMap<>(Map.of("log.cap", "1GB", "full.snapshot-pause", "1s"));
+    values.putAll(overrides);
+    settings = new Settings(values);
+    random = new Random(seed);
+    repositoryStorage = Storages.open(new FileObjectStore(directory.resolve("repository")));
+    repository = new Repository(repositoryStorage, clock);
+    Storage spoolStorage = Storages.open(new FileObjectStore(directory.resolve("spool")));
+    spool = new CappedSpool(spoolStorage, () -> settings, clock);
+    restartServer();
+    restartAgent();
+  }
+
+  TenantCatalog addTenant(String name) throws IOException {
+    TenantCatalog catalog = repository.open(spool.open(name).register().tenant());
+    catalog.appendSegments(List.of(Segment.ofIdle(0, ++now)), 0);
+    return catalog;
+  }
+
+  /** Ends the log with a gap that lasts until {@code to}. */
+  void appendGap(TenantCatalog catalog, long to) throws IOException {
+    now = to;
+    Gap gap = new Gap(Gap.Cause.CAP_BREACH, "simulated");
+    catalog.appendSegments(List.of(Segment.ofGap(catalog.getState().logEnd(), to, gap)), 0);
+  }
+
+  void appendOperation(TenantCatalog catalog, Operation operation) {
+    try {
+      List<TimedOperation> operations = List.of(new TimedOperation(++now, operation));
+      catalog.appendSegments(
+          List.of(new Segment(catalog.getState().logEnd(), now, List.of(), operations, null)), 0);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  Backup runFull(TenantCatalog catalog) throws IOException, InterruptedException {
+    return runToEnd(catalog, catalog.startFull(Backup.Reason.OPERATOR, false));
+  }
+
+  /** Runs until the full has ended. */
+  Backup runToEnd(TenantCatalog catalog, Backup full) throws IOException, InterruptedException {
+    for (int i = 0; i < 2000; i++) {
+      step();
+      Backup backup = catalog.refresh().findBackup(full.id()).orElseThrow();
+      if (backup.state() != Backup.State.RUNNING) {
+        return backup;
+      }
+    }
+    throw new AssertionError("full " + full.id() + " did not end");
+  }
+
+  /** Runs every task once. */
+  void step() throws IOException, InterruptedException {
+    now += 2000;
+    for (TenantId tenant : repository.listTenants()) {
+      TenantCatalog catalog = repository.open(tenant);
+      catalog.appendSegments(List.of(Segment.ofIdle(catalog.getState().logEnd(), now)), 0);
+      server.runOnce(tenant);
+    }
+    try {
+      poller.runOnce();
+      for (FullRemote.FullId full : poller.listUnmeasuredFulls()) {
+        collector.getTaker().reportSize(full);
+      }
+      for (FullRemote.SnapshotRequest request : poller.listSnapshotRequests()) {
+        collector.getTaker().runOnce(request);
+      }
+      collector.enforcePinnedCap();
+      collector.deleteUnneededSnapshots();
+      sender.runOnce(RangeSender.Lane.PRIORITY);
+    } catch (LinkFailure e) {
+      if (faultProbability > 0 && random.nextInt(3) == 0) {
+        restartAgent();
+      }
+    }
+  }
+
+  List<Cell> restoreTable(TenantCatalog catalog, Backup backup, String table) throws IOException {
+    RestorePlan plan = Chains.planBackup(catalog.getTenant(), catalog.refresh(), backup.id());
+    List<Cell> cells = new ArrayList<>();
+    try (TenantImage image = TenantImages.open(repositoryStorage, catalog, plan);
+        CellCursor cursor = image.findTable(table).orElseThrow().read(KeyRange.ALL, plan.cut())) {
+      for (Cell cell = cursor.next(); cell != null; cell = cursor.next()) {
+        cells.add(cell);
+      }
+    }
+    return cells;
+  }
+
+  @Override
+  public OptionalLong getResolvedTime(String tenant) {
+    return OptionalLong.of(now);
+  }
+
+  @Override
+  public Barrier startBarrier(String tenant) {
+    long time = now + 1;
+    return () -> now > time ? OptionalLong.of(time) : OptionalLong.empty();
+  }
+
+  private void restartServer() {
+    server = new FullServer(repositoryStorage, repository, ownership, () -> settings, clock);
+  }
+
+  private void restartAgent() {
+    FullRemote link =
+        Reflection.newProxy(
+            FullRemote.class, (proxy, method, arguments) -> call(method, arguments));
+    FullAgentContext context =
+        new FullAgentContext(
+            () -> settings,
+            clock,
+            ownership,
+            repositoryStorage.runFormats(),
+            spool,
+            this,
+            source,
+            link);
+    poller = new WorkPoller(context);
+    collector = new SnapshotCollector(context);
+    sender = new RangeSender(context, poller, rawBytes -> {});
+  }
+
+  private Object call(Method method, Object[] arguments) throws Throwable {
+    if (drawFault() || arguments[0] instanceof ChunkRequest && chunkBudget-- <= 0) {
+      throw new LinkFailure();
+    }
+    if (drawFault()) {
+      restartServer();
+    }
+    arguments[0] = copyOverLink(arguments[0]);
+    try {
+      if (drawFault()) {
+        method.invoke(server, arguments);
+      }
+      Object reply = method.invoke(server, arguments);
+      if (drawFault()) {
+        throw new LinkFailure();
+      }
+      return reply;
+    } catch (InvocationTargetException e) {
+      throw e.getCause();
+    }
+  }
+
+  private Object copyOverLink(Object request) throws IOException {
+    DocumentFormat format = repositoryStorage.documents();
+    return request instanceof Record
+        ? format.decode("request", format.encode(request), request.getClass())
+        : request;
+  }
+
+  private boolean drawFault() {
+    return random.nextDouble() < faultProbability;
+  }
+
+  private static final class LinkFailure extends IOException {
+    private static final long serialVersionUID = 1L;
+  }
+}

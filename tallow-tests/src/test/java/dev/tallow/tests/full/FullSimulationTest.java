@@ -1,0 +1,281 @@
+package dev.tallow.tests.full;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.core.catalog.Backup;
+import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.full.FullProgress;
+import dev.tallow.core.full.FullProgressReader;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellType;
+import dev.tallow.core.model.Event;
+import dev.tallow.core.model.Operation;
+import dev.tallow.core.spool.SpoolState;
+import dev.tallow.core.store.RunFormat;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FullSimulationTest {
+  private static final String TABLE = "t";
+  private static final long HOUR = 3_600_000;
+
+  @TempDir Path directory;
+  private FullSimulation simulation;
+  private TenantCatalog catalog;
+  private TreeSet<Cell> table;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void everyFullRestoresExactlyDespiteFaults(long seed) throws Exception {
+    start(seed, Map.of("full.chunk-size", "64KB"));
+    simulation.faultProbability = 0.04;
+    putRows(table, 1000, 3, 40);
+    putRows(table, 1, 400, 1000);
+    for (int round = 0; round < 3; round++) {
+      assertRestores(simulation.runFull(catalog));
+      changeRowsInGap(0.03, 0.03, round % 2 == 0);
+    }
+    simulation.faultProbability = 0;
+    simulation.now += HOUR;
+    simulation.step();
+    assertThat(simulation.source.snapshots).isEmpty();
+    assertThat(listEventTypes()).doesNotContain("chain_mismatch");
+  }
+
+  /** T7. Each update changes one of a row's cells; the encoded changes are what log would cost. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, 0, true, 4, 100",
+    "0.01, 0, true, 4, 100",
+    "0.1, 0, true, 4, 100",
+    "0.01, 0.01, true, 4, 100",
+    "0, 0.1, true, 4, 100",
+    "0.05, 0.01, true, 1, 20",
+    "0.05, 0.01, false, 1, 100",
+  })
+  void linkBytesFollowTheChanges(
+      double updated, double purged, boolean writeTimestamps, int columnCount, int valueLength)
+      throws Exception {
+    start(7, Map.of());
+    putRows(table, 40_000, columnCount, valueLength);
+    Backup baseline = simulation.runFull(catalog);
+    long changeBytes = changeRowsInGap(updated, purged, writeTimestamps);
+
+    Backup full = simulation.runFull(catalog);
+
+    System.out.printf(
+        "updated=%s purged=%s writeTimestamps=%s columns=%dx%dB table=%d changes=%d link=%d%n",
+        updated,
+        purged,
+        writeTimestamps,
+        columnCount,
+        valueLength,
+        baseline.storedBytes(),
+        changeBytes,
+        full.linkBytes());
+    assertRestores(full);
+    assertThat(full.linkBytes()).isLessThan(changeBytes * 3 / 2 + baseline.storedBytes() / 100);
+  }
+
+  @Test
+  void aChangeThatTheLogLacksIsReported() throws Exception {
+    start(1, Map.of());
+    putRows(table, 1000, 1, 50);
+    simulation.runFull(catalog);
+    simulation.runFull(catalog);
+    assertThat(listEventTypes()).doesNotContain("chain_mismatch");
+
+    table.pollLast();
+
+    assertRestores(simulation.runFull(catalog));
+    assertThat(listEventTypes()).contains("chain_mismatch");
+  }
+
+  @Test
+  void anInvalidationInsideTheWindowRestartsTheSnapshots() throws Exception {
+    start(1, Map.of());
+    putRows(table, 100, 1, 50);
+    simulation.source.afterSnapshot =
+        () -> {
+          simulation.source.afterSnapshot = () -> {};
+          putRows(table, 100, 1, 50);
+          simulation.appendOperation(catalog, new Operation.InvalidateTable(TABLE, "restored"));
+        };
+
+    assertRestores(simulation.runFull(catalog));
+  }
+
+  @Test
+  void aTableThatTheListingMissedGetsASnapshot() throws Exception {
+    start(1, Map.of());
+    simulation.source.afterSnapshot =
+        () -> {
+          simulation.source.afterSnapshot = () -> {};
+          simulation.source.getTable("acme", "hidden");
+          simulation.appendOperation(catalog, new Operation.TruncateTable("hidden"));
+        };
+
+    Backup full = simulation.runFull(catalog);
+
+    assertThat(simulation.restoreTable(catalog, full, "hidden")).isEmpty();
+    assertThat(simulation.source.snapshotCount).isEqualTo(2);
+  }
+
+  @Test
+  void aSnapshotOverThePinnedCapIsTakenAgainAndKeepsItsChunks() throws Exception {
+    start(1, Map.of("full.chunk-size", "256KB", "full.pinned-cap", "10KB"));
+    putRows(table, 20_000, 1, 100);
+    Backup started = startAndStall(6);
+
+    IntStream.range(0, 200).forEach(i -> table.pollLast());
+    Backup full = simulation.runToEnd(catalog, started);
+
+    assertRestores(full);
+    assertThat(listEventTypes()).contains("snapshot_restart");
+    assertThat(full.linkBytes()).isLessThan(full.storedBytes() * 5 / 4);
+  }
+
+  @Test
+  void theChunksOfACancelledFullDoNotCrossAgain() throws Exception {
+    start(1, Map.of("full.chunk-size", "256KB"));
+    putRows(table, 20_000, 1, 100);
+    catalog.abortFull(startAndStall(10).id(), Backup.State.CANCELLED, "test");
+
+    Backup full = simulation.runFull(catalog);
+
+    assertRestores(full);
+    assertThat(full.linkBytes()).isLessThan(full.storedBytes() / 3);
+  }
+
+  @Test
+  void aSmallTenantOvertakesALargeOneAndALargerOneIsQueuedWithAnEta() throws Exception {
+    start(1, Map.of("full.chunk-size", "256KB", "full.admission-size", "1MB"));
+    putRows(table, 20_000, 1, 100);
+    Backup large = startAndStall(7);
+    putRows(simulation.source.getTable("larger", TABLE), 30_000, 1, 100);
+    putRows(simulation.source.getTable("small", TABLE), 10, 1, 100);
+    TenantCatalog small = simulation.addTenant("small");
+    Backup queued = simulation.addTenant("larger").startFull(Backup.Reason.OPERATOR, false);
+    simulation.spool.open("paused").setMode(SpoolState.Mode.PAUSED);
+    simulation.addTenant("paused").startFull(Backup.Reason.OPERATOR, false);
+    simulation.chunkBudget = 0;
+    Backup smallFull = small.startFull(Backup.Reason.OPERATOR, false);
+    for (int i = 0; i < 10; i++) {
+      simulation.step();
+    }
+    simulation.chunkBudget = 2;
+
+    assertThat(simulation.runToEnd(small, smallFull).state()).isEqualTo(Backup.State.COMPLETE);
+    Map<String, FullProgress> progress =
+        new FullProgressReader(
+                simulation.repositoryStorage,
+                simulation.repository,
+                () -> Instant.ofEpochMilli(simulation.now))
+            .getProgress();
+    assertThat(progress.get(large.id()).phase()).isEqualTo(FullProgress.Phase.TRANSFERRING);
+    assertThat(progress.get(queued.id()).phase()).isEqualTo(FullProgress.Phase.QUEUED);
+    assertThat(progress.get(queued.id()).etaSeconds())
+        .isGreaterThan(progress.get(large.id()).etaSeconds());
+    assertThat(simulation.source.listSnapshots().values()).containsExactly("acme");
+  }
+
+  private void start(long seed, Map<String, String> settings) throws IOException {
+    simulation = new FullSimulation(directory, seed, settings);
+    catalog = simulation.addTenant("acme");
+    table = simulation.source.getTable("acme", TABLE);
+  }
+
+  /** Starts a full and lets only {@code chunkCount} chunks cross. */
+  private Backup startAndStall(int chunkCount) throws IOException, InterruptedException {
+    Backup full = catalog.startFull(Backup.Reason.OPERATOR, false);
+    simulation.chunkBudget = chunkCount;
+    while (simulation.chunkBudget >= 0) {
+      simulation.step();
+    }
+    simulation.chunkBudget = Integer.MAX_VALUE;
+    return full;
+  }
+
+  private void putRows(TreeSet<Cell> cells, int rowCount, int columnCount, int valueLength) {
+    for (int i = 0; i < rowCount; i++) {
+      byte[] row = createBytes(12);
+      long timestamp = simulation.now - simulation.random.nextLong(HOUR);
+      for (int column = 0; column < columnCount; column++) {
+        byte[] qualifier = ("c" + column).getBytes(StandardCharsets.UTF_8);
+        cells.add(createCell(row, qualifier, timestamp, CellType.PUT, createBytes(valueLength)));
+      }
+    }
+  }
+
+  /** Changes random rows during a gap in the log, and returns the changes' encoded size. */
+  private long changeRowsInGap(double updated, double purged, boolean writeTimestamps)
+      throws IOException {
+    RunFormat.Writer changes =
+        simulation
+            .repositoryStorage
+            .getRunFormat(catalog.getTenant())
+            .newWriter(RunFormat.Effort.LINK);
+    byte[] row = null;
+    double draw = 1;
+    for (Cell cell : List.copyOf(table)) {
+      long time = simulation.now + 1 + simulation.random.nextLong(HOUR - 1);
+      if (!Arrays.equals(row, cell.row())) {
+        row = cell.row();
+        draw = simulation.random.nextDouble();
+        if (draw < purged) {
+          changes.append(
+              TABLE, createCell(row, Cell.EMPTY, time, CellType.DELETE_FAMILY, Cell.EMPTY));
+        } else if (draw < purged + updated) {
+          long timestamp = writeTimestamps ? time : cell.timestamp();
+          byte[] value = createBytes(cell.value().length);
+          Cell update = createCell(row, cell.qualifier(), timestamp, CellType.PUT, value);
+          table.remove(cell);
+          table.add(update);
+          changes.append(TABLE, update);
+        }
+      }
+      if (draw < purged) {
+        table.remove(cell);
+      }
+    }
+    simulation.appendGap(catalog, simulation.now + HOUR);
+    return changes.getRawBytes() == 0 ? 0 : changes.finish().object().size();
+  }
+
+  private static Cell createCell(
+      byte[] row, byte[] qualifier, long timestamp, CellType type, byte[] value) {
+    return new Cell(
+        row, SimulatedSource.FAMILY, qualifier, timestamp, type, value, Cell.EMPTY, 0, 0);
+  }
+
+  private byte[] createBytes(int length) {
+    byte[] bytes = new byte[length];
+    simulation.random.nextBytes(bytes);
+    return bytes;
+  }
+
+  private void assertRestores(Backup full) throws IOException {
+    assertThat(full.state()).isEqualTo(Backup.State.COMPLETE);
+    List<Cell> restored = simulation.restoreTable(catalog, full, TABLE);
+    assertThat(restored).hasSameSizeAs(table);
+    assertThat(restored.equals(List.copyOf(table)))
+        .as("the restored cells are the source's")
+        .isTrue();
+  }
+
+  private List<String> listEventTypes() throws IOException {
+    return catalog.refresh().events().stream().map(Event::type).toList();
+  }
+}

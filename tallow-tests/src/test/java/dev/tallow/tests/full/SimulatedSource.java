@@ -1,0 +1,122 @@
+package dev.tallow.tests.full;
+
+import dev.tallow.core.full.SnapshotSource;
+import dev.tallow.core.full.TableSnapshot;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.CellCursors;
+import dev.tallow.core.model.FullManifest;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.NamespaceSettings;
+import dev.tallow.core.model.TableSchema;
+import java.io.FileNotFoundException;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** The simulation's HBase: tables of single-version cells, and snapshots of them. */
+final class SimulatedSource implements SnapshotSource {
+  static final byte[] FAMILY = {'f'};
+
+  /** Cells by tenant and table. */
+  final Map<String, Map<String, TreeSet<Cell>>> tenants = new TreeMap<>();
+
+  final Map<String, Snapshot> snapshots = new TreeMap<>();
+  Runnable afterSnapshot = () -> {};
+  int snapshotCount;
+
+  record Snapshot(String tenant, String table, List<Cell> cells) {}
+
+  static TableSchema createSchema(String table) {
+    var family =
+        new TableSchema.Family(
+            FAMILY, 1, 0, Integer.MAX_VALUE, TableSchema.KeepDeleted.FALSE, false);
+    return new TableSchema(table, Cell.EMPTY, List.of(family));
+  }
+
+  TreeSet<Cell> getTable(String tenant, String table) {
+    Comparator<Cell> byColumn =
+        Comparator.comparing(Cell::row, Arrays::compareUnsigned)
+            .thenComparing(Cell::qualifier, Arrays::compareUnsigned);
+    return tenants
+        .computeIfAbsent(tenant, name -> new TreeMap<>())
+        .computeIfAbsent(table, name -> new TreeSet<>(byColumn));
+  }
+
+  @Override
+  public NamespaceSettings readSettings(String tenant) {
+    return NamespaceSettings.DEFAULT;
+  }
+
+  @Override
+  public List<String> listTables(String tenant) {
+    return List.copyOf(tenants.getOrDefault(tenant, Map.of()).keySet());
+  }
+
+  @Override
+  public long measureTenantBytes(String tenant) {
+    return listTables(tenant).stream()
+        .mapToLong(table -> measureBytes(getTable(tenant, table)))
+        .sum();
+  }
+
+  @Override
+  public String newSnapshotName() {
+    return "snapshot-" + snapshotCount++;
+  }
+
+  @Override
+  public Optional<TableSnapshot> takeSnapshot(String tenant, String table, String snapshotName) {
+    List<Cell> cells = List.copyOf(getTable(tenant, table));
+    snapshots.put(snapshotName, new Snapshot(tenant, table, cells));
+    afterSnapshot.run();
+    byte[] middle = {(byte) 0x80};
+    long bytes = measureBytes(cells) / 2;
+    List<TableSnapshot.Range> ranges =
+        List.of(
+            new TableSnapshot.Range(new KeyRange(Cell.EMPTY, middle), bytes),
+            new TableSnapshot.Range(new KeyRange(middle, Cell.EMPTY), bytes));
+    var cutoff = new FullManifest.Cutoff(KeyRange.ALL, FAMILY, Long.MAX_VALUE);
+    return Optional.of(
+        new TableSnapshot(
+            snapshotName, createSchema(table), true, List.of(), List.of(cutoff), ranges));
+  }
+
+  @Override
+  public CellCursor readSnapshot(String snapshotName, KeyRange keys, long ttlTime)
+      throws FileNotFoundException {
+    if (!snapshots.containsKey(snapshotName)) {
+      throw new FileNotFoundException(snapshotName);
+    }
+    return CellCursors.filter(
+        CellCursor.of(snapshots.get(snapshotName).cells()), cell -> keys.contains(cell.row()));
+  }
+
+  @Override
+  public Map<String, String> listSnapshots() {
+    Map<String, String> owners = new TreeMap<>();
+    snapshots.forEach((name, snapshot) -> owners.put(name, snapshot.tenant()));
+    return owners;
+  }
+
+  @Override
+  public long measurePinnedBytes(String snapshotName) {
+    Snapshot snapshot = snapshots.get(snapshotName);
+    TreeSet<Cell> live = getTable(snapshot.tenant(), snapshot.table());
+    return measureBytes(snapshot.cells().stream().filter(cell -> !live.contains(cell)).toList());
+  }
+
+  @Override
+  public void deleteSnapshot(String snapshotName) {
+    snapshots.remove(snapshotName);
+  }
+
+  private static long measureBytes(Collection<Cell> cells) {
+    return cells.stream().mapToLong(Cell::rawSize).sum();
+  }
+}
