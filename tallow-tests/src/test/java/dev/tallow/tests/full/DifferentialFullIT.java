@@ -1,0 +1,142 @@
+package dev.tallow.tests.full;
+
+import static dev.tallow.tests.full.FullTestTenant.FAMILY;
+import static dev.tallow.tests.full.FullTestTenant.TIMEOUT;
+import static dev.tallow.tests.full.FullTestTenant.getRow;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.tests.harness.ClusterFixture;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Delete;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** What fulls read from snapshots, and what they cost on the link (T7). */
+class DifferentialFullIT {
+  private static final int ROW_COUNT = 60_000;
+  private static final int VALUE_LENGTH = 200;
+
+  @RegisterExtension
+  static final ClusterFixture FIXTURE =
+      new ClusterFixture(
+          new ClusterSpec()
+              .withAgents(2)
+              .withLinkMbps(200)
+              .withSetting("full.chunk-size", "1MiB")
+              .withSetting("policy.standby", "false"));
+
+  @Test
+  void aWeeklyFullAndARebaselineSendOnlyDifferences() throws Exception {
+    FullTestTenant tenant = new FullTestTenant(FIXTURE, "weekly");
+    TableName table = tenant.createTable("t", ColumnFamilyDescriptorBuilder.of(FAMILY));
+    tenant.putRows(table, IntStream.range(0, ROW_COUNT), VALUE_LENGTH);
+    tenant.runFull();
+    tenant.putRows(table, IntStream.range(0, ROW_COUNT / 10), VALUE_LENGTH);
+    tenant.write(table, createDeletes(ROW_COUNT / 10, 600));
+    tenant.waitUntilBackedUp();
+
+    JsonNode weekly = tenant.runFull();
+
+    long tableBytes = weekly.get("stored_bytes").asLong();
+    System.out.printf("weekly: table=%d link=%s%n", tableBytes, weekly.get("link_bytes"));
+    assertThat(weekly.get("link_bytes").asLong()).isPositive().isLessThan(tableBytes / 100);
+
+    FIXTURE.runJson("tenant", "pause", tenant.name);
+    tenant.putRows(table, IntStream.range(ROW_COUNT / 2, ROW_COUNT / 2 + 3000), VALUE_LENGTH);
+    tenant.write(table, createDeletes(ROW_COUNT / 5, 600));
+    tenant.admin.flush(table);
+    long flushTime = System.currentTimeMillis();
+    tenant.admin.majorCompact(table);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> tenant.admin.getLastMajorCompactionTimestamp(table) >= flushTime);
+    FIXTURE.runJson("tenant", "rebaseline", tenant.name);
+    long linkBytesBefore = FIXTURE.getCluster().getLinkStatus().bytesToRemote();
+    FIXTURE.runJson("tenant", "resume", tenant.name);
+    tenant.waitUntilBackedUp();
+
+    long emulatorBytes = FIXTURE.getCluster().getLinkStatus().bytesToRemote() - linkBytesBefore;
+    List<JsonNode> fulls = tenant.listFulls();
+    JsonNode rebaseline = fulls.get(fulls.size() - 1);
+    System.out.printf(
+        "re-baseline: link=%s emulator=%d%n", rebaseline.get("link_bytes"), emulatorBytes);
+    long valueBytes = 3000L * VALUE_LENGTH;
+    assertThat(rebaseline.get("link_bytes").asLong())
+        .isBetween(valueBytes, valueBytes * 3 / 2 + tableBytes / 100);
+    assertThat(emulatorBytes).isLessThan(valueBytes * 3 / 2 + tableBytes / 100);
+    tenant.assertRestores(rebaseline);
+    assertThat(tenant.listEventTypes()).doesNotContain("chain_mismatch");
+    await().atMost(TIMEOUT).until(() -> tenant.countSnapshots() == 0);
+  }
+
+  @Test
+  void everyKindOfStoreFileIsRead() throws Exception {
+    FullTestTenant tenant = new FullTestTenant(FIXTURE, "files");
+    Admin admin = tenant.admin;
+    assertThat(tenant.runFull().get("state").asText()).isEqualTo("complete");
+    byte[] mobFamily = {'m'};
+    TableName table =
+        tenant.createTable(
+            "split",
+            ColumnFamilyDescriptorBuilder.newBuilder(FAMILY).setMaxVersions(2).build(),
+            ColumnFamilyDescriptorBuilder.newBuilder(mobFamily)
+                .setMobEnabled(true)
+                .setMobThreshold(100)
+                .build());
+    admin.compactionSwitch(false, List.of());
+    try {
+      for (int version = 0; version < 3; version++) {
+        tenant.putRows(table, IntStream.range(0, 2000), 50);
+        tenant.write(
+            table,
+            IntStream.range(0, 200)
+                .mapToObj(i -> tenant.createPut(i, mobFamily, 1000).setTTL(86_400_000))
+                .toList());
+        admin.flush(table);
+      }
+      tenant.write(table, createDeletes(0, 20));
+      Put hugeRow = new Put(getRow(77));
+      IntStream.range(0, 3000)
+          .forEach(i -> hugeRow.addColumn(FAMILY, Bytes.toBytes(i), new byte[1000]));
+      tenant.write(table, List.of(hugeRow));
+      admin
+          .splitRegionAsync(admin.getRegions(table).get(0).getRegionName(), Bytes.toBytes("8"))
+          .get();
+      admin.snapshot("own", table);
+      admin.cloneSnapshot("own", TableName.valueOf(tenant.name, "clone"));
+      tenant.createTable("empty", ColumnFamilyDescriptorBuilder.of(FAMILY));
+      TableName disabled = tenant.createTable("disabled", ColumnFamilyDescriptorBuilder.of(FAMILY));
+      tenant.putRows(disabled, IntStream.range(0, 100), 50);
+      admin.disableTable(disabled);
+
+      JsonNode full =
+          FIXTURE.runJson("backup", "start", tenant.name, "--full", "--resend", "--wait");
+
+      assertThat(full.get("link_bytes").asLong())
+          .isGreaterThan(full.get("stored_bytes").asLong() * 9 / 10);
+      tenant.assertRestores(full);
+    } finally {
+      admin.compactionSwitch(true, List.of());
+    }
+    tenant.runFull();
+    assertThat(tenant.listEventTypes()).doesNotContain("chain_mismatch");
+    await().atMost(TIMEOUT).until(() -> tenant.countSnapshots() == 1);
+    assertThat(admin.listSnapshots(Pattern.compile("own"))).hasSize(1);
+  }
+
+  private static List<Delete> createDeletes(int firstIndex, int count) {
+    return IntStream.range(firstIndex, firstIndex + count)
+        .mapToObj(i -> new Delete(getRow(i)))
+        .toList();
+  }
+}
