@@ -1,4 +1,5 @@
 package dev.tallow.cli;
+import java.util.Locale;
 
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.Units;
@@ -31,8 +32,7 @@ final class BackupCommand extends Subcommand {
     for (BackupView backup : backups) {
       table.addRow(
           backup.id(),
-          backup.type(),
-          backup.state(),
+          backup.type(), formatState(backup),
           backup.cut(),
           Units.formatSize(backup.storedBytes()),
           Units.formatSize(backup.linkBytes()),
@@ -84,11 +84,22 @@ final class BackupCommand extends Subcommand {
     print(backup, () -> dryRun.getPrefix() + formatBackup(backup));
   }
 
-  static String formatBackup(BackupView backup) {
+  static String formatState(BackupView backup) {
+BackupView.Progress progress = backup.progress();
+if (progress == null) { return backup.state().name().toLowerCase(Locale.ROOT); }
+double fraction = progress.totalBytes() == null ? 0 : (double) progress.doneBytes() / Math.max(1, progress.totalBytes());
+return "running (" + switch (progress.phase()) {
+case QUEUED -> "queued";
+case TRANSFERRING -> ProgressLine.formatProgress(fraction, progress.doneBytes(), progress.bytesPerSecond(), progress.etaSeconds());
+case AWAITING_LOG -> "waiting for the log to reach its cut";
+} + ")";
+}
+
+static String formatBackup(BackupView backup) {
     return new TextTable()
         .addRow("ID", backup.id())
         .addRow("Type", backup.type())
-        .addRow("State", backup.state())
+        .addRow("State", formatState(backup))
         .addRow("Parent", backup.parent())
         .addRow("Cut", backup.cut())
         .addRow("Started", backup.started())

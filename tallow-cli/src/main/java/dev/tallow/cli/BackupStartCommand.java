@@ -109,12 +109,7 @@ final class BackupStartCommand extends Subcommand {
         () -> {
           BackupView backup =
               getRemoteApi().get(ApiClient.formatPath("/v1/backups/%s", id), BackupView.class);
-          progress.update(
-              "full "
-                  + id
-                  + (backup.cut() == null
-                      ? ": sending snapshots"
-                      : ": waiting for the log to reach its cut"));
+          progress.update("full " + id + ": " + BackupCommand.formatState(backup));
           return Optional.of(backup).filter(candidate -> candidate.state() != Backup.State.RUNNING);
         },
         () -> "full %s is still running; run 'tallow backup show %1$s'".formatted(id));

@@ -63,11 +63,7 @@ final class RestoresCommand extends Subcommand {
               () -> {
                 RestoreView job = readJob(api, id);
                 progress.update(
-                    "restore " + id,
-                    job.progress(),
-                    job.rawBytes(),
-                    job.bytesPerSecond(),
-                    job.etaSeconds());
+                    "restore " + id + ": " + ProgressLine.formatProgress(job.progress(), job.rawBytes(), job.bytesPerSecond(), job.etaSeconds()));
                 return Optional.of(job)
                     .filter(candidate -> candidate.state() != RestoreStatus.State.RUNNING);
               },

@@ -1,4 +1,5 @@
 package dev.tallow.rpc.api;
+import dev.tallow.core.full.FullProgress;
 
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.config.ConfigException;
@@ -19,8 +20,10 @@ public record BackupView(
     long storedBytes,
     long linkBytes,
     String tenant,
-    String anchor,
-    boolean resend) {
+    String anchor, boolean resend, @Nullable Progress progress) {
+/** How far a running full is. Sizes are those of the source's store files. */
+public record Progress(FullProgress.Phase phase, @Nullable Long totalBytes, long doneBytes, long bytesPerSecond, @Nullable Long etaSeconds) {}
+
   /** The kinds of backup. */
   public enum Type {
     FULL,
@@ -38,6 +41,10 @@ public record BackupView(
   }
 
   public static BackupView of(TenantId tenant, Backup backup) {
+return of(tenant, backup, null);
+}
+
+public static BackupView of(TenantId tenant, Backup backup, @Nullable FullProgress progress) {
     return new BackupView(
         backup.id(),
         backup.isFull() ? Type.FULL : Type.INCREMENTAL,
@@ -49,9 +56,9 @@ public record BackupView(
             ? Times.toInstant(backup.completed())
             : null,
         backup.storedBytes(),
-        backup.linkBytes(),
+        progress == null ? backup.linkBytes() : Math.max(backup.linkBytes(), progress.linkBytes()),
         tenant.name(),
         backup.anchor(),
-        backup.full() != null && backup.full().resend());
+        backup.full() != null && backup.full().resend(), progress == null ? null : new Progress(progress.phase(), progress.totalBytes(), progress.doneBytes(), progress.bytesPerSecond(), progress.etaSeconds()));
   }
 }

@@ -1,4 +1,6 @@
 package dev.tallow.server.api;
+import java.util.ArrayList;
+import dev.tallow.core.full.FullProgressReader;
 
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.CatalogState;
@@ -23,7 +25,7 @@ import java.time.InstantSource;
 import java.util.List;
 
 /** Starts, lists, cancels, expires and verifies backups. */
-record BackupRoutes(Repository repository, Storage storage, InstantSource clock) {
+record BackupRoutes(Repository repository, Storage storage, FullProgressReader fulls, InstantSource clock) {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
   private static final long POLL_MILLIS = 100;
 
@@ -39,9 +41,13 @@ record BackupRoutes(Repository repository, Storage storage, InstantSource clock)
 
   private List<BackupView> listBackups(ApiRequest request) throws IOException {
     TenantId tenant = getTenant(request);
-    return repository.open(tenant).refresh().backups().stream()
-        .map(backup -> BackupView.of(tenant, backup))
-        .toList();
+    List<BackupView> views = new ArrayList<>();
+for (Backup backup : repository.open(tenant).refresh().backups()) { views.add(describeBackup(tenant, backup)); }
+return views;
+}
+
+private BackupView describeBackup(TenantId tenant, Backup backup) throws IOException {
+return BackupView.of(tenant, backup, backup.state() == Backup.State.RUNNING ? fulls.getProgress().get(backup.id()) : null);
   }
 
   private BackupView startBackup(ApiRequest request) throws IOException, InterruptedException {
@@ -87,9 +93,7 @@ record BackupRoutes(Repository repository, Storage storage, InstantSource clock)
   private BackupView getBackup(ApiRequest request) throws IOException {
     String id = request.getParameter("id");
     TenantId tenant = getTenantOfBackup(id);
-    return BackupView.of(
-        tenant,
-        repository.open(tenant).getState().findBackup(id).orElseThrow(() -> newUnknownBackup(id)));
+    return describeBackup(tenant, repository.open(tenant).getState().findBackup(id).orElseThrow(() -> newUnknownBackup(id)));
   }
 
   private BackupView cancelBackup(ApiRequest request) throws IOException {

@@ -1,0 +1,89 @@
+package dev.tallow.tests.operator;
+
+import dev.tallow.core.catalog.Repository;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.status.RemoteReport;
+import dev.tallow.core.status.RemoteReporter;
+import dev.tallow.core.store.Storage;
+import dev.tallow.core.work.Ownership;
+import dev.tallow.storage.Storages;
+import dev.tallow.storage.store.FileObjectStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class RemoteReporterTest {
+  private static final int TENANT_COUNT = 100;
+  private static final Settings SETTINGS = new Settings(Map.of());
+
+  private final AtomicLong offsetMillis = new AtomicLong();
+  private final InstantSource clock = () -> Instant.now().plusMillis(offsetMillis.get());
+
+  @TempDir Path directory;
+
+  private record FixedOwnership(String getSelf, List<String> getMembers) implements Ownership {}
+
+  @BeforeEach
+  void publishReportsOfTwoServers() throws IOException {
+    Repository repository = new Repository(openStorage(), clock);
+    for (int i = 0; i < TENANT_COUNT; i++) {
+      repository.open(new TenantId("t" + i, 1)).appendSegments(List.of(Segment.ofIdle(0, 10)), 0);
+    }
+    for (String server : List.of("a", "b")) {
+      newReporter().publish(new FixedOwnership(server, List.of("a", "b")));
+    }
+  }
+
+  @Test
+  void listUsesPublishedReportsUntilTheyAreOutdatedAndOneTenantIsAlwaysRead() throws Exception {
+    new Repository(openStorage(), clock).open(new TenantId("t0", 1)).appendSegments(List.of(Segment.ofIdle(10, 20)), 0);
+    // The clock goes back so that the reports are valid however slowly this test runs.
+    offsetMillis.set(-3_600_000);
+
+    assertThat(listLogEnds(null)).hasSize(TENANT_COUNT).containsOnly(10L);
+    assertThat(listLogEnds("t0")).containsExactly(20L);
+
+    offsetMillis.set(60_000);
+    assertThat(listLogEnds(null)).hasSize(TENANT_COUNT).containsOnlyOnce(20L);
+  }
+
+  @Test
+  void corruptCatalogIsAProblemOfItsTenantAlone() throws Exception {
+    try (Stream<Path> files = Files.walk(directory.resolve("tenants/t0@1"))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Files.writeString(file, "damaged");
+      }
+    }
+    offsetMillis.set(60_000);
+
+    RemoteReport report = newReporter().readReport(null);
+
+    assertThat(report.tenants()).hasSize(TENANT_COUNT - 1);
+    assertThat(report.problems()).singleElement().asString().contains("t0@1");
+  }
+
+  private List<Long> listLogEnds(String tenant) throws Exception {
+    return newReporter().readReport(tenant).tenants().stream().map(report -> report.logEnd().time()).toList();
+  }
+
+  private RemoteReporter newReporter() throws IOException {
+    Storage storage = openStorage();
+    return new RemoteReporter(storage, new Repository(storage, clock), () -> SETTINGS, clock, Runnable::run);
+  }
+
+  private Storage openStorage() throws IOException {
+    return Storages.open(new FileObjectStore(directory));
+  }
+}
