@@ -1,5 +1,4 @@
 package dev.tallow.cli;
-import java.util.Locale;
 
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.Units;
@@ -7,6 +6,7 @@ import dev.tallow.rpc.api.ApiClient;
 import dev.tallow.rpc.api.BackupView;
 import dev.tallow.rpc.api.RestoreView;
 import java.io.IOException;
+import java.util.Locale;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,7 +32,8 @@ final class BackupCommand extends Subcommand {
     for (BackupView backup : backups) {
       table.addRow(
           backup.id(),
-          backup.type(), formatState(backup),
+          backup.type(),
+          formatState(backup),
           backup.cut(),
           Units.formatSize(backup.storedBytes()),
           Units.formatSize(backup.linkBytes()),
@@ -85,17 +86,26 @@ final class BackupCommand extends Subcommand {
   }
 
   static String formatState(BackupView backup) {
-BackupView.Progress progress = backup.progress();
-if (progress == null) { return backup.state().name().toLowerCase(Locale.ROOT); }
-double fraction = progress.totalBytes() == null ? 0 : (double) progress.doneBytes() / Math.max(1, progress.totalBytes());
-return "running (" + switch (progress.phase()) {
-case QUEUED -> "queued";
-case TRANSFERRING -> ProgressLine.formatProgress(fraction, progress.doneBytes(), progress.bytesPerSecond(), progress.etaSeconds());
-case AWAITING_LOG -> "waiting for the log to reach its cut";
-} + ")";
-}
+    BackupView.Progress progress = backup.progress();
+    if (progress == null) {
+      return backup.state().name().toLowerCase(Locale.ROOT);
+    }
+    double fraction =
+        progress.totalBytes() == null
+            ? 0
+            : (double) progress.doneBytes() / Math.max(1, progress.totalBytes());
+    return "running ("
+        + switch (progress.phase()) {
+          case QUEUED -> "queued";
+          case TRANSFERRING ->
+              ProgressLine.formatProgress(
+                  fraction, progress.doneBytes(), progress.bytesPerSecond(), progress.etaSeconds());
+          case AWAITING_LOG -> "waiting for the log to reach its cut";
+        }
+        + ")";
+  }
 
-static String formatBackup(BackupView backup) {
+  static String formatBackup(BackupView backup) {
     return new TextTable()
         .addRow("ID", backup.id())
         .addRow("Type", backup.type())

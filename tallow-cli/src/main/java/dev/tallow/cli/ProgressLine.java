@@ -20,11 +20,24 @@ final class ProgressLine implements AutoCloseable {
   /** Shows the rate so far, and the remaining time that {@code fraction} implies. */
   void update(String action, double fraction, long byteCount) {
     double seconds = getElapsedSeconds();
-    update(action + ": " + formatProgress(fraction, byteCount, (long) (byteCount / seconds), fraction > 0 ? Math.round(seconds * (1 - fraction) / fraction) : null));
+    update(
+        action
+            + ": "
+            + formatProgress(
+                fraction,
+                byteCount,
+                (long) (byteCount / seconds),
+                fraction > 0 ? Math.round(seconds * (1 - fraction) / fraction) : null));
   }
 
-  static String formatProgress(double fraction, long byteCount, long bytesPerSecond, @Nullable Long etaSeconds) {
-    return "%d%%, %s, %s/s, ETA %s".formatted((int) (100 * fraction), Units.formatSize(byteCount), Units.formatSize(bytesPerSecond), etaSeconds == null ? "unknown" : TextTable.formatSeconds(etaSeconds));
+  static String formatProgress(
+      double fraction, long byteCount, long bytesPerSecond, @Nullable Long etaSeconds) {
+    return "%d%%, %s, %s/s, ETA %s"
+        .formatted(
+            (int) (100 * fraction),
+            Units.formatSize(byteCount),
+            Units.formatSize(bytesPerSecond),
+            etaSeconds == null ? "unknown" : TextTable.formatSeconds(etaSeconds));
   }
 
   private double getElapsedSeconds() {

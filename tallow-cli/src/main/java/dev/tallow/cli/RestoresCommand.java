@@ -63,7 +63,14 @@ final class RestoresCommand extends Subcommand {
               () -> {
                 RestoreView job = readJob(api, id);
                 progress.update(
-                    "restore " + id + ": " + ProgressLine.formatProgress(job.progress(), job.rawBytes(), job.bytesPerSecond(), job.etaSeconds()));
+                    "restore "
+                        + id
+                        + ": "
+                        + ProgressLine.formatProgress(
+                            job.progress(),
+                            job.rawBytes(),
+                            job.bytesPerSecond(),
+                            job.etaSeconds()));
                 return Optional.of(job)
                     .filter(candidate -> candidate.state() != RestoreStatus.State.RUNNING);
               },

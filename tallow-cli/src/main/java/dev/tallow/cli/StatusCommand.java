@@ -1,5 +1,6 @@
 package dev.tallow.cli;
 
+import dev.tallow.core.config.Units;
 import dev.tallow.core.status.Status;
 import dev.tallow.core.status.Times;
 import java.io.IOException;
@@ -55,7 +56,13 @@ final class StatusCommand extends Subcommand {
   }
 
   static String formatSummary(Status status) {
-    StringBuilder text = new StringBuilder("Link " + (status.link().up() ? "up" : "down") + ".");
+    StringBuilder text =
+        new StringBuilder(
+            "Link "
+                + (status.link().up()
+                    ? "up, sending " + Units.formatSize(status.link().sentBytesPerSecond()) + "/s"
+                    : "down")
+                + ".");
     if (status.retainedBytes() != null) {
       text.append(
           " Retained log: %s of %s."

@@ -76,7 +76,8 @@ public final class TallowCommand {
     commands.put("verify", VerifyCommand.class);
     commands.put("wait", WaitCommand.class);
     commands.put("tenant", TenantCommand.class);
-    commands.put("plan", PlanCommand.class);commands.put("agent", AgentCommand.class);
+    commands.put("plan", PlanCommand.class);
+    commands.put("agent", AgentCommand.class);
     commands.put("server", ServerCommand.class);
     // Building one command's model instead of all shortens start-up.
     if (arguments.length > 0 && commands.containsKey(arguments[0])) {

@@ -1,6 +1,13 @@
 package dev.tallow.devcluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Random;
@@ -10,13 +17,6 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
-import java.net.SocketTimeoutException;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
@@ -61,11 +61,13 @@ class LinkProxyTest {
     new Random(1).nextBytes(content);
     long startNanos = System.nanoTime();
 
-    for (Future<byte[]> echo : threads.<byte[]>invokeAll(Collections.nCopies(4, () -> echo(content)))) {
+    for (Future<byte[]> echo :
+        threads.<byte[]>invokeAll(Collections.nCopies(4, () -> echo(content)))) {
       assertThat(echo.get()).isEqualTo(content);
     }
 
-    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(990));
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(990));
     assertThat(forward.getDeliveredBytes()).isEqualTo(1_000_000);
     assertThat(backward.getDeliveredBytes()).isEqualTo(1_000_000);
   }
@@ -77,7 +79,8 @@ class LinkProxyTest {
     long startNanos = System.nanoTime();
 
     assertThat(echo(new byte[] {7})).containsExactly(7);
-    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(399));
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(399));
   }
 
   @Test
@@ -89,7 +92,8 @@ class LinkProxyTest {
       backward.configure(false, 1000, 0);
       socket.getOutputStream().write(2);
       socket.setSoTimeout(300);
-      assertThatThrownBy(() -> socket.getInputStream().read()).isInstanceOf(SocketTimeoutException.class);
+      assertThatThrownBy(() -> socket.getInputStream().read())
+          .isInstanceOf(SocketTimeoutException.class);
 
       backward.configure(true, 1000, 0);
       socket.setSoTimeout(60_000);

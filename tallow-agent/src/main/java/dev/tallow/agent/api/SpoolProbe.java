@@ -1,5 +1,6 @@
 package dev.tallow.agent.api;
 
+import dev.tallow.core.link.LinkStatus;
 import dev.tallow.core.status.SourceProbe;
 import dev.tallow.core.store.CachedValue;
 import dev.tallow.core.store.ObjectStore;
@@ -13,10 +14,12 @@ import java.util.Optional;
 /** Reads the source's health from the spool directory alone, so it works with every agent down. */
 public final class SpoolProbe implements SourceProbe {
   private final Storage storage;
+  private final InstantSource clock;
   private final CachedValue<Health> health;
 
   public SpoolProbe(Storage storage, InstantSource clock) {
     this.storage = storage;
+    this.clock = clock;
     this.health = new CachedValue<>(clock, Duration.ofMillis(500), this::loadHealth);
   }
 
@@ -31,7 +34,11 @@ public final class SpoolProbe implements SourceProbe {
   }
 
   private Health loadHealth() throws IOException {
-    return new Health(measureDirectory("capture"), null, List.of(), List.of());
+    return new Health(
+        measureDirectory("capture"),
+        LinkStatus.read(storage, clock.millis()),
+        List.of(),
+        List.of());
   }
 
   private long measureDirectory(String directory) throws IOException {

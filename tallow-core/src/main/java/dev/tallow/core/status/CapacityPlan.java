@@ -33,10 +33,12 @@ public record CapacityPlan(
     long currentCapBytes,
     @Nullable Long survivableSeconds) {
   private static final double MARGIN = 1.2;
+
   /** A cap small enough that the fraction left for quotas is at its lowest. */
   private static final CapBudget REFERENCE_BUDGET = new CapBudget(1_000_000);
 
-  public static CapacityPlan compute(List<RemoteTenant> tenants, Settings settings, Duration outage, int replication) {
+  public static CapacityPlan compute(
+      List<RemoteTenant> tenants, Settings settings, Duration outage, int replication) {
     double rawRate = 0;
     double storedRate = 0;
     double repositoryBytes = 0;
@@ -46,15 +48,19 @@ public record CapacityPlan(
         rawRate += usage.rawBytesPerSecond();
         storedRate += usage.storedBytesPerSecond();
         double retention = toSeconds(settings.get(PolicySettings.RETENTION, tenant.getId().name()));
-        double interval = toSeconds(settings.get(PolicySettings.FULL_INTERVAL, tenant.getId().name()));
+        double interval =
+            toSeconds(settings.get(PolicySettings.FULL_INTERVAL, tenant.getId().name()));
         // The start of the window needs the full before it, and the log since that full.
-        repositoryBytes += usage.fullBytes() * (Math.ceil(retention / interval) + 1) + usage.storedBytesPerSecond() * (retention + interval);
+        repositoryBytes +=
+            usage.fullBytes() * (Math.ceil(retention / interval) + 1)
+                + usage.storedBytesPerSecond() * (retention + interval);
       }
     }
     long bandwidth = settings.get(LinkSettings.BANDWIDTH);
     CapBudget current = new CapBudget(settings.get(SpoolSettings.CAP));
     double backlog = storedRate * toSeconds(outage);
-    double requiredCap = backlog * MARGIN * REFERENCE_BUDGET.capBytes() / REFERENCE_BUDGET.getQuotaBytes();
+    double requiredCap =
+        backlog * MARGIN * REFERENCE_BUDGET.capBytes() / REFERENCE_BUDGET.getQuotaBytes();
     return new CapacityPlan(
         outage.toSeconds(),
         Math.round(rawRate),

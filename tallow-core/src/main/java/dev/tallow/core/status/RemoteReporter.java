@@ -8,6 +8,7 @@ import dev.tallow.core.catalog.StandbyState;
 import dev.tallow.core.catalog.Window;
 import dev.tallow.core.config.PolicySettings;
 import dev.tallow.core.config.Settings;
+import dev.tallow.core.link.LinkStatus;
 import dev.tallow.core.model.Event;
 import dev.tallow.core.model.Gap;
 import dev.tallow.core.model.Segment;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class RemoteReporter implements SiteReader<RemoteReport> {
   private static final long USAGE_SPAN_MILLIS = 3_600_000;
 
+  private final Storage storage;
+  private final InstantSource clock;
   private final TenantReports<RemoteTenant> reports;
 
   public RemoteReporter(
@@ -35,6 +38,8 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
       Supplier<Settings> settings,
       InstantSource clock,
       Executor executor) {
+    this.storage = storage;
+    this.clock = clock;
     this.reports =
         new TenantReports<>(
             storage, clock, executor, new CatalogReporter(catalog, settings, clock));
@@ -49,7 +54,7 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
   public RemoteReport readReport(@Nullable String tenant) throws IOException, InterruptedException {
     TenantReports.Result<RemoteTenant> all = reports.collect(tenant);
     return new RemoteReport(
-        all.reports().stream().mapToLong(report -> report.logEnd().advancedAt()).max().orElse(0),
+        LinkStatus.read(storage, clock.millis()),
         all.problems(),
         all.reports().stream()
             .filter(report -> reports.matches(report.key(), tenant))

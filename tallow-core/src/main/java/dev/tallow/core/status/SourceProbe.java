@@ -1,5 +1,6 @@
 package dev.tallow.core.status;
 
+import dev.tallow.core.link.LinkStatus;
 import dev.tallow.core.model.Event;
 import java.io.IOException;
 import java.util.List;
@@ -12,11 +13,9 @@ public interface SourceProbe {
    * The state of the plugin, of capture and of the link.
    *
    * @param retainedBytes of capture batches and of the files that the plugin holds
-   * @param linkUp null outside an agent
    * @param events those that no tenant's queue holds yet
    */
-  record Health(
-      long retainedBytes, @Nullable Boolean linkUp, List<String> problems, List<Event> events) {}
+  record Health(long retainedBytes, LinkStatus link, List<String> problems, List<Event> events) {}
 
   /** How far a tenant is captured, and the RegionServer whose WAL holds it back. */
   record CaptureProgress(long time, @Nullable String blockingServer) {}

@@ -1,13 +1,13 @@
 package dev.tallow.core.status;
 
+import dev.tallow.core.link.LinkStatus;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The source site's half of the status.
  *
- * @param linkUp null if no agent made the report
+ * @param headroomBytes what the tenants' queues may grow by until the first eviction
  * @param problems faults that concern more than one tenant's state
  */
 public record SourceReport(
@@ -15,7 +15,7 @@ public record SourceReport(
     long capBytes,
     double growthBytesPerSecond,
     long headroomBytes,
-    @Nullable Boolean linkUp,
+    LinkStatus link,
     List<String> problems,
     List<SourceTenant> tenants) {
   public SourceReport withProblem(String problem) {
@@ -24,7 +24,7 @@ public record SourceReport(
         capBytes,
         growthBytesPerSecond,
         headroomBytes,
-        linkUp,
+        link,
         Stream.concat(Stream.of(problem), problems.stream()).toList(),
         tenants);
   }

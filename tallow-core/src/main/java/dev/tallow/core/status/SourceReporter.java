@@ -57,7 +57,7 @@ public final class SourceReporter implements SiteReader<SourceReport> {
         budget.capBytes(),
         all.reports().stream().mapToDouble(SourceTenant::growthBytesPerSecond).sum(),
         Math.max(0, budget.getQuotaBytes() - segmentBytes),
-        health.linkUp(),
+        health.link(),
         Stream.concat(health.problems().stream(), all.problems().stream()).toList(),
         all.reports().stream().filter(report -> reports.matches(report.key(), namespace)).toList());
   }

@@ -39,14 +39,14 @@ public record Status(
   }
 
   /** The link between the sites. */
-  public record Link(boolean up) {}
+  public record Link(boolean up, long sentBytesPerSecond) {}
 
   /**
    * One tenant.
    *
    * @param cause why the state is not healthy
    * @param nextStep what the operator can do about it
-   * @param catchUpSeconds until the backlog is shipped, at its current rate of decrease
+   * @param catchUpSeconds until the backlog is shipped, at the current rates
    */
   public record Tenant(
       String name,

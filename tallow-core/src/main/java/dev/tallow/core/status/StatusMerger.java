@@ -4,12 +4,14 @@ import dev.tallow.core.config.CaptureSettings;
 import dev.tallow.core.config.PolicySettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SpoolSettings;
+import dev.tallow.core.link.LinkStatus;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Combines the reports of the two sites, either of which may be missing. */
@@ -19,7 +21,7 @@ public final class StatusMerger {
   private StatusMerger() {}
 
   /**
-   * Builds the status.
+   * Builds the status from at least one report.
    *
    * @param requestedTenant if null, dropped and removed tenants are omitted
    * @param accessProblems why a report is missing, or was not made by a running process
@@ -32,10 +34,7 @@ public final class StatusMerger {
       Settings settings,
       long now) {
     long maxLagMillis = getMaxLagMillis(settings);
-    boolean linkUp =
-        source != null && source.linkUp() != null
-            ? source.linkUp()
-            : remote != null && now - remote.lastReceivedAt() <= maxLagMillis;
+    LinkStatus link = source != null ? source.link() : Objects.requireNonNull(remote).link();
     List<String> problems = new ArrayList<>(accessProblems);
     Map<String, SourceTenant> queues = new HashMap<>();
     Map<String, RemoteTenant> catalogs = new HashMap<>();
@@ -68,7 +67,7 @@ public final class StatusMerger {
               queue,
               catalog,
               remote != null,
-              linkUp,
+              link,
               now,
               maxLagMillis,
               settings.get(PolicySettings.TARGET, name));
@@ -82,7 +81,7 @@ public final class StatusMerger {
                 Comparator.comparingDouble(StatusMerger::getUsedTargetFraction).reversed())
             .thenComparing(Status.Tenant::name));
     boolean isBacklogged =
-        !linkUp
+        !link.up()
             || tenants.stream()
                 .anyMatch(
                     tenant ->
@@ -95,7 +94,7 @@ public final class StatusMerger {
         source != null && isBacklogged && source.growthBytesPerSecond() >= 1
             ? Math.round(source.headroomBytes() / source.growthBytesPerSecond())
             : null,
-        new Status.Link(linkUp),
+        new Status.Link(link.up(), link.sendRate()),
         source != null,
         remote != null,
         problems,

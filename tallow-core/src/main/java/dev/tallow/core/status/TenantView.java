@@ -3,6 +3,7 @@ package dev.tallow.core.status;
 import dev.tallow.core.catalog.StandbyState;
 import dev.tallow.core.catalog.Window;
 import dev.tallow.core.config.Units;
+import dev.tallow.core.link.LinkStatus;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.spool.SpoolState;
 import dev.tallow.core.status.Status.State;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +28,7 @@ record TenantView(
     @Nullable SourceTenant source,
     @Nullable RemoteTenant remote,
     boolean remoteReachable,
-    boolean linkUp,
+    LinkStatus link,
     long now,
     long maxLagMillis,
     Duration target) {
@@ -82,9 +84,9 @@ record TenantView(
         id == null ? null : id.toString(),
         overall.cause(),
         overall.nextStep(),
-        backup.state() == State.CATCHING_UP && source != null && source.growthBytesPerSecond() <= -1
-            ? Math.round(source.retainedBytes() / -source.growthBytesPerSecond())
-            : null);
+        Optional.ofNullable(link.backlogs().get(name))
+            .map(LinkStatus.Backlog::etaSeconds)
+            .orElse(null));
   }
 
   private @Nullable TenantId getId() {
@@ -127,7 +129,7 @@ record TenantView(
   }
 
   private Diagnosis diagnoseProgress() {
-    if (!linkUp) {
+    if (!link.up()) {
       return new Diagnosis(
           State.STALLED,
           "no log is crossing the link",

@@ -1,10 +1,11 @@
 package dev.tallow.core.status;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tallow.core.model.Event;
 import dev.tallow.core.model.Gap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class EventMergerTest {
   private static final Gap BREACH = new Gap(Gap.Cause.CAP_BREACH, "over the cap");
@@ -14,7 +15,8 @@ class EventMergerTest {
     List<Event> source = List.of(Event.ofGap(100, "acme", 10, 90, BREACH));
     List<Event> remote = List.of(Event.ofGap(500, "acme", 20, 95, BREACH));
 
-    assertThat(EventMerger.mergeEvents(source, remote, 10)).containsExactly(Event.ofGap(100, "acme", 10, 95, BREACH));
+    assertThat(EventMerger.mergeEvents(source, remote, 10))
+        .containsExactly(Event.ofGap(100, "acme", 10, 95, BREACH));
   }
 
   @Test
@@ -23,7 +25,9 @@ class EventMergerTest {
     Event otherTenant = Event.ofGap(200, "beta", 10, 20, BREACH);
     Event second = Event.ofGap(300, "acme", 30, 40, BREACH);
 
-    assertThat(EventMerger.mergeEvents(List.of(second, first), List.of(otherTenant), 10)).containsExactly(first, otherTenant, second);
-    assertThat(EventMerger.mergeEvents(List.of(second, first), List.of(otherTenant), 1)).containsExactly(second);
+    assertThat(EventMerger.mergeEvents(List.of(second, first), List.of(otherTenant), 10))
+        .containsExactly(first, otherTenant, second);
+    assertThat(EventMerger.mergeEvents(List.of(second, first), List.of(otherTenant), 1))
+        .containsExactly(second);
   }
 }

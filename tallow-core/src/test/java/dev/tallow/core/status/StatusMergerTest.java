@@ -1,34 +1,41 @@
 package dev.tallow.core.status;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
 import dev.tallow.core.catalog.StandbyState;
 import dev.tallow.core.catalog.Window;
 import dev.tallow.core.config.Settings;
+import dev.tallow.core.link.LinkStatus;
 import dev.tallow.core.model.Gap;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.spool.CapBudget;
 import dev.tallow.core.spool.SpoolState;
+import dev.tallow.core.status.RemoteTenant.Position;
+import dev.tallow.core.status.Status.State;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.tuple;
-
-import dev.tallow.core.status.RemoteTenant.Position;
-import dev.tallow.core.status.Status.State;
 
 class StatusMergerTest {
   private static final long NOW = 100_000_000;
   private static final long RECENT = NOW - 2_000;
   private static final long OLD = NOW - 600_000;
-  private static final Settings SETTINGS = new Settings(Map.of("log.cap", "10TB", "link.bandwidth", "800Mbps"));
-  private static final RemoteTenant.Usage USAGE = new RemoteTenant.Usage(80e6, 40e6, 1_000_000_000_000L);
+  private static final Settings SETTINGS =
+      new Settings(Map.of("log.cap", "10TB", "link.bandwidth", "800Mbps"));
+  private static final RemoteTenant.Usage USAGE =
+      new RemoteTenant.Usage(80e6, 40e6, 1_000_000_000_000L);
 
   @Test
   void onlyARecentLiveChainIsHealthyAndTheWorstTenantIsFirst() {
     Status status =
         merge(
-            newSource(true, newQueue("current", null), newQueue("behind", null), newQueue("stuck", null),
+            newSource(
+                true,
+                newQueue("current", null),
+                newQueue("behind", null),
+                newQueue("stuck", null),
                 newQueue("evicted", new Gap(Gap.Cause.CAP_BREACH, "over the cap"))),
             newCatalog("current", RECENT, RECENT, null),
             newCatalog("behind", OLD, RECENT, null),
@@ -44,7 +51,8 @@ class StatusMergerTest {
 
   @Test
   void outageStallsTenantsAtOnceAndShowsTheTimeUntilTheCap() {
-    Status status = merge(newSource(false, newQueue("acme", null)), newCatalog("acme", RECENT, RECENT, null));
+    Status status =
+        merge(newSource(false, newQueue("acme", null)), newCatalog("acme", RECENT, RECENT, null));
 
     assertThat(status.tenants().get(0).state()).isEqualTo(State.STALLED);
     assertThat(status.secondsUntilCap()).isEqualTo(50);
@@ -52,17 +60,26 @@ class StatusMergerTest {
 
   @Test
   void stalledStandbyIsNotHealthy() {
-    RemoteTenant.Standby standby = new RemoteTenant.Standby(StandbyState.Phase.FOLLOWING, new Position(OLD, OLD), 7);
-    Status.Tenant tenant = merge(newSource(true, newQueue("acme", null)), newCatalog("acme", RECENT, RECENT, standby)).tenants().get(0);
+    RemoteTenant.Standby standby =
+        new RemoteTenant.Standby(StandbyState.Phase.FOLLOWING, new Position(OLD, OLD), 7, null);
+    Status.Tenant tenant =
+        merge(newSource(true, newQueue("acme", null)), newCatalog("acme", RECENT, RECENT, standby))
+            .tenants()
+            .get(0);
 
     assertThat(tenant.state()).isEqualTo(State.STALLED);
-    assertThat(tenant.consumers()).extracting(Status.Consumer::state).containsExactly(State.HEALTHY, State.STALLED);
+    assertThat(tenant.consumers())
+        .extracting(Status.Consumer::state)
+        .containsExactly(State.HEALTHY, State.STALLED);
   }
 
   @Test
   void valuesOfAnUnreachableSiteAreNull() {
     Status.Tenant fromSource =
-        StatusMerger.mergeReports(newSource(true, newQueue("acme", null)), null, null, List.of(), SETTINGS, NOW).tenants().get(0);
+        StatusMerger.mergeReports(
+                newSource(true, newQueue("acme", null)), null, null, List.of(), SETTINGS, NOW)
+            .tenants()
+            .get(0);
     Status fromRemote = merge(null, newCatalog("acme", OLD, OLD, null));
 
     assertThat(fromSource.restorableTo()).isNull();
@@ -75,8 +92,20 @@ class StatusMergerTest {
   @Test
   void namespaceCreatedAgainDoesNotInheritTheOldRecoveryPoint() {
     SourceTenant queue =
-        new SourceTenant("acme", NOW, 0, new TenantId("acme", RECENT), SpoolState.Mode.ACTIVE, null, RECENT, null, RECENT, 0, 0);
-    Status.Tenant tenant = merge(newSource(true, queue), newCatalog("acme", RECENT, RECENT, null)).tenants().get(0);
+        new SourceTenant(
+            "acme",
+            NOW,
+            0,
+            new TenantId("acme", RECENT),
+            SpoolState.Mode.ACTIVE,
+            null,
+            RECENT,
+            null,
+            RECENT,
+            0,
+            0);
+    Status.Tenant tenant =
+        merge(newSource(true, queue), newCatalog("acme", RECENT, RECENT, null)).tenants().get(0);
 
     assertThat(tenant.state()).isEqualTo(State.BASELINING);
     assertThat(tenant.restorableTo()).isNull();
@@ -84,28 +113,58 @@ class StatusMergerTest {
 
   @Test
   void plannedCapHoldsTheBacklogOfTheOutage() {
-    CapacityPlan plan = CapacityPlan.compute(List.of(newCatalog("acme", RECENT, RECENT, null)), SETTINGS, Duration.ofHours(36), 3);
+    CapacityPlan plan =
+        CapacityPlan.compute(
+            List.of(newCatalog("acme", RECENT, RECENT, null)), SETTINGS, Duration.ofHours(36), 3);
 
     assertThat(plan.backlogBytes()).isEqualTo(40_000_000L * 36 * 3600);
-    assertThat(new CapBudget(plan.requiredCapBytes()).getQuotaBytes()).isGreaterThan(plan.backlogBytes());
+    assertThat(new CapBudget(plan.requiredCapBytes()).getQuotaBytes())
+        .isGreaterThan(plan.backlogBytes());
     assertThat(plan.catchUpSeconds()).isEqualTo(24 * 3600);
     assertThat(plan.repositoryBytes()).isEqualTo(6 * USAGE.fullBytes() + 40_000_000L * 37 * 86_400);
   }
 
   private static Status merge(SourceReport source, RemoteTenant... catalogs) {
-    RemoteReport remote = new RemoteReport(catalogs[0].logEnd().advancedAt(), List.of(), List.of(catalogs));
+    RemoteReport remote = new RemoteReport(newLink(source != null), List.of(), List.of(catalogs));
     return StatusMerger.mergeReports(source, remote, null, List.of(), SETTINGS, NOW);
   }
 
   private static SourceReport newSource(boolean linkUp, SourceTenant... queues) {
-    return new SourceReport(100, 1000, 10, 500, linkUp, List.of(), List.of(queues));
+    return new SourceReport(100, 1000, 10, 500, newLink(linkUp), List.of(), List.of(queues));
+  }
+
+  private static LinkStatus newLink(boolean up) {
+    return new LinkStatus(up, 0, 0, Map.of(), Map.of());
   }
 
   private static SourceTenant newQueue(String name, Gap loss) {
-    return new SourceTenant(name, NOW, 0, new TenantId(name, 1), SpoolState.Mode.ACTIVE, loss, RECENT, null, OLD, 100, 10);
+    return new SourceTenant(
+        name,
+        NOW,
+        0,
+        new TenantId(name, 1),
+        SpoolState.Mode.ACTIVE,
+        loss,
+        RECENT,
+        null,
+        OLD,
+        100,
+        10);
   }
 
-  private static RemoteTenant newCatalog(String name, long logEnd, long advancedAt, RemoteTenant.Standby standby) {
-    return new RemoteTenant(name + "@1", NOW, 0, false, false, new Window(1, logEnd), true, null, new Position(logEnd, advancedAt), standby, USAGE);
+  private static RemoteTenant newCatalog(
+      String name, long logEnd, long advancedAt, RemoteTenant.Standby standby) {
+    return new RemoteTenant(
+        name + "@1",
+        NOW,
+        0,
+        false,
+        false,
+        new Window(1, logEnd),
+        true,
+        null,
+        new Position(logEnd, advancedAt),
+        standby,
+        USAGE);
   }
 }

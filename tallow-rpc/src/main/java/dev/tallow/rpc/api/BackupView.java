@@ -1,8 +1,8 @@
 package dev.tallow.rpc.api;
-import dev.tallow.core.full.FullProgress;
 
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.config.ConfigException;
+import dev.tallow.core.full.FullProgress;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.status.Times;
 import java.time.Instant;
@@ -20,9 +20,16 @@ public record BackupView(
     long storedBytes,
     long linkBytes,
     String tenant,
-    String anchor, boolean resend, @Nullable Progress progress) {
-/** How far a running full is. Sizes are those of the source's store files. */
-public record Progress(FullProgress.Phase phase, @Nullable Long totalBytes, long doneBytes, long bytesPerSecond, @Nullable Long etaSeconds) {}
+    String anchor,
+    boolean resend,
+    @Nullable Progress progress) {
+  /** How far a running full is. Sizes are those of the source's store files. */
+  public record Progress(
+      FullProgress.Phase phase,
+      @Nullable Long totalBytes,
+      long doneBytes,
+      long bytesPerSecond,
+      @Nullable Long etaSeconds) {}
 
   /** The kinds of backup. */
   public enum Type {
@@ -41,10 +48,10 @@ public record Progress(FullProgress.Phase phase, @Nullable Long totalBytes, long
   }
 
   public static BackupView of(TenantId tenant, Backup backup) {
-return of(tenant, backup, null);
-}
+    return of(tenant, backup, null);
+  }
 
-public static BackupView of(TenantId tenant, Backup backup, @Nullable FullProgress progress) {
+  public static BackupView of(TenantId tenant, Backup backup, @Nullable FullProgress progress) {
     return new BackupView(
         backup.id(),
         backup.isFull() ? Type.FULL : Type.INCREMENTAL,
@@ -59,6 +66,14 @@ public static BackupView of(TenantId tenant, Backup backup, @Nullable FullProgre
         progress == null ? backup.linkBytes() : Math.max(backup.linkBytes(), progress.linkBytes()),
         tenant.name(),
         backup.anchor(),
-        backup.full() != null && backup.full().resend(), progress == null ? null : new Progress(progress.phase(), progress.totalBytes(), progress.doneBytes(), progress.bytesPerSecond(), progress.etaSeconds()));
+        backup.full() != null && backup.full().resend(),
+        progress == null
+            ? null
+            : new Progress(
+                progress.phase(),
+                progress.totalBytes(),
+                progress.doneBytes(),
+                progress.bytesPerSecond(),
+                progress.etaSeconds()));
   }
 }

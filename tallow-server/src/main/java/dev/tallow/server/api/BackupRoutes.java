@@ -1,6 +1,4 @@
 package dev.tallow.server.api;
-import java.util.ArrayList;
-import dev.tallow.core.full.FullProgressReader;
 
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.CatalogState;
@@ -8,6 +6,7 @@ import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.catalog.Verifier;
 import dev.tallow.core.config.Units;
+import dev.tallow.core.full.FullProgressReader;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.status.Times;
@@ -22,10 +21,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Starts, lists, cancels, expires and verifies backups. */
-record BackupRoutes(Repository repository, Storage storage, FullProgressReader fulls, InstantSource clock) {
+record BackupRoutes(
+    Repository repository, Storage storage, FullProgressReader fulls, InstantSource clock) {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
   private static final long POLL_MILLIS = 100;
 
@@ -42,12 +43,17 @@ record BackupRoutes(Repository repository, Storage storage, FullProgressReader f
   private List<BackupView> listBackups(ApiRequest request) throws IOException {
     TenantId tenant = getTenant(request);
     List<BackupView> views = new ArrayList<>();
-for (Backup backup : repository.open(tenant).refresh().backups()) { views.add(describeBackup(tenant, backup)); }
-return views;
-}
+    for (Backup backup : repository.open(tenant).refresh().backups()) {
+      views.add(describeBackup(tenant, backup));
+    }
+    return views;
+  }
 
-private BackupView describeBackup(TenantId tenant, Backup backup) throws IOException {
-return BackupView.of(tenant, backup, backup.state() == Backup.State.RUNNING ? fulls.getProgress().get(backup.id()) : null);
+  private BackupView describeBackup(TenantId tenant, Backup backup) throws IOException {
+    return BackupView.of(
+        tenant,
+        backup,
+        backup.state() == Backup.State.RUNNING ? fulls.getProgress().get(backup.id()) : null);
   }
 
   private BackupView startBackup(ApiRequest request) throws IOException, InterruptedException {
@@ -93,7 +99,9 @@ return BackupView.of(tenant, backup, backup.state() == Backup.State.RUNNING ? fu
   private BackupView getBackup(ApiRequest request) throws IOException {
     String id = request.getParameter("id");
     TenantId tenant = getTenantOfBackup(id);
-    return describeBackup(tenant, repository.open(tenant).getState().findBackup(id).orElseThrow(() -> newUnknownBackup(id)));
+    return describeBackup(
+        tenant,
+        repository.open(tenant).getState().findBackup(id).orElseThrow(() -> newUnknownBackup(id)));
   }
 
   private BackupView cancelBackup(ApiRequest request) throws IOException {

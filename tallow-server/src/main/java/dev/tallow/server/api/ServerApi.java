@@ -1,9 +1,9 @@
 package dev.tallow.server.api;
-import dev.tallow.core.full.FullProgressReader;
 
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.config.ApiSettings;
 import dev.tallow.core.config.Settings;
+import dev.tallow.core.full.FullProgressReader;
 import dev.tallow.core.status.RemoteReporter;
 import dev.tallow.rpc.api.ApiServer;
 import dev.tallow.rpc.api.HttpSiteReader;
@@ -47,7 +47,13 @@ public final class ServerApi {
                     new StatusReader(
                         HttpSiteReader.ofSource(settings.get()), reporter, settings.get())));
     routes.addAll(new RestoreRoutes(restores).listRoutes());
-    routes.addAll(new BackupRoutes(repository, context.storage(), new FullProgressReader(context.storage(), repository, context.clock()), context.clock()).listRoutes());
+    routes.addAll(
+        new BackupRoutes(
+                repository,
+                context.storage(),
+                new FullProgressReader(context.storage(), repository, context.clock()),
+                context.clock())
+            .listRoutes());
     return new ApiServer(settings.get().get(ApiSettings.LISTEN), routes, context.tasks());
   }
 }

@@ -1,5 +1,7 @@
 package dev.tallow.tests.operator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.model.Segment;
@@ -22,7 +24,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RemoteReporterTest {
   private static final int TENANT_COUNT = 100;
@@ -48,7 +49,9 @@ class RemoteReporterTest {
 
   @Test
   void listUsesPublishedReportsUntilTheyAreOutdatedAndOneTenantIsAlwaysRead() throws Exception {
-    new Repository(openStorage(), clock).open(new TenantId("t0", 1)).appendSegments(List.of(Segment.ofIdle(10, 20)), 0);
+    new Repository(openStorage(), clock)
+        .open(new TenantId("t0", 1))
+        .appendSegments(List.of(Segment.ofIdle(10, 20)), 0);
     // The clock goes back so that the reports are valid however slowly this test runs.
     offsetMillis.set(-3_600_000);
 
@@ -75,12 +78,15 @@ class RemoteReporterTest {
   }
 
   private List<Long> listLogEnds(String tenant) throws Exception {
-    return newReporter().readReport(tenant).tenants().stream().map(report -> report.logEnd().time()).toList();
+    return newReporter().readReport(tenant).tenants().stream()
+        .map(report -> report.logEnd().time())
+        .toList();
   }
 
   private RemoteReporter newReporter() throws IOException {
     Storage storage = openStorage();
-    return new RemoteReporter(storage, new Repository(storage, clock), () -> SETTINGS, clock, Runnable::run);
+    return new RemoteReporter(
+        storage, new Repository(storage, clock), () -> SETTINGS, clock, Runnable::run);
   }
 
   private Storage openStorage() throws IOException {
