@@ -17,71 +17,42 @@ final class BlockDecoder {
   private static final int MIN_CELL_BYTES = 20;
 
   private final ByteInput block;
-  private final boolean relativeCommitTimes;
   private final ByteInput flags;
-  private final ByteInput rows;
-  private final ByteInput timestamps;
-  private final ByteInput commitTimes;
-  private final ByteInput sequenceIds;
+  private final ByteInput rowLengths;
+  private final ByteInput rowSuffixes;
   private final ByteInput tags;
-  private final ByteInput values;
   private final List<Column> columns = new ArrayList<>();
   private final int[] columnIds;
-
-  /** Offsets into {@link #values}, grouped by column, with one more for the end. */
-  private final int[] valueOffsets;
-
-  private int remainingStreamBytes;
+  private final Positions.Reader positions;
+  private final BlockValues.Source[] values;
   private int cellIndex;
   private byte[] row;
-  private long timestamp;
-  private long storedCommitTime;
-  private long sequenceId;
 
-  private static final class Column {
-    final byte[] family;
-    final byte[] qualifier;
-    int cellCount;
-    int nextValueIndex;
+  private record Column(byte[] family, byte[] qualifier) {}
 
-    Column(byte[] family, byte[] qualifier) {
-      this.family = family;
-      this.qualifier = qualifier;
-    }
-  }
-
-  /**
-   * Decodes {@code block}, whose checksum is verified, within the size that {@code entry} declares.
-   */
+  /** Decodes {@code block}, whose checksum is verified, within the size that {@code entry} declares. */
   BlockDecoder(ByteInput block, RunFormat.Block entry) throws CorruptObjectException {
     this.block = block;
     int rawBytes = (int) entry.rawBytes();
-    // A cell's integers take at most 60 bytes, and it has at least MIN_CELL_BYTES raw bytes.
-    remainingStreamBytes = 3 * rawBytes;
+    StreamSet.Reader streams = new StreamSet.Reader(block, getMaxEncodedBytes(rawBytes));
     row = entry.firstRow();
-    relativeCommitTimes = block.readBounded("block flags", BlockEncoder.RELATIVE_COMMIT_TIMES) != 0;
-    flags = StreamCodec.read(block, rawBytes / MIN_CELL_BYTES);
-    columnIds = new int[flags.getRemaining()];
-    valueOffsets = new int[columnIds.length + 1];
-    rows = readStream();
-    readColumnNames(readStream(), rawBytes);
-    readColumnIds(readStream());
-    timestamps = readStream();
-    commitTimes = readStream();
-    sequenceIds = readStream();
-    tags = readStream();
-    ByteInput valueLengths = readStream();
-    values = readStream();
-    for (int index = 0; index < columnIds.length; index++) {
-      valueOffsets[index] = values.skip(valueLengths.readBounded("value length", rawBytes));
+    flags = streams.readStream();
+    if (flags.getRemaining() > rawBytes / MIN_CELL_BYTES) {
+      throw block.newError("a block of " + rawBytes + " raw bytes has " + flags.getRemaining() + " cells");
     }
-    valueOffsets[columnIds.length] = values.getPosition();
+    columnIds = new int[flags.getRemaining()];
+    rowLengths = streams.readStream();
+    rowSuffixes = streams.readStream();
+    readColumnNames(streams.readStream(), rawBytes);
+    int[] cellCounts = readColumnIds(streams.readStream());
+    tags = streams.readStream();
+    positions = new Positions.Reader(block, streams, columnIds.length);
+    values = BlockValues.read(streams, cellCounts, rawBytes);
   }
 
-  private ByteInput readStream() throws CorruptObjectException {
-    ByteInput stream = StreamCodec.read(block, remainingStreamBytes);
-    remainingStreamBytes -= stream.getRemaining();
-    return stream;
+  /** A cell's integers take under 80 bytes, and it has at least {@link #MIN_CELL_BYTES} raw bytes. */
+  static int getMaxEncodedBytes(int rawBytes) {
+    return 4 * rawBytes + 256;
   }
 
   private void readColumnNames(ByteInput names, int rawBytes) throws CorruptObjectException {
@@ -99,22 +70,22 @@ final class BlockDecoder {
     }
   }
 
-  private void readColumnIds(ByteInput deltas) throws CorruptObjectException {
+  /** Returns the number of cells in each column. */
+  private int[] readColumnIds(ByteInput jumps) throws CorruptObjectException {
+    int[] cellCounts = new int[columns.size()];
+    ByteInput allFlags = flags.duplicate();
     long id = -1;
     for (int index = 0; index < columnIds.length; index++) {
-      boolean newRow = (flags.getBuffer()[flags.getPosition() + index] & BlockEncoder.NEW_ROW) != 0;
-      id = (newRow ? -1 : id) + deltas.readSigned();
+      int cellFlags = allFlags.readByte();
+      id = (cellFlags & BlockEncoder.NEW_ROW) != 0 ? 0 : id + 1;
+      id += (cellFlags & BlockEncoder.COLUMN_JUMP) != 0 ? jumps.readSigned() : 0;
       if (id < 0 || id >= columns.size()) {
         throw block.newError("column id " + id + " is not below " + columns.size());
       }
       columnIds[index] = (int) id;
-      columns.get((int) id).cellCount++;
+      cellCounts[(int) id]++;
     }
-    int valueIndex = 0;
-    for (Column column : columns) {
-      column.nextValueIndex = valueIndex;
-      valueIndex += column.cellCount;
-    }
+    return cellCounts;
   }
 
   /** Returns the next cell whose row is at least {@code startRow}, or null at the block's end. */
@@ -126,29 +97,17 @@ final class BlockDecoder {
         throw block.newError("cell type " + type + " is unknown");
       }
       if ((cellFlags & BlockEncoder.NEW_ROW) != 0) {
-        row = rows.readPrefixCoded(row, ColumnarRunFormat.MAX_ROW_LENGTH);
+        row = rowLengths.readPrefixCoded(row, ColumnarRunFormat.MAX_ROW_LENGTH, rowSuffixes);
       }
-      byte[] cellTags =
-          (cellFlags & BlockEncoder.HAS_TAGS) == 0
-              ? Cell.EMPTY
-              : tags.readBytes(tags.readBounded("tags length", Integer.MAX_VALUE));
-      timestamp += timestamps.readSigned();
-      storedCommitTime += commitTimes.readSigned();
-      sequenceId += sequenceIds.readSigned();
-      Column column = columns.get(columnIds[cellIndex++]);
-      int valueIndex = column.nextValueIndex++;
+      if ((cellFlags & BlockEncoder.NEW_POSITION) != 0) {
+        positions.advance();
+      }
+      byte[] cellTags = (cellFlags & BlockEncoder.HAS_TAGS) == 0 ? Cell.EMPTY : tags.readBytes(tags.readBounded("tags length", Integer.MAX_VALUE));
+      int columnId = columnIds[cellIndex++];
+      byte[] value = values[columnId].read();
       if (startRow.length == 0 || Arrays.compareUnsigned(row, startRow) >= 0) {
-        return new Cell(
-            row,
-            column.family,
-            column.qualifier,
-            timestamp,
-            TYPES[type],
-            Arrays.copyOfRange(
-                values.getBuffer(), valueOffsets[valueIndex], valueOffsets[valueIndex + 1]),
-            cellTags,
-            storedCommitTime + (relativeCommitTimes ? timestamp : 0),
-            sequenceId);
+        Column column = columns.get(columnId);
+        return new Cell(row, column.family(), column.qualifier(), positions.getTimestamp(), TYPES[type], value, cellTags, positions.getCommitTime(), positions.getSequenceId());
       }
     }
     return null;

@@ -3,7 +3,7 @@ package dev.tallow.storage.format;
 import dev.tallow.core.model.Cell;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -12,116 +12,81 @@ final class BlockEncoder {
   static final int TYPE_MASK = 0x07;
   static final int NEW_ROW = 0x08;
   static final int HAS_TAGS = 0x10;
+  static final int NEW_POSITION = 0x20;
 
-  /** Block flag: commit times are stored relative to the cell's timestamp. */
-  static final int RELATIVE_COMMIT_TIMES = 1;
+  /** The cell's column does not have the id after the previous cell's in the row. */
+  static final int COLUMN_JUMP = 0x40;
 
-  private static final long MAX_RELATIVE_COMMIT_TIME_MS = 60_000;
+  /** Up to this zstd level the caller wants speed, and values are not analyzed. */
+  private static final int MAX_UNTYPED_LEVEL = 1;
 
-  private final List<Cell> cells;
-  private final ByteOutput flags = new ByteOutput();
-  private final ByteOutput rows = new ByteOutput();
-  private final ByteOutput columnNames = new ByteOutput();
-  private final ByteOutput columnIds = new ByteOutput();
-  private final ByteOutput timestamps = new ByteOutput();
-  private final ByteOutput commitTimes = new ByteOutput();
-  private final ByteOutput sequenceIds = new ByteOutput();
-  private final ByteOutput tags = new ByteOutput();
-  private final Map<ColumnKey, Column> columns = new LinkedHashMap<>();
-  private ColumnKey lastColumnKey = new ColumnKey(Cell.EMPTY, Cell.EMPTY);
-  private int valueBytes;
+  private final StreamSet.Writer streams = new StreamSet.Writer();
+  private final ByteOutput flags = streams.addStream();
+  private final ByteOutput rowLengths = streams.addStream();
+  private final ByteOutput rowSuffixes = streams.addStream();
+  private final ByteOutput columnNames = streams.addStream();
+  private final ByteOutput columnJumps = streams.addStream();
+  private final ByteOutput tags = streams.addStream();
+  private final Map<ColumnKey, Integer> columnIdsByKey = new HashMap<>();
+  private final List<ColumnKey> columnKeys = new ArrayList<>();
 
-  private BlockEncoder(List<Cell> cells) {
-    this.cells = cells;
-  }
+  private BlockEncoder() {}
 
   /** Encodes a non-empty list. The first row is not stored: the run's index has it. */
   static byte[] encode(List<Cell> cells, int zstdLevel) {
-    return new BlockEncoder(cells).encodeStreams(zstdLevel);
+    return new BlockEncoder().encodeStreams(cells, zstdLevel);
   }
 
-  private byte[] encodeStreams(int zstdLevel) {
-    Cell first = cells.get(0);
-    boolean relative =
-        Math.abs(first.commitTime() - first.timestamp()) < MAX_RELATIVE_COMMIT_TIME_MS;
-    splitKeys();
-    splitTimes(relative);
-    ByteOutput valueLengths = new ByteOutput();
-    ByteOutput values = new ByteOutput(valueBytes);
-    for (Column column : columns.values()) {
-      for (byte[] value : column.values()) {
-        valueLengths.writeUnsigned(value.length);
-        values.writeBytes(value);
-      }
-    }
-    ByteOutput block = new ByteOutput();
-    block.writeByte(relative ? RELATIVE_COMMIT_TIMES : 0);
-    for (ByteOutput stream :
-        List.of(
-            flags,
-            rows,
-            columnNames,
-            columnIds,
-            timestamps,
-            commitTimes,
-            sequenceIds,
-            tags,
-            valueLengths,
-            values)) {
-      StreamCodec.write(block, stream.toArray(), zstdLevel);
-    }
-    return Crc.seal(block);
-  }
-
-  private void splitKeys() {
-    byte[] row = cells.get(0).row();
-    int previousColumnId = -1;
-    for (Cell cell : cells) {
+  private byte[] encodeStreams(List<Cell> cells, int zstdLevel) {
+    int[] columnIds = new int[cells.size()];
+    List<Cell> positionedCells = new ArrayList<>();
+    Cell previous = cells.get(0);
+    int expectedColumnId = 0;
+    for (int index = 0; index < columnIds.length; index++) {
+      Cell cell = cells.get(index);
       int cellFlags = cell.type().ordinal();
-      if (!Arrays.equals(row, cell.row())) {
+      if (!Arrays.equals(previous.row(), cell.row())) {
         cellFlags |= NEW_ROW;
-        rows.writePrefixCoded(row, cell.row());
-        row = cell.row();
-        previousColumnId = -1;
+        rowLengths.writePrefixCoded(previous.row(), cell.row(), rowSuffixes);
+        expectedColumnId = 0;
       }
       if (cell.tags().length > 0) {
         cellFlags |= HAS_TAGS;
         tags.writeUnsigned(cell.tags().length);
         tags.writeBytes(cell.tags());
       }
+      if (index == 0 || !Positions.isShared(previous, cell)) {
+        cellFlags |= NEW_POSITION;
+        positionedCells.add(cell);
+      }
+      columnIds[index] = findColumnId(cell, expectedColumnId);
+      if (columnIds[index] != expectedColumnId) {
+        cellFlags |= COLUMN_JUMP;
+        columnJumps.writeSigned(columnIds[index] - expectedColumnId);
+      }
       flags.writeByte(cellFlags);
-      Column column =
-          columns.computeIfAbsent(new ColumnKey(cell.family(), cell.qualifier()), this::addColumn);
-      columnIds.writeSigned(column.id() - previousColumnId);
-      previousColumnId = column.id();
-      column.values().add(cell.value());
-      valueBytes += cell.value().length;
+      expectedColumnId = columnIds[index] + 1;
+      previous = cell;
     }
+    Positions.write(positionedCells, streams);
+    BlockValues.write(cells, columnIds, columnKeys.size(), zstdLevel > MAX_UNTYPED_LEVEL, streams);
+    ByteOutput block = new ByteOutput();
+    streams.writeTo(block, zstdLevel);
+    return Crc.seal(block);
   }
 
-  private Column addColumn(ColumnKey key) {
-    columnNames.writePrefixCoded(lastColumnKey.family(), key.family());
-    columnNames.writePrefixCoded(lastColumnKey.qualifier(), key.qualifier());
-    lastColumnKey = key;
-    return new Column(columns.size(), new ArrayList<>());
+  private int findColumnId(Cell cell, int expectedId) {
+    ColumnKey key = new ColumnKey(cell.family(), cell.qualifier());
+    return expectedId < columnKeys.size() && columnKeys.get(expectedId).equals(key) ? expectedId : columnIdsByKey.computeIfAbsent(key, this::addColumn);
   }
 
-  private void splitTimes(boolean relative) {
-    long timestamp = 0;
-    long commitTime = 0;
-    long sequenceId = 0;
-    for (Cell cell : cells) {
-      long storedCommitTime = cell.commitTime() - (relative ? cell.timestamp() : 0);
-      timestamps.writeSigned(cell.timestamp() - timestamp);
-      commitTimes.writeSigned(storedCommitTime - commitTime);
-      sequenceIds.writeSigned(cell.sequenceId() - sequenceId);
-      timestamp = cell.timestamp();
-      commitTime = storedCommitTime;
-      sequenceId = cell.sequenceId();
-    }
+  private int addColumn(ColumnKey key) {
+    ColumnKey last = columnKeys.isEmpty() ? new ColumnKey(Cell.EMPTY, Cell.EMPTY) : columnKeys.get(columnKeys.size() - 1);
+    columnNames.writePrefixCoded(last.family(), key.family());
+    columnNames.writePrefixCoded(last.qualifier(), key.qualifier());
+    columnKeys.add(key);
+    return columnKeys.size() - 1;
   }
-
-  private record Column(int id, List<byte[]> values) {}
 
   private record ColumnKey(byte[] family, byte[] qualifier) implements Comparable<ColumnKey> {
     @Override

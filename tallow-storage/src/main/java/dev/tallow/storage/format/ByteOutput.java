@@ -17,7 +17,12 @@ public final class ByteOutput {
     buffer = new byte[capacity];
   }
 
-  public int getSize() {
+  /** Returns the array whose first {@link #getSize} bytes are the content. */
+byte[] getBuffer() { return buffer; }
+
+void clear() { size = 0; }
+
+public int getSize() {
     return size;
   }
 
@@ -62,16 +67,20 @@ public final class ByteOutput {
 
   /** Writes a zigzag-coded integer. */
   public void writeSigned(long value) {
-    writeUnsigned((value << 1) ^ (value >> 63));
-  }
+    writeUnsigned(encodeZigzag(value)); }
+
+static long encodeZigzag(long value) { return (value << 1) ^ (value >> 63); }
 
   /** Writes the length of the prefix shared with {@code previous}, then the remaining bytes. */
-  public void writePrefixCoded(byte[] previous, byte[] bytes) {
+  public void writePrefixCoded(byte[] previous, byte[] bytes) { writePrefixCoded(previous, bytes, this); }
+
+/** Writes the lengths here, and the remaining bytes to {@code suffixes}. */
+void writePrefixCoded(byte[] previous, byte[] bytes, ByteOutput suffixes) {
     int mismatch = Arrays.mismatch(previous, bytes);
     int sharedLength = mismatch < 0 ? bytes.length : mismatch;
     writeUnsigned(sharedLength);
     writeUnsigned(bytes.length - sharedLength);
-    writeBytes(bytes, sharedLength, bytes.length - sharedLength);
+    suffixes.writeBytes(bytes, sharedLength, bytes.length - sharedLength);
   }
 
   /** Returns the content, which may share memory with this buffer. */
@@ -79,7 +88,8 @@ public final class ByteOutput {
     return size == buffer.length ? buffer : Arrays.copyOf(buffer, size);
   }
 
-  private void reserve(int length) {
+  /** Makes room for {@code length} more bytes. */
+void reserve(int length) {
     if (length > buffer.length - size) {
       buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, length), buffer.length * 2));
     }

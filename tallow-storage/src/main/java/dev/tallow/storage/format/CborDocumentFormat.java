@@ -62,7 +62,9 @@ public final class CborDocumentFormat implements DocumentFormat {
     }
     ByteOutput output = new ByteOutput();
     output.writeBytes(HEADER);
-    StreamCodec.write(output, body, ZSTD_LEVEL);
+    ByteOutput stream = new ByteOutput(body.length);
+stream.writeBytes(body);
+StreamCodec.write(output, stream, ZSTD_LEVEL);
     return Crc.seal(output);
   }
 

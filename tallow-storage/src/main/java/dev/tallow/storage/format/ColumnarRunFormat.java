@@ -28,8 +28,8 @@ public final class ColumnarRunFormat implements RunFormat {
   public Writer newWriter(Effort effort) {
     return switch (effort) {
       case FAST -> new RunWriter(1, 256 << 10);
-      case LINK -> new RunWriter(9, 1 << 20);
-      case MAXIMUM -> new RunWriter(15, 2 << 20);
+      case LINK -> new RunWriter(6, 2 << 20);
+      case MAXIMUM -> new RunWriter(9, 4 << 20);
     };
   }
 

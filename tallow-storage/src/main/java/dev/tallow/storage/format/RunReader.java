@@ -60,7 +60,7 @@ final class RunReader implements RunFormat.Reader {
       byte[] firstRow = index.readPrefixCoded(lastRow, ColumnarRunFormat.MAX_ROW_LENGTH);
       lastRow = index.readPrefixCoded(firstRow, ColumnarRunFormat.MAX_ROW_LENGTH);
       int rawBytes = index.readBounded("block raw size", ColumnarRunFormat.MAX_BLOCK_RAW_BYTES);
-      offset += index.readBounded("block length", 3 * rawBytes + 64);
+      offset += index.readBounded("block length", BlockDecoder.getMaxEncodedBytes(rawBytes));
       keyBytes += 64 + table.length + firstRow.length + lastRow.length;
       if (keyBytes > ColumnarRunFormat.MAX_INDEX_BYTES) {
         throw index.newError("the index exceeds " + ColumnarRunFormat.MAX_INDEX_BYTES + " bytes");

@@ -94,7 +94,7 @@ final class RunWriter implements RunFormat.Writer {
     flushBlock();
     ByteOutput footer = new ByteOutput();
     footer.writeBytes(ColumnarRunFormat.HEADER);
-    StreamCodec.write(footer, index.toArray(), zstdLevel);
+    StreamCodec.write(footer, index, zstdLevel);
     byte[] sealedFooter = Crc.seal(footer);
     content.writeBytes(sealedFooter);
     content.writeFixedInt(sealedFooter.length);

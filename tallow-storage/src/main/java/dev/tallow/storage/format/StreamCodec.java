@@ -1,8 +1,12 @@
 package dev.tallow.storage.format;
+import java.util.concurrent.ConcurrentLinkedDeque;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
 import dev.tallow.core.store.CorruptObjectException;
+import java.util.Deque;
+import java.util.function.Supplier;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
 
 /** Frames one byte stream with its length and codec id, compressed if that makes it smaller. */
 final class StreamCodec {
@@ -11,36 +15,83 @@ final class StreamCodec {
   private static final int CODEC_BITS = 3;
 
   /** Below this length, a zstd frame's own header outweighs the saving. */
-  private static final int MIN_COMPRESSED_LENGTH = 32;
+  private static final int MIN_COMPRESSED_LENGTH = 24;
+
+  /** A longer stream is probed for repetition before a slow level runs on it. */
+  private static final int PROBE_BYTES = 16 << 10;
+
+  private static final int PROBE_LEVEL = 3;
+
+  /** Longer than the matches that random hex or Base64 text has by chance. */
+  private static final int LONG_MATCH_LENGTH = 7;
+
+  /** Contexts hold native memory and take longer to create than a small stream takes to encode. */
+  private static final Pool<ZstdCompressCtx> COMPRESSORS = new Pool<>(() -> new ZstdCompressCtx().setMagicless(true).setContentSize(false));
+
+  private static final Pool<ZstdDecompressCtx> DECOMPRESSORS = new Pool<>(() -> new ZstdDecompressCtx().setMagicless(true));
 
   private StreamCodec() {}
 
-  static void write(ByteOutput output, byte[] stream, int zstdLevel) {
-    if (stream.length >= MIN_COMPRESSED_LENGTH) {
-      byte[] compressed = Zstd.compress(stream, zstdLevel);
-      if (compressed.length + 3 < stream.length) {
-        output.writeUnsigned((long) stream.length << CODEC_BITS | ZSTD);
-        output.writeUnsigned(compressed.length);
-        output.writeBytes(compressed);
+  static void write(ByteOutput output, ByteOutput stream, int zstdLevel) {
+    int length = stream.getSize();
+    if (length >= MIN_COMPRESSED_LENGTH) {
+      byte[] compressed = new byte[length + (length >> 7) + 128];
+      int compressedLength = compress(stream.getBuffer(), length, zstdLevel, compressed);
+      if (compressedLength + 3 < length) {
+        output.writeUnsigned((long) length << CODEC_BITS | ZSTD);
+        output.writeUnsigned(compressedLength);
+        output.writeBytes(compressed, 0, compressedLength);
         return;
       }
     }
-    output.writeUnsigned((long) stream.length << CODEC_BITS | STORED);
-    output.writeBytes(stream);
+    output.writeUnsigned((long) length << CODEC_BITS | STORED);
+    output.writeBytes(stream.getBuffer(), 0, length);
+  }
+
+  /**
+   * Where matches save nothing over coding single bytes, as in hashes and random text, a search for
+   * them costs time and the chance matches cost bytes.
+   */
+  private static int compress(byte[] stream, int length, int level, byte[] target) {
+    ZstdCompressCtx context = COMPRESSORS.take();
+    try {
+      boolean repetitive = true;
+      if (level > PROBE_LEVEL && length >= 2 * PROBE_BYTES) {
+        int offset = (length - PROBE_BYTES) / 2;
+        int probedLength = context.setLevel(PROBE_LEVEL).setMinMatch(0).compressByteArray(target, 0, target.length, stream, offset, PROBE_BYTES);
+        repetitive = probedLength < 0.97 * estimateEntropyBytes(stream, offset, PROBE_BYTES);
+      }
+      context.setLevel(repetitive ? level : 1).setMinMatch(repetitive ? 0 : LONG_MATCH_LENGTH);
+      // Level 1 still finds whole values that repeat, if its window spans the block.
+      context.setWindowLog(repetitive ? 0 : 22).setHashLog(repetitive ? 0 : 16);
+      return context.compressByteArray(target, 0, target.length, stream, 0, length);
+    } finally {
+      COMPRESSORS.give(context);
+    }
+  }
+
+  private static double estimateEntropyBytes(byte[] bytes, int offset, int length) {
+    int[] counts = new int[256];
+    for (int index = offset; index < offset + length; index++) {
+      counts[bytes[index] & 0xFF]++;
+    }
+    double nats = 0;
+    for (int count : counts) {
+      nats += count == 0 ? 0 : count * Math.log((double) length / count);
+    }
+    return nats / Math.log(256);
   }
 
   /** Reads one stream; refuses a decoded length over {@code maxLength} before allocating it. */
   static ByteInput read(ByteInput input, int maxLength) throws CorruptObjectException {
     long header = input.readUnsigned();
     if (header >>> CODEC_BITS > maxLength) {
-      throw input.newError(
-          "a stream declares " + (header >>> CODEC_BITS) + " bytes, over the limit " + maxLength);
+      throw input.newError("a stream declares " + (header >>> CODEC_BITS) + " bytes, over the limit " + maxLength);
     }
     int length = (int) (header >>> CODEC_BITS);
     int codec = (int) header & ((1 << CODEC_BITS) - 1);
     if (codec == STORED) {
-      int offset = input.skip(length);
-      return new ByteInput(input.getObjectName(), input.getBuffer(), offset, offset + length);
+      return input.readSlice(length);
     }
     if (codec != ZSTD) {
       throw input.newError("a stream has the unknown codec id " + codec);
@@ -48,15 +99,36 @@ final class StreamCodec {
     int storedLength = input.readBounded("compressed length", length);
     int offset = input.skip(storedLength);
     byte[] stream = new byte[length];
+    ZstdDecompressCtx context = DECOMPRESSORS.take();
     try {
-      long decodedLength =
-          Zstd.decompressByteArray(stream, 0, length, input.getBuffer(), offset, storedLength);
+      int decodedLength = context.decompressByteArray(stream, 0, length, input.getBuffer(), offset, storedLength);
       if (decodedLength != length) {
         throw input.newError("a stream of " + length + " bytes decodes to " + decodedLength);
       }
     } catch (ZstdException e) {
       throw input.newError("zstd cannot decode a stream: " + e.getMessage());
+    } finally {
+      DECOMPRESSORS.give(context);
     }
     return new ByteInput(input.getObjectName(), stream, 0, length);
+  }
+
+  /** Holds as many objects as were ever in use at once. */
+  private static final class Pool<T> {
+    private final Deque<T> idle = new ConcurrentLinkedDeque<>();
+    private final Supplier<T> factory;
+
+    Pool(Supplier<T> factory) {
+      this.factory = factory;
+    }
+
+    T take() {
+      T object = idle.poll();
+      return object == null ? factory.get() : object;
+    }
+
+    void give(T object) {
+      idle.push(object);
+    }
   }
 }

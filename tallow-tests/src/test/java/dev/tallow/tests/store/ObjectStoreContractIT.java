@@ -1,0 +1,148 @@
+package dev.tallow.tests.store;
+
+import dev.tallow.core.catalog.Repository;
+import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.model.Event;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.store.ObjectStore;
+import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.devcluster.Site;
+import dev.tallow.hbase.store.ObjectStores;
+import dev.tallow.storage.Storages;
+import dev.tallow.storage.crypto.EncryptedObjectStore;
+import dev.tallow.storage.crypto.KeyRing;
+import dev.tallow.storage.crypto.MasterKeys;
+import dev.tallow.tests.harness.ClusterFixture;
+import java.io.EOFException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** One contract for every repository type, each against its real server. */
+class ObjectStoreContractIT {
+  @RegisterExtension
+  static final ClusterFixture FIXTURE = new ClusterFixture(new ClusterSpec().withRegionServers(1).withAgents(0).withServers(0));
+
+  @TempDir private static Path directory;
+  private static S3Server s3Server;
+
+  enum StoreType {
+    FILE,
+    HDFS,
+    S3
+  }
+
+  @AfterAll
+  static void stopS3Server() {
+    if (s3Server != null) {
+      s3Server.close();
+    }
+  }
+
+  private static ObjectStore openStore(StoreType type) throws IOException {
+    String name = UUID.randomUUID().toString();
+    if (type == StoreType.S3) {
+      assumeTrue(S3Server.isInstalled() || System.getenv("CI") != null, "SeaweedFS is not installed");
+      if (s3Server == null) {
+        s3Server = new S3Server(Files.createDirectory(directory.resolve("s3")), ClusterFixture.getPortBase() + ClusterSpec.PORT_COUNT - 10);
+      }
+      return s3Server.openStore(name);
+    }
+    URI root = type == StoreType.FILE ? directory.toUri() : FIXTURE.getCluster().getRepositoryUri();
+    return ObjectStores.open(URI.create(root + "/" + name), FIXTURE.getCluster().loadConfiguration(Site.REMOTE));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void exactlyOneOfConcurrentCreatesWins(StoreType type) throws IOException {
+    ObjectStore store = openStore(type);
+    for (int round = 0; round < 10; round++) {
+      String name = "log/" + round;
+      List<Integer> winners = IntStream.range(0, 8).parallel().filter(writer -> create(store, name, writer)).boxed().toList();
+
+      assertThat(winners).containsExactly((int) store.read(name)[0]);
+    }
+  }
+
+  private static boolean create(ObjectStore store, String name, int writer) {
+    try {
+      return store.create(name, new byte[] {(byte) writer});
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void readsRangesAndReportsWhatIsMissing(StoreType type) throws IOException {
+    ObjectStore store = openStore(type);
+    store.create("tenants/ü@1/a", new byte[] {1, 2, 3, 4});
+    store.create("empty", new byte[0]);
+
+    assertThat(store.read("tenants/ü@1/a", 1, 2)).containsExactly(2, 3);
+    assertThat(store.readUpTo("tenants/ü@1/a", 2, 100)).containsExactly(3, 4);
+    assertThat(store.readUpTo("tenants/ü@1/a", 9, 100)).isEmpty();
+    assertThat(store.read("empty")).isEmpty();
+    assertThatThrownBy(() -> store.read("tenants/ü@1/a", 3, 2)).isInstanceOf(EOFException.class);
+    assertThatThrownBy(() -> store.read("missing")).isInstanceOf(FileNotFoundException.class);
+    assertThatThrownBy(() -> store.read("missing", 0, 1)).isInstanceOf(FileNotFoundException.class);
+    assertThatThrownBy(() -> store.read("../outside")).isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void listsReplacesAndDeletesTrees(StoreType type) throws IOException {
+    ObjectStore store = openStore(type);
+    for (String name : List.of("d/b", "d/a/x", "d/a/y/z", "d/ab")) {
+      store.create(name, new byte[1]);
+    }
+    store.replace("d/b", new byte[3]);
+    assertThat(store.list("d")).extracting(entry -> entry.name() + (entry.directory() ? "/" : ":" + entry.size())).containsExactly("a/", "ab:1", "b:3");
+
+    store.delete("d/a");
+    store.delete("d/missing");
+    assertThat(store.list("d/a/y")).isEmpty();
+    assertThatThrownBy(() -> store.read("d/a/x")).isInstanceOf(FileNotFoundException.class);
+    assertThat(store.read("d/ab")).hasSize(1);
+    assertThat(store.create("d/a/x", new byte[1])).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void twoServersCommitToOneEncryptedCatalogWithoutLosingAChange(StoreType type) throws IOException {
+    ObjectStore store = openStore(type);
+    MasterKeys keys = MasterKeys.generate();
+    Supplier<TenantCatalog> openCatalog = () -> new Repository(Storages.open(new EncryptedObjectStore(store, new KeyRing(store, () -> keys))), InstantSource.system()).open(new TenantId("acme", 1));
+    Stream.generate(openCatalog).limit(2).toList().parallelStream().forEach(ObjectStoreContractIT::recordEvents);
+
+    assertThat(openCatalog.get().refresh().events()).hasSize(60);
+  }
+
+  private static void recordEvents(TenantCatalog catalog) {
+    try {
+      for (int index = 0; index < 30; index++) {
+        catalog.recordEvent(Event.of(index, "test", "acme", "event " + index));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
