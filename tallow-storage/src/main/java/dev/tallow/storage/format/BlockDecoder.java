@@ -30,7 +30,9 @@ final class BlockDecoder {
 
   private record Column(byte[] family, byte[] qualifier) {}
 
-  /** Decodes {@code block}, whose checksum is verified, within the size that {@code entry} declares. */
+  /**
+   * Decodes {@code block}, whose checksum is verified, within the size that {@code entry} declares.
+   */
   BlockDecoder(ByteInput block, RunFormat.Block entry) throws CorruptObjectException {
     this.block = block;
     int rawBytes = (int) entry.rawBytes();
@@ -38,7 +40,8 @@ final class BlockDecoder {
     row = entry.firstRow();
     flags = streams.readStream();
     if (flags.getRemaining() > rawBytes / MIN_CELL_BYTES) {
-      throw block.newError("a block of " + rawBytes + " raw bytes has " + flags.getRemaining() + " cells");
+      throw block.newError(
+          "a block of " + rawBytes + " raw bytes has " + flags.getRemaining() + " cells");
     }
     columnIds = new int[flags.getRemaining()];
     rowLengths = streams.readStream();
@@ -50,7 +53,9 @@ final class BlockDecoder {
     values = BlockValues.read(streams, cellCounts, rawBytes);
   }
 
-  /** A cell's integers take under 80 bytes, and it has at least {@link #MIN_CELL_BYTES} raw bytes. */
+  /**
+   * A cell's integers take under 80 bytes, and it has at least {@link #MIN_CELL_BYTES} raw bytes.
+   */
   static int getMaxEncodedBytes(int rawBytes) {
     return 4 * rawBytes + 256;
   }
@@ -102,12 +107,24 @@ final class BlockDecoder {
       if ((cellFlags & BlockEncoder.NEW_POSITION) != 0) {
         positions.advance();
       }
-      byte[] cellTags = (cellFlags & BlockEncoder.HAS_TAGS) == 0 ? Cell.EMPTY : tags.readBytes(tags.readBounded("tags length", Integer.MAX_VALUE));
+      byte[] cellTags =
+          (cellFlags & BlockEncoder.HAS_TAGS) == 0
+              ? Cell.EMPTY
+              : tags.readBytes(tags.readBounded("tags length", Integer.MAX_VALUE));
       int columnId = columnIds[cellIndex++];
       byte[] value = values[columnId].read();
       if (startRow.length == 0 || Arrays.compareUnsigned(row, startRow) >= 0) {
         Column column = columns.get(columnId);
-        return new Cell(row, column.family(), column.qualifier(), positions.getTimestamp(), TYPES[type], value, cellTags, positions.getCommitTime(), positions.getSequenceId());
+        return new Cell(
+            row,
+            column.family(),
+            column.qualifier(),
+            positions.getTimestamp(),
+            TYPES[type],
+            value,
+            cellTags,
+            positions.getCommitTime(),
+            positions.getSequenceId());
       }
     }
     return null;

@@ -77,11 +77,16 @@ final class BlockEncoder {
 
   private int findColumnId(Cell cell, int expectedId) {
     ColumnKey key = new ColumnKey(cell.family(), cell.qualifier());
-    return expectedId < columnKeys.size() && columnKeys.get(expectedId).equals(key) ? expectedId : columnIdsByKey.computeIfAbsent(key, this::addColumn);
+    return expectedId < columnKeys.size() && columnKeys.get(expectedId).equals(key)
+        ? expectedId
+        : columnIdsByKey.computeIfAbsent(key, this::addColumn);
   }
 
   private int addColumn(ColumnKey key) {
-    ColumnKey last = columnKeys.isEmpty() ? new ColumnKey(Cell.EMPTY, Cell.EMPTY) : columnKeys.get(columnKeys.size() - 1);
+    ColumnKey last =
+        columnKeys.isEmpty()
+            ? new ColumnKey(Cell.EMPTY, Cell.EMPTY)
+            : columnKeys.get(columnKeys.size() - 1);
     columnNames.writePrefixCoded(last.family(), key.family());
     columnNames.writePrefixCoded(last.qualifier(), key.qualifier());
     columnKeys.add(key);

@@ -31,8 +31,10 @@ final class BlockValues {
    *
    * @param typed whether to look for numbers and JSON-like text
    */
-  static void write(List<Cell> cells, int[] columnIds, int columnCount, boolean typed, StreamSet.Writer streams) {
-    List<List<byte[]>> columns = Stream.<List<byte[]>>generate(ArrayList::new).limit(columnCount).toList();
+  static void write(
+      List<Cell> cells, int[] columnIds, int columnCount, boolean typed, StreamSet.Writer streams) {
+    List<List<byte[]>> columns =
+        Stream.<List<byte[]>>generate(ArrayList::new).limit(columnCount).toList();
     int[] byteCounts = new int[columnCount];
     for (int index = 0; index < columnIds.length; index++) {
       columns.get(columnIds[index]).add(cells.get(index).value());
@@ -42,11 +44,14 @@ final class BlockValues {
     ByteOutput plainLengths = streams.addStream();
     ByteOutput plainValues = streams.addStream(typed ? 64 : IntStream.of(byteCounts).sum());
     NumberValues.Writer numberWriter = new NumberValues.Writer(streams);
-    NumberValues.@Nullable Column[] numbers = typed ? selectNumbers(cells, columnIds, columns) : new NumberValues.Column[columnCount];
+    NumberValues.@Nullable Column[] numbers =
+        typed ? selectNumbers(cells, columnIds, columns) : new NumberValues.Column[columnCount];
     for (int id = 0; id < columnCount; id++) {
       NumberValues.Column number = numbers[id];
-      FieldValues fields = typed && number == null ? FieldValues.analyze(columns.get(id), byteCounts[id]) : null;
-      modes.writeByte(number != null ? NUMBERS + number.getMode() : fields != null ? FIELDS : PLAIN);
+      FieldValues fields =
+          typed && number == null ? FieldValues.analyze(columns.get(id), byteCounts[id]) : null;
+      modes.writeByte(
+          number != null ? NUMBERS + number.getMode() : fields != null ? FIELDS : PLAIN);
       if (fields != null) {
         fields.write(columns.get(id), streams);
       } else if (number == null) {
@@ -65,7 +70,8 @@ final class BlockValues {
     }
   }
 
-  private static NumberValues.@Nullable Column[] selectNumbers(List<Cell> cells, int[] columnIds, List<List<byte[]>> columns) {
+  private static NumberValues.@Nullable Column[] selectNumbers(
+      List<Cell> cells, int[] columnIds, List<List<byte[]>> columns) {
     NumberValues.@Nullable Column[] numbers = new NumberValues.Column[columns.size()];
     for (int id = 0; id < numbers.length; id++) {
       int scale = NumberValues.selectScale(columns.get(id));
@@ -86,7 +92,8 @@ final class BlockValues {
   }
 
   /** Returns a source for each column; {@code cellCounts} has the number of cells of each. */
-  static Source[] read(StreamSet.Reader streams, int[] cellCounts, int rawBytes) throws CorruptObjectException {
+  static Source[] read(StreamSet.Reader streams, int[] cellCounts, int rawBytes)
+      throws CorruptObjectException {
     ByteInput modes = streams.readStream();
     ByteInput plainLengths = streams.readStream();
     ByteInput plainValues = streams.readStream();
@@ -106,7 +113,9 @@ final class BlockValues {
     return sources;
   }
 
-  private static Source readPlain(ByteInput allLengths, ByteInput allValues, int cellCount, int rawBytes) throws CorruptObjectException {
+  private static Source readPlain(
+      ByteInput allLengths, ByteInput allValues, int cellCount, int rawBytes)
+      throws CorruptObjectException {
     ByteInput lengths = allLengths.duplicate();
     ByteInput values = allValues.duplicate();
     for (int index = 0; index < cellCount; index++) {

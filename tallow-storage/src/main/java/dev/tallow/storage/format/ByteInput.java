@@ -37,12 +37,17 @@ public final class ByteInput {
   }
 
   /** Returns an input at the same position that advances on its own. */
-ByteInput duplicate() { return new ByteInput(objectName, buffer, position, limit); }
+  ByteInput duplicate() {
+    return new ByteInput(objectName, buffer, position, limit);
+  }
 
-/** Returns the next {@code length} bytes as an input that shares this one's memory. */
-ByteInput readSlice(int length) throws CorruptObjectException { int offset = skip(length); return new ByteInput(objectName, buffer, offset, offset + length); }
+  /** Returns the next {@code length} bytes as an input that shares this one's memory. */
+  ByteInput readSlice(int length) throws CorruptObjectException {
+    int offset = skip(length);
+    return new ByteInput(objectName, buffer, offset, offset + length);
+  }
 
-public int readByte() throws CorruptObjectException {
+  public int readByte() throws CorruptObjectException {
     return buffer[skip(1)] & 0xFF;
   }
 
@@ -81,9 +86,12 @@ public int readByte() throws CorruptObjectException {
   }
 
   public long readSigned() throws CorruptObjectException {
-    return decodeZigzag(readUnsigned()); }
+    return decodeZigzag(readUnsigned());
+  }
 
-static long decodeZigzag(long value) { return (value >>> 1) ^ -(value & 1); }
+  static long decodeZigzag(long value) {
+    return (value >>> 1) ^ -(value & 1);
+  }
 
   /** Reads an integer in {@code [0, maximum]}; {@code field} appears in the error message. */
   public int readBounded(String field, int maximum) throws CorruptObjectException {
@@ -95,10 +103,13 @@ static long decodeZigzag(long value) { return (value >>> 1) ^ -(value & 1); }
   }
 
   /** Reads a prefix-coded key of at most {@code maxLength} bytes. */
-  public byte[] readPrefixCoded(byte[] previous, int maxLength) throws CorruptObjectException { return readPrefixCoded(previous, maxLength, this); }
+  public byte[] readPrefixCoded(byte[] previous, int maxLength) throws CorruptObjectException {
+    return readPrefixCoded(previous, maxLength, this);
+  }
 
-/** Reads the lengths here, and the remaining bytes from {@code suffixes}. */
-byte[] readPrefixCoded(byte[] previous, int maxLength, ByteInput suffixes) throws CorruptObjectException {
+  /** Reads the lengths here, and the remaining bytes from {@code suffixes}. */
+  byte[] readPrefixCoded(byte[] previous, int maxLength, ByteInput suffixes)
+      throws CorruptObjectException {
     int sharedLength = readBounded("shared prefix length", Math.min(previous.length, maxLength));
     int suffixLength = readBounded("key suffix length", maxLength - sharedLength);
     if (suffixLength == 0 && sharedLength == previous.length) {

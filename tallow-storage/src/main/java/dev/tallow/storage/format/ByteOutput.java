@@ -18,11 +18,15 @@ public final class ByteOutput {
   }
 
   /** Returns the array whose first {@link #getSize} bytes are the content. */
-byte[] getBuffer() { return buffer; }
+  byte[] getBuffer() {
+    return buffer;
+  }
 
-void clear() { size = 0; }
+  void clear() {
+    size = 0;
+  }
 
-public int getSize() {
+  public int getSize() {
     return size;
   }
 
@@ -67,15 +71,20 @@ public int getSize() {
 
   /** Writes a zigzag-coded integer. */
   public void writeSigned(long value) {
-    writeUnsigned(encodeZigzag(value)); }
+    writeUnsigned(encodeZigzag(value));
+  }
 
-static long encodeZigzag(long value) { return (value << 1) ^ (value >> 63); }
+  static long encodeZigzag(long value) {
+    return (value << 1) ^ (value >> 63);
+  }
 
   /** Writes the length of the prefix shared with {@code previous}, then the remaining bytes. */
-  public void writePrefixCoded(byte[] previous, byte[] bytes) { writePrefixCoded(previous, bytes, this); }
+  public void writePrefixCoded(byte[] previous, byte[] bytes) {
+    writePrefixCoded(previous, bytes, this);
+  }
 
-/** Writes the lengths here, and the remaining bytes to {@code suffixes}. */
-void writePrefixCoded(byte[] previous, byte[] bytes, ByteOutput suffixes) {
+  /** Writes the lengths here, and the remaining bytes to {@code suffixes}. */
+  void writePrefixCoded(byte[] previous, byte[] bytes, ByteOutput suffixes) {
     int mismatch = Arrays.mismatch(previous, bytes);
     int sharedLength = mismatch < 0 ? bytes.length : mismatch;
     writeUnsigned(sharedLength);
@@ -89,7 +98,7 @@ void writePrefixCoded(byte[] previous, byte[] bytes, ByteOutput suffixes) {
   }
 
   /** Makes room for {@code length} more bytes. */
-void reserve(int length) {
+  void reserve(int length) {
     if (length > buffer.length - size) {
       buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, length), buffer.length * 2));
     }

@@ -63,8 +63,8 @@ public final class CborDocumentFormat implements DocumentFormat {
     ByteOutput output = new ByteOutput();
     output.writeBytes(HEADER);
     ByteOutput stream = new ByteOutput(body.length);
-stream.writeBytes(body);
-StreamCodec.write(output, stream, ZSTD_LEVEL);
+    stream.writeBytes(body);
+    StreamCodec.write(output, stream, ZSTD_LEVEL);
     return Crc.seal(output);
   }
 

@@ -1,8 +1,8 @@
 package dev.tallow.storage.format;
-import java.nio.ByteBuffer;
 
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.store.CorruptObjectException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * JSON-like text, cut at each frequent {@code "name":} into one stream per name. The text is not
- * parsed, so any bytes survive: what lies between two frequent names goes to the stream of the first.
- * Each piece ends with a zero byte, so a column that contains one is not encoded this way.
+ * parsed, so any bytes survive: what lies between two frequent names goes to the stream of the
+ * first. Each piece ends with a zero byte, so a column that contains one is not encoded this way.
  */
 final class FieldValues {
   private static final int SAMPLE_COUNT = 64;
@@ -53,12 +53,17 @@ final class FieldValues {
     }
     int minCount = Math.max(3, values.size() / step / FREQUENCY_DIVISOR);
     FieldValues fields = new FieldValues();
-    counts.forEach((name, count) -> {
-      if (count >= minCount && fields.names.size() < MAX_FIELD_COUNT) {
-        fields.addName(Arrays.copyOfRange(name.array(), name.position(), name.limit()));
-      }
-    });
-    return fields.names.size() > 1 && values.stream().noneMatch(value -> ByteScan.indexOf(value, (byte) 0, 0, value.length) >= 0) ? fields : null;
+    counts.forEach(
+        (name, count) -> {
+          if (count >= minCount && fields.names.size() < MAX_FIELD_COUNT) {
+            fields.addName(Arrays.copyOfRange(name.array(), name.position(), name.limit()));
+          }
+        });
+    return fields.names.size() > 1
+            && values.stream()
+                .noneMatch(value -> ByteScan.indexOf(value, (byte) 0, 0, value.length) >= 0)
+        ? fields
+        : null;
   }
 
   /** Returns the offset after the next {@code ":} at or after {@code from}, or -1. */
@@ -157,11 +162,13 @@ final class FieldValues {
       int index = 0;
       do {
         if (index >= names.size() || value.getSize() > maxValueBytes) {
-          throw layout.newError("field " + index + " is unknown or its value exceeds " + maxValueBytes + " bytes");
+          throw layout.newError(
+              "field " + index + " is unknown or its value exceeds " + maxValueBytes + " bytes");
         }
         ByteInput field = fields.get(index);
         int start = field.getPosition();
-        int end = ByteScan.indexOf(field.getBuffer(), (byte) 0, start, start + field.getRemaining());
+        int end =
+            ByteScan.indexOf(field.getBuffer(), (byte) 0, start, start + field.getRemaining());
         if (end < 0) {
           throw field.newError("a field has no terminator");
         }

@@ -1,13 +1,13 @@
 package dev.tallow.storage.format;
 
+import com.google.common.primitives.Longs;
 import dev.tallow.core.store.CorruptObjectException;
 import java.util.List;
-import com.google.common.primitives.Longs;
 
 /**
  * Eight-byte values as differences between integers. A column holds either longs, such as counters,
- * or doubles with a few decimal digits, such as measurements. Every value is checked to decode to the
- * same bits.
+ * or doubles with a few decimal digits, such as measurements. Every value is checked to decode to
+ * the same bits.
  */
 final class NumberValues {
   /** Index 0 stands for longs; the others turn a double into an integer. */
@@ -20,7 +20,9 @@ final class NumberValues {
 
   private NumberValues() {}
 
-  /** Returns an index into the scales that fits every value, or -1 if the values are not numbers. */
+  /**
+   * Returns an index into the scales that fits every value, or -1 if the values are not numbers.
+   */
   static int selectScale(List<byte[]> values) {
     int scale = 1;
     for (byte[] value : values) {
@@ -32,7 +34,10 @@ final class NumberValues {
       }
     }
     int candidate = scale;
-    return candidate == 0 || values.stream().allMatch(value -> isExact(Longs.fromByteArray(value), candidate)) ? candidate : 0;
+    return candidate == 0
+            || values.stream().allMatch(value -> isExact(Longs.fromByteArray(value), candidate))
+        ? candidate
+        : 0;
   }
 
   private static boolean isExact(long bits, int scale) {
@@ -117,7 +122,8 @@ final class NumberValues {
     }
 
     byte[] read(Column column) throws CorruptObjectException {
-      previous = column.followsCell ? previous + cellDeltas.read() : column.previous + columnDeltas.read();
+      previous =
+          column.followsCell ? previous + cellDeltas.read() : column.previous + columnDeltas.read();
       column.previous = previous;
       return Longs.toByteArray(toBits(previous, column.scale));
     }

@@ -13,7 +13,8 @@ import java.util.List;
 final class Positions {
   private Positions() {}
 
-  private record Position(long sequenceId, long commitTime, long timestamp) implements Comparable<Position> {
+  private record Position(long sequenceId, long commitTime, long timestamp)
+      implements Comparable<Position> {
     @Override
     public int compareTo(Position other) {
       int order = Long.compare(sequenceId, other.sequenceId);
@@ -34,7 +35,9 @@ final class Positions {
 
   /** Whether {@code cell} needs no position of its own after {@code previous}. */
   static boolean isShared(Cell previous, Cell cell) {
-    return previous.timestamp() == cell.timestamp() && previous.sequenceId() == cell.sequenceId() && previous.commitTime() == cell.commitTime();
+    return previous.timestamp() == cell.timestamp()
+        && previous.sequenceId() == cell.sequenceId()
+        && previous.commitTime() == cell.commitTime();
   }
 
   /** Writes the position of each of {@code cells}. */
@@ -43,7 +46,12 @@ final class Positions {
     SplitIntegers.Writer commitTimes = new SplitIntegers.Writer(streams);
     SplitIntegers.Writer timestamps = new SplitIntegers.Writer(streams);
     SplitIntegers.Writer indexes = new SplitIntegers.Writer(streams);
-    Use[] uses = cells.stream().map(cell -> new Use(new Position(cell.sequenceId(), cell.commitTime(), cell.timestamp()))).toArray(Use[]::new);
+    Use[] uses =
+        cells.stream()
+            .map(
+                cell ->
+                    new Use(new Position(cell.sequenceId(), cell.commitTime(), cell.timestamp())))
+            .toArray(Use[]::new);
     Use[] sorted = uses.clone();
     Arrays.sort(sorted, (left, right) -> left.position.compareTo(right.position));
     Position previous = new Position(0, 0, 0);

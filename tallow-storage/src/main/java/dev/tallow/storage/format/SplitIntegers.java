@@ -3,8 +3,8 @@ package dev.tallow.storage.format;
 import dev.tallow.core.store.CorruptObjectException;
 
 /**
- * Signed variable-length integers in two streams: first bytes, and all later bytes. The two have very
- * different distributions, so apart they compress better.
+ * Signed variable-length integers in two streams: first bytes, and all later bytes. The two have
+ * very different distributions, so apart they compress better.
  */
 final class SplitIntegers {
   private SplitIntegers() {}
@@ -48,7 +48,8 @@ final class SplitIntegers {
 
     long read() throws CorruptObjectException {
       int first = firstBytes.readByte();
-      return ByteInput.decodeZigzag(first < 0x80 ? first : laterBytes.readUnsigned() << 7 | (first & 0x7F));
+      return ByteInput.decodeZigzag(
+          first < 0x80 ? first : laterBytes.readUnsigned() << 7 | (first & 0x7F));
     }
   }
 }

@@ -1,12 +1,12 @@
 package dev.tallow.storage.format;
-import java.util.concurrent.ConcurrentLinkedDeque;
 
-import dev.tallow.core.store.CorruptObjectException;
-import java.util.Deque;
-import java.util.function.Supplier;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import dev.tallow.core.store.CorruptObjectException;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Supplier;
 
 /** Frames one byte stream with its length and codec id, compressed if that makes it smaller. */
 final class StreamCodec {
@@ -26,9 +26,11 @@ final class StreamCodec {
   private static final int LONG_MATCH_LENGTH = 7;
 
   /** Contexts hold native memory and take longer to create than a small stream takes to encode. */
-  private static final Pool<ZstdCompressCtx> COMPRESSORS = new Pool<>(() -> new ZstdCompressCtx().setMagicless(true).setContentSize(false));
+  private static final Pool<ZstdCompressCtx> COMPRESSORS =
+      new Pool<>(() -> new ZstdCompressCtx().setMagicless(true).setContentSize(false));
 
-  private static final Pool<ZstdDecompressCtx> DECOMPRESSORS = new Pool<>(() -> new ZstdDecompressCtx().setMagicless(true));
+  private static final Pool<ZstdDecompressCtx> DECOMPRESSORS =
+      new Pool<>(() -> new ZstdDecompressCtx().setMagicless(true));
 
   private StreamCodec() {}
 
@@ -58,7 +60,11 @@ final class StreamCodec {
       boolean repetitive = true;
       if (level > PROBE_LEVEL && length >= 2 * PROBE_BYTES) {
         int offset = (length - PROBE_BYTES) / 2;
-        int probedLength = context.setLevel(PROBE_LEVEL).setMinMatch(0).compressByteArray(target, 0, target.length, stream, offset, PROBE_BYTES);
+        int probedLength =
+            context
+                .setLevel(PROBE_LEVEL)
+                .setMinMatch(0)
+                .compressByteArray(target, 0, target.length, stream, offset, PROBE_BYTES);
         repetitive = probedLength < 0.97 * estimateEntropyBytes(stream, offset, PROBE_BYTES);
       }
       context.setLevel(repetitive ? level : 1).setMinMatch(repetitive ? 0 : LONG_MATCH_LENGTH);
@@ -86,7 +92,8 @@ final class StreamCodec {
   static ByteInput read(ByteInput input, int maxLength) throws CorruptObjectException {
     long header = input.readUnsigned();
     if (header >>> CODEC_BITS > maxLength) {
-      throw input.newError("a stream declares " + (header >>> CODEC_BITS) + " bytes, over the limit " + maxLength);
+      throw input.newError(
+          "a stream declares " + (header >>> CODEC_BITS) + " bytes, over the limit " + maxLength);
     }
     int length = (int) (header >>> CODEC_BITS);
     int codec = (int) header & ((1 << CODEC_BITS) - 1);
@@ -101,7 +108,8 @@ final class StreamCodec {
     byte[] stream = new byte[length];
     ZstdDecompressCtx context = DECOMPRESSORS.take();
     try {
-      int decodedLength = context.decompressByteArray(stream, 0, length, input.getBuffer(), offset, storedLength);
+      int decodedLength =
+          context.decompressByteArray(stream, 0, length, input.getBuffer(), offset, storedLength);
       if (decodedLength != length) {
         throw input.newError("a stream of " + length + " bytes decodes to " + decodedLength);
       }

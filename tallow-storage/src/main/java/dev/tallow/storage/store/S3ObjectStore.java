@@ -10,6 +10,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -90,10 +91,10 @@ public final class S3ObjectStore implements ObjectStore {
                 RequestBody.fromBytes(content));
             return true;
           } catch (S3Exception e) {
-            // After a retry, the object that exists may be the one that the first attempt wrote.
-            if (e.statusCode() == PRECONDITION_FAILED
-                && Objects.requireNonNullElse(e.numAttempts(), 1) <= 1) {
-              return false;
+            if (e.statusCode() == PRECONDITION_FAILED) {
+              // After a retry, the object that exists may be the one that the first attempt wrote.
+              return Objects.requireNonNullElse(e.numAttempts(), 1) > 1
+                  && Arrays.equals(getContent(name), content);
             }
             throw e;
           }
@@ -112,12 +113,13 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public byte[] read(String name) throws IOException {
-    return send(
-        name,
-        () ->
-            client
-                .getObjectAsBytes(request -> request.bucket(bucket).key(toKey(name)))
-                .asByteArrayUnsafe());
+    return send(name, () -> getContent(name));
+  }
+
+  private byte[] getContent(String name) {
+    return client
+        .getObjectAsBytes(request -> request.bucket(bucket).key(toKey(name)))
+        .asByteArrayUnsafe();
   }
 
   @Override

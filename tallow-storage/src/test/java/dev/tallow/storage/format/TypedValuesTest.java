@@ -1,5 +1,10 @@
 package dev.tallow.storage.format;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellType;
 import dev.tallow.core.store.CorruptObjectException;
@@ -11,43 +16,81 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
-
-import com.google.common.primitives.Ints;
-import com.google.common.primitives.Longs;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class TypedValuesTest {
-  private static final List<String> FRAGMENTS = List.of("\"id\":", "\"name\":", "\":", "\"", ":", "{", "}", ",", "\"\":", "\"a\\\"b\":", "é", "12345", "x".repeat(60));
-  private static final double[] SPECIAL_DOUBLES = {-0.0, Double.NaN, Double.POSITIVE_INFINITY, Double.MIN_VALUE, 1e300, 0.1 + 0.2, 9.007199254740993e15};
+  private static final List<String> FRAGMENTS =
+      List.of(
+          "\"id\":",
+          "\"name\":",
+          "\":",
+          "\"",
+          ":",
+          "{",
+          "}",
+          ",",
+          "\"\":",
+          "\"a\\\"b\":",
+          "é",
+          "12345",
+          "x".repeat(60));
+  private static final double[] SPECIAL_DOUBLES = {
+    -0.0,
+    Double.NaN,
+    Double.POSITIVE_INFINITY,
+    Double.MIN_VALUE,
+    1e300,
+    0.1 + 0.2,
+    9.007199254740993e15
+  };
 
   private static List<Cell> generateCells(Random random) {
     int oddOneIn = random.nextBoolean() ? 500 : Integer.MAX_VALUE;
     List<Cell> cells = new ArrayList<>();
     for (int row = 0; row < 600; row++) {
       boolean odd = random.nextInt(oddOneIn) == 0;
-      String text = IntStream.range(0, random.nextInt(20)).mapToObj(index -> FRAGMENTS.get(random.nextInt(FRAGMENTS.size()))).collect(Collectors.joining("", "{", odd ? "\0" : ""));
-      double measurement = odd ? SPECIAL_DOUBLES[random.nextInt(SPECIAL_DOUBLES.length)] : random.nextInt(-5000, 5000) / 100.0;
+      String text =
+          IntStream.range(0, random.nextInt(20))
+              .mapToObj(index -> FRAGMENTS.get(random.nextInt(FRAGMENTS.size())))
+              .collect(Collectors.joining("", "{", odd ? "\0" : ""));
+      double measurement =
+          odd
+              ? SPECIAL_DOUBLES[random.nextInt(SPECIAL_DOUBLES.length)]
+              : random.nextInt(-5000, 5000) / 100.0;
       List<byte[]> values =
           List.of(
               row % 97 == 0 ? Cell.EMPTY : text.getBytes(StandardCharsets.UTF_8),
               Longs.toByteArray(Double.doubleToRawLongBits(measurement)),
               Longs.toByteArray(odd ? Long.MIN_VALUE : Long.MAX_VALUE - row));
       for (int column = 0; column < values.size(); column++) {
-        cells.add(new Cell(Ints.toByteArray(row), new byte[1], new byte[] {(byte) column}, row, CellType.PUT, values.get(column), Cell.EMPTY, random.nextInt(3), random.nextInt(3)));
+        cells.add(
+            new Cell(
+                Ints.toByteArray(row),
+                new byte[1],
+                new byte[] {(byte) column},
+                row,
+                CellType.PUT,
+                values.get(column),
+                Cell.EMPTY,
+                random.nextInt(3),
+                random.nextInt(3)));
       }
     }
     return cells;
   }
 
   private static List<Cell> decode(byte[] block, List<Cell> cells) throws CorruptObjectException {
-    RunFormat.Block entry = new RunFormat.Block("t", cells.get(0).row(), Cell.EMPTY, cells.stream().mapToInt(Cell::rawSize).sum());
-    BlockDecoder decoder = new BlockDecoder(new ByteInput("run", block, 0, block.length - Integer.BYTES), entry);
+    RunFormat.Block entry =
+        new RunFormat.Block(
+            "t", cells.get(0).row(), Cell.EMPTY, cells.stream().mapToInt(Cell::rawSize).sum());
+    BlockDecoder decoder =
+        new BlockDecoder(new ByteInput("run", block, 0, block.length - Integer.BYTES), entry);
     List<Cell> decoded = new ArrayList<>();
-    for (Cell cell = decoder.readCell(Cell.EMPTY); cell != null; cell = decoder.readCell(Cell.EMPTY)) {
+    for (Cell cell = decoder.readCell(Cell.EMPTY);
+        cell != null;
+        cell = decoder.readCell(Cell.EMPTY)) {
       decoded.add(cell);
     }
     return decoded;
@@ -66,7 +109,10 @@ class TypedValuesTest {
     byte[] block = BlockEncoder.encode(cells, 6);
     block[random.nextInt(block.length - Integer.BYTES)] = (byte) random.nextInt();
 
-    assertThat(catchThrowable(() -> decode(block, cells))).satisfiesAnyOf(failure -> assertThat(failure).isNull(), failure -> assertThat(failure).isInstanceOf(CorruptObjectException.class));
+    assertThat(catchThrowable(() -> decode(block, cells)))
+        .satisfiesAnyOf(
+            failure -> assertThat(failure).isNull(),
+            failure -> assertThat(failure).isInstanceOf(CorruptObjectException.class));
   }
 
   @Test
@@ -77,7 +123,9 @@ class TypedValuesTest {
     int level = 10_000;
     for (int row = 0; row < 5000; row++) {
       level += random.nextInt(-5, 6);
-      String json = "{\"id\":\"%x\",\"status\":%d,\"duration\":%d}".formatted(random.nextLong(), random.nextInt(3) * 100, random.nextInt(1000));
+      String json =
+          "{\"id\":\"%x\",\"status\":%d,\"duration\":%d}"
+              .formatted(random.nextLong(), random.nextInt(3) * 100, random.nextInt(1000));
       events.add(createPut(row, json.getBytes(StandardCharsets.UTF_8)));
       measurements.add(createPut(row, Longs.toByteArray(Double.doubleToLongBits(level / 100.0))));
     }
@@ -85,11 +133,13 @@ class TypedValuesTest {
     for (List<Cell> cells : List.of(events, measurements)) {
       List<Cell> untypable = new ArrayList<>(cells);
       untypable.add(createPut(cells.size(), new byte[1]));
-      assertThat(BlockEncoder.encode(cells, 6).length).isLessThan(BlockEncoder.encode(untypable, 6).length - 1000);
+      assertThat(BlockEncoder.encode(cells, 6).length)
+          .isLessThan(BlockEncoder.encode(untypable, 6).length - 1000);
     }
   }
 
   private static Cell createPut(int row, byte[] value) {
-    return new Cell(Ints.toByteArray(row), new byte[1], new byte[1], 1, CellType.PUT, value, Cell.EMPTY, 0, 0);
+    return new Cell(
+        Ints.toByteArray(row), new byte[1], new byte[1], 1, CellType.PUT, value, Cell.EMPTY, 0, 0);
   }
 }

@@ -1,5 +1,9 @@
 package dev.tallow.tests.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.model.Event;
@@ -26,20 +30,17 @@ import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** One contract for every repository type, each against its real server. */
 class ObjectStoreContractIT {
   @RegisterExtension
-  static final ClusterFixture FIXTURE = new ClusterFixture(new ClusterSpec().withRegionServers(1).withAgents(0).withServers(0));
+  static final ClusterFixture FIXTURE =
+      new ClusterFixture(new ClusterSpec().withRegionServers(1).withAgents(0).withServers(0));
 
   @TempDir private static Path directory;
   private static S3Server s3Server;
@@ -60,14 +61,19 @@ class ObjectStoreContractIT {
   private static ObjectStore openStore(StoreType type) throws IOException {
     String name = UUID.randomUUID().toString();
     if (type == StoreType.S3) {
-      assumeTrue(S3Server.isInstalled() || System.getenv("CI") != null, "SeaweedFS is not installed");
+      assumeTrue(
+          S3Server.isInstalled() || System.getenv("CI") != null, "SeaweedFS is not installed");
       if (s3Server == null) {
-        s3Server = new S3Server(Files.createDirectory(directory.resolve("s3")), ClusterFixture.getPortBase() + ClusterSpec.PORT_COUNT - 10);
+        s3Server =
+            new S3Server(
+                Files.createDirectory(directory.resolve("s3")),
+                ClusterFixture.getPortBase() + ClusterSpec.PORT_COUNT - 10);
       }
       return s3Server.openStore(name);
     }
     URI root = type == StoreType.FILE ? directory.toUri() : FIXTURE.getCluster().getRepositoryUri();
-    return ObjectStores.open(URI.create(root + "/" + name), FIXTURE.getCluster().loadConfiguration(Site.REMOTE));
+    return ObjectStores.open(
+        URI.create(root + "/" + name), FIXTURE.getCluster().loadConfiguration(Site.REMOTE));
   }
 
   @ParameterizedTest
@@ -76,7 +82,12 @@ class ObjectStoreContractIT {
     ObjectStore store = openStore(type);
     for (int round = 0; round < 10; round++) {
       String name = "log/" + round;
-      List<Integer> winners = IntStream.range(0, 8).parallel().filter(writer -> create(store, name, writer)).boxed().toList();
+      List<Integer> winners =
+          IntStream.range(0, 8)
+              .parallel()
+              .filter(writer -> create(store, name, writer))
+              .boxed()
+              .toList();
 
       assertThat(winners).containsExactly((int) store.read(name)[0]);
     }
@@ -115,7 +126,9 @@ class ObjectStoreContractIT {
       store.create(name, new byte[1]);
     }
     store.replace("d/b", new byte[3]);
-    assertThat(store.list("d")).extracting(entry -> entry.name() + (entry.directory() ? "/" : ":" + entry.size())).containsExactly("a/", "ab:1", "b:3");
+    assertThat(store.list("d"))
+        .extracting(entry -> entry.name() + (entry.directory() ? "/" : ":" + entry.size()))
+        .containsExactly("a/", "ab:1", "b:3");
 
     store.delete("d/a");
     store.delete("d/missing");
@@ -127,11 +140,18 @@ class ObjectStoreContractIT {
 
   @ParameterizedTest
   @EnumSource
-  void twoServersCommitToOneEncryptedCatalogWithoutLosingAChange(StoreType type) throws IOException {
+  void twoServersCommitToOneEncryptedCatalogWithoutLosingAChange(StoreType type)
+      throws IOException {
     ObjectStore store = openStore(type);
     MasterKeys keys = MasterKeys.generate();
-    Supplier<TenantCatalog> openCatalog = () -> new Repository(Storages.open(new EncryptedObjectStore(store, new KeyRing(store, () -> keys))), InstantSource.system()).open(new TenantId("acme", 1));
-    Stream.generate(openCatalog).limit(2).toList().parallelStream().forEach(ObjectStoreContractIT::recordEvents);
+    Supplier<TenantCatalog> openCatalog =
+        () ->
+            new Repository(
+                    Storages.open(new EncryptedObjectStore(store, new KeyRing(store, () -> keys))),
+                    InstantSource.system())
+                .open(new TenantId("acme", 1));
+    Stream.generate(openCatalog).limit(2).toList().parallelStream()
+        .forEach(ObjectStoreContractIT::recordEvents);
 
     assertThat(openCatalog.get().refresh().events()).hasSize(60);
   }

@@ -1,10 +1,12 @@
 package dev.tallow.tests.store;
-import java.io.File;
+
+import static org.awaitility.Awaitility.await;
 
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.store.ObjectStore;
 import dev.tallow.storage.store.S3ObjectStore;
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -14,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import static org.awaitility.Awaitility.await;
 
 /** A SeaweedFS server with an S3 endpoint and one bucket, on loopback. */
 final class S3Server implements Closeable {
@@ -30,33 +31,64 @@ final class S3Server implements Closeable {
 
   /** Starts the server on eight ports from {@code portBase}. */
   S3Server(Path directory, int portBase) throws IOException {
-    List<String> command = new ArrayList<>(List.of(
-        "weed", "server", "-s3", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-dir=" + directory, "-master.telemetry=false",
-        "-master.volumeSizeLimitMB=64", "-volume.max=50", "-s3.port.iceberg=0",
-        "-s3.config=" + Files.writeString(directory.resolve("identities.json"), IDENTITIES)));
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "weed",
+                "server",
+                "-s3",
+                "-ip=127.0.0.1",
+                "-ip.bind=127.0.0.1",
+                "-dir=" + directory,
+                "-master.telemetry=false",
+                "-master.volumeSizeLimitMB=64",
+                "-volume.max=50",
+                "-s3.port.iceberg=0",
+                "-s3.config="
+                    + Files.writeString(directory.resolve("identities.json"), IDENTITIES)));
     int port = portBase;
     for (String service : List.of("s3", "master", "volume", "filer")) {
       command.add("-" + service + ".port=" + port++);
       command.add("-" + service + ".port.grpc=" + port++);
     }
-    process = new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).redirectOutput(directory.resolve("weed.log").toFile()).start();
-    Path credentials = Files.writeString(directory.resolve("credentials"), "[default]\naws_access_key_id=test-key\naws_secret_access_key=test-secret\n");
-    settings = new Settings(Map.of(
-        "repository.s3.endpoint", "http://127.0.0.1:" + portBase,
-        "repository.s3.region", "us-east-1",
-        "repository.s3.credentials-file", credentials.toString()));
+    process =
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("weed.log").toFile())
+            .start();
+    Path credentials =
+        Files.writeString(
+            directory.resolve("credentials"),
+            "[default]\naws_access_key_id=test-key\naws_secret_access_key=test-secret\n");
+    settings =
+        new Settings(
+            Map.of(
+                "repository.s3.endpoint",
+                "http://127.0.0.1:" + portBase,
+                "repository.s3.region",
+                "us-east-1",
+                "repository.s3.credentials-file",
+                credentials.toString()));
   }
 
-  /** Returns a store under {@code prefix} once the server accepts writes; the first creates the bucket. */
+  /**
+   * Returns a store under {@code prefix} once the server accepts writes; the first creates the
+   * bucket.
+   */
   ObjectStore openStore(String prefix) {
     ObjectStore probe = new S3ObjectStore(URI.create("s3://" + BUCKET), settings);
-    await().atMost(Duration.ofMinutes(2)).ignoreExceptions().untilAsserted(() -> probe.replace("ready", new byte[1]));
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreExceptions()
+        .untilAsserted(() -> probe.replace("ready", new byte[1]));
     return new S3ObjectStore(URI.create("s3://" + BUCKET + "/" + prefix), settings);
   }
 
   /** Whether SeaweedFS is on the path. The CI script installs it. */
   static boolean isInstalled() {
-    return Stream.of(System.getenv("PATH").split(File.pathSeparator)).anyMatch(directory -> Files.isExecutable(Path.of(directory, "weed")));
+    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
+        .anyMatch(directory -> Files.isExecutable(Path.of(directory, "weed")));
   }
 
   @Override
