@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /** One direction of the link: a first-in, first-out queue that all connections share. */
-final class Bottleneck {
+public final class Bottleneck {
   static final int MAX_CHUNK_BYTES = 64 * 1024;
   private static final long QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long CHUNK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -17,7 +17,7 @@ final class Bottleneck {
   private long delayNanos;
   private long idleAtNanos = System.nanoTime();
 
-  synchronized void configure(boolean isUp, double mbps, long rttMs) {
+  public synchronized void configure(boolean isUp, double mbps, long rttMs) {
     up = isUp;
     bytesPerNano = mbps / 8000;
     delayNanos = TimeUnit.MILLISECONDS.toNanos(rttMs) / 2;
@@ -60,7 +60,7 @@ final class Bottleneck {
     deliveredBytes.addAndGet(byteCount);
   }
 
-  long getDeliveredBytes() {
+  public long getDeliveredBytes() {
     return deliveredBytes.get();
   }
 

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * Forwards one port through the link. During an outage nothing crosses, not even the opening or
  * closing of a connection, so peers see silence and never a reset.
  */
-final class LinkProxy implements Closeable {
+public final class LinkProxy implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(LinkProxy.class);
   private static final int SOCKET_BUFFER_BYTES = 128 * 1024;
 
@@ -34,7 +34,8 @@ final class LinkProxy implements Closeable {
   /** Empty {@code bytes} mark the end of the stream. */
   private record Chunk(byte[] bytes, long arrivalNanos) {}
 
-  LinkProxy(int port, int targetPort, Bottleneck forward, Bottleneck backward) throws IOException {
+  public LinkProxy(int port, int targetPort, Bottleneck forward, Bottleneck backward)
+      throws IOException {
     this.targetPort = targetPort;
     this.forward = forward;
     this.backward = backward;
@@ -49,7 +50,7 @@ final class LinkProxy implements Closeable {
         });
   }
 
-  int getPort() {
+  public int getPort() {
     return listener.getLocalPort();
   }
 

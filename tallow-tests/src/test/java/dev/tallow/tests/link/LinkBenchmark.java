@@ -1,0 +1,94 @@
+package dev.tallow.tests.link;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Drains a backlog through the link emulator, and prints the goodput and the time at which tenants
+ * are caught up. Arguments: an empty directory, link Mbps, configured Mbps, round trip in ms,
+ * tenant count (Zipf sizes), and the backlog in seconds of link time.
+ */
+final class LinkBenchmark {
+  private static final int MAX_PART_BYTES = 8 << 20;
+  private static final int SEGMENTS_PER_TENANT = 8;
+
+  private LinkBenchmark() {}
+
+  public static void main(String[] arguments) throws Exception {
+    Path directory = Files.createTempDirectory(Path.of(arguments[0]), "link");
+    int linkMbps = Integer.parseInt(arguments[1]);
+    int configuredMbps = Integer.parseInt(arguments[2]);
+    int tenantCount = Integer.parseInt(arguments[4]);
+    double rate = Math.min(linkMbps, configuredMbps) * 125_000.0;
+    try (LinkRig rig = new LinkRig(directory, configuredMbps)) {
+      rig.setConditions(linkMbps, Long.parseLong(arguments[3]));
+      long totalBytes = fillSpool(rig, tenantCount, rate * Integer.parseInt(arguments[5]));
+      rig.startServers(2);
+      rig.startAgents(3);
+      while (rig.agents.stream().noneMatch(agent -> agent.link().isUp())) {
+        Thread.sleep(5);
+      }
+      measureCatchUp(rig, tenantCount, totalBytes, rate);
+    } finally {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    System.exit(0);
+  }
+
+  private static long fillSpool(LinkRig rig, int tenantCount, double backlogBytes)
+      throws IOException {
+    double weightSum = IntStream.rangeClosed(1, tenantCount).mapToDouble(rank -> 1.0 / rank).sum();
+    long totalBytes = 0;
+    for (int index = 0; index < tenantCount; index++) {
+      long segmentBytes = (long) (backlogBytes / weightSum / (index + 1) / SEGMENTS_PER_TENANT);
+      int[] sizes = new int[(int) (segmentBytes / MAX_PART_BYTES + 1)];
+      Arrays.fill(sizes, (int) (segmentBytes / sizes.length));
+      for (int segment = 0; segment < SEGMENTS_PER_TENANT; segment++) {
+        totalBytes += rig.appendSegment("t" + index, sizes).getStoredBytes();
+      }
+    }
+    return totalBytes;
+  }
+
+  private static void measureCatchUp(LinkRig rig, int tenantCount, long totalBytes, double rate)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    Set<Integer> drained = new HashSet<>();
+    List<Double> drainSeconds = new ArrayList<>();
+    NavigableMap<Long, Double> secondsByBytes = new TreeMap<>();
+    while (drained.size() < tenantCount) {
+      Thread.sleep(20);
+      double seconds = (System.nanoTime() - startNanos) / 1e9;
+      secondsByBytes.put(rig.toRemote.getDeliveredBytes(), seconds);
+      for (int index = 0; index < tenantCount; index++) {
+        if (rig.isDrained("t" + index) && drained.add(index)) {
+          drainSeconds.add(seconds);
+        }
+      }
+    }
+    double payloadShare = (double) totalBytes / rig.toRemote.getDeliveredBytes();
+    Map.Entry<Long, Double> first = secondsByBytes.ceilingEntry(totalBytes / 5);
+    Map.Entry<Long, Double> last = secondsByBytes.floorEntry(totalBytes / 20 * 19);
+    double steadyRate = (last.getKey() - first.getKey()) / (last.getValue() - first.getValue());
+    System.out.printf(
+        "goodput %.1f%% overall, %.1f%% steady; overhead %.2f%%; caught up: median %.1f s, 90%% %.1f s, all %.1f s%n",
+        100 * totalBytes / drainSeconds.get(tenantCount - 1) / rate,
+        100 * steadyRate * payloadShare / rate,
+        100 * (1 - payloadShare),
+        drainSeconds.get(tenantCount / 2),
+        drainSeconds.get(tenantCount * 9 / 10),
+        drainSeconds.get(tenantCount - 1));
+  }
+}
