@@ -57,7 +57,7 @@ public final class Server implements Closeable {
     tasks.repeat("configuration", () -> RELOAD_INTERVAL, file::reload);
     ChainService.start(context, repository);
     resources.register(StandbyService.start(context));
-    RestoreService restores = RestoreService.start(context);
+    RestoreService restores = resources.register(RestoreService.start(context));
     resources.register(LinkServer.start(context));
     resources.register(ServerApi.start(context, repository, restores));
   }

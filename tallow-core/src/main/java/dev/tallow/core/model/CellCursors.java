@@ -1,7 +1,6 @@
 package dev.tallow.core.model;
 
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Predicate;
@@ -51,12 +50,30 @@ public final class CellCursors {
     };
   }
 
-  private record Head(Cell cell, CellCursor cursor) {}
+  /** A cursor and its next cell. */
+  private static final class Head implements Comparable<Head> {
+    final CellCursor cursor;
+    Cell cell;
 
+    Head(CellCursor cursor, Cell cell) {
+      this.cursor = cursor;
+      this.cell = cell;
+    }
+
+    @Override
+    public int compareTo(Head other) {
+      return Cell.ORDER.compare(cell, other.cell);
+    }
+  }
+
+  /**
+   * Consecutive cells mostly come from one input, so that input stays outside the heap and each of
+   * its cells costs one comparison.
+   */
   private static final class MergingCursor implements CellCursor {
     private final List<CellCursor> inputs;
-    private final PriorityQueue<Head> heads =
-        new PriorityQueue<>(Comparator.comparing(Head::cell, Cell.ORDER));
+    private final PriorityQueue<Head> waiting = new PriorityQueue<>();
+    private @Nullable Head current;
     private boolean started;
 
     MergingCursor(List<CellCursor> inputs) {
@@ -68,22 +85,24 @@ public final class CellCursors {
       if (!started) {
         started = true;
         for (CellCursor input : inputs) {
-          advance(input);
+          Cell first = input.next();
+          if (first != null) {
+            waiting.add(new Head(input, first));
+          }
         }
       }
-      Head head = heads.poll();
-      if (head == null) {
-        return null;
+      Head head = current;
+      Cell cell = head == null ? null : head.cursor.next();
+      if (head != null && cell != null) {
+        head.cell = cell;
+        Head rival = waiting.peek();
+        if (rival == null || head.compareTo(rival) <= 0) {
+          return cell;
+        }
+        waiting.add(head);
       }
-      advance(head.cursor());
-      return head.cell();
-    }
-
-    private void advance(CellCursor cursor) throws IOException {
-      Cell cell = cursor.next();
-      if (cell != null) {
-        heads.add(new Head(cell, cursor));
-      }
+      current = waiting.poll();
+      return current == null ? null : current.cell;
     }
 
     @Override

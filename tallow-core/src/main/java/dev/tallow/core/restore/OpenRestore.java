@@ -29,6 +29,10 @@ final class OpenRestore implements Closeable {
     return spec;
   }
 
+  RestoreTarget getTarget() {
+    return context.getTarget(spec.request());
+  }
+
   TenantCatalog getCatalog() {
     return catalog;
   }

@@ -5,6 +5,7 @@ import dev.tallow.core.config.Settings;
 import dev.tallow.core.store.Storage;
 import dev.tallow.core.work.Ownership;
 import java.time.InstantSource;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** What the classes that run restores share. */
@@ -15,4 +16,8 @@ public record RestoreContext(
     Storage storage,
     Catalog catalog,
     RestoreStore store,
-    RestoreTarget target) {}
+    Function<RestoreRequest.Site, RestoreTarget> targets) {
+  RestoreTarget getTarget(RestoreRequest request) {
+    return targets.apply(request.site());
+  }
+}

@@ -21,7 +21,14 @@ public record RestoreRequest(
     @Nullable String table,
     @Nullable String toTable,
     KeyRange rows,
-    boolean keepTtl) {
+    boolean keepTtl,
+    Site site) {
+  /** The cluster that receives the tables. */
+  public enum Site {
+    REMOTE,
+    SOURCE
+  }
+
   public RestoreRequest {
     if (backupId != null && time != null) {
       throw new IllegalArgumentException("give a backup id or a time, not both");

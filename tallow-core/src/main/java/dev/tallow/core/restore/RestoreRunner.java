@@ -176,7 +176,7 @@ public final class RestoreRunner {
             settings.get(RestoreSettings.RANGE_SIZE),
             settings.get(RestoreSettings.THREADS) * context.ownership().getMembers().size()));
     RestoreLayout layout = restore.getLayout();
-    context.target().prepare(spec, restore.listTables(), layout.splitKeys());
+    restore.getTarget().prepare(spec, restore.listTables(), layout.splitKeys());
     return new RestoreJob.Prepare(layout.ranges().size());
   }
 
@@ -187,19 +187,19 @@ public final class RestoreRunner {
     if (!spec.request().keepTtl()) {
       cells = CellCursors.map(cells, CellTtl::removeTtl);
     }
-    RestoreTarget.Totals totals = context.target().load(spec, range.tableIndex(), cells);
+    RestoreTarget.Totals totals = restore.getTarget().load(spec, range.tableIndex(), cells);
     return new RestoreJob.LoadRange(index, totals.rowCount(), totals.rawBytes());
   }
 
   private RestoreJob.Change seal(OpenRestore restore) throws IOException {
-    context.target().seal(restore.getSpec(), restore.listTables());
+    restore.getTarget().seal(restore.getSpec(), restore.listTables());
     return new RestoreJob.Seal();
   }
 
   private RestoreJob.Change publish(OpenRestore restore) throws IOException {
     List<String> warnings =
-        context
-            .target()
+        restore
+            .getTarget()
             .publish(restore.getSpec(), restore.listTables(), restore.getImage().getSettings());
     return new RestoreJob.Finish(
         RestoreJob.Phase.PUBLISHING,
@@ -213,9 +213,9 @@ public final class RestoreRunner {
     RestoreSpec spec = restore.getSpec();
     restore.getCatalog().unpin(spec.id());
     if (job.state() == RestoreStatus.State.FAILED && job.phase() == RestoreJob.Phase.PUBLISHING) {
-      context.target().unpublish(spec);
+      restore.getTarget().unpublish(spec);
     }
-    context.target().deleteStaging(spec);
+    restore.getTarget().deleteStaging(spec);
     store.retire(spec);
     closeJob(spec.id());
   }

@@ -181,7 +181,7 @@ public final class Restores {
     }
     boolean namespaceExists =
         context
-            .target()
+            .getTarget(request)
             .checkTarget(
                 request.toNamespace(), tables.stream().map(RestoreSpec.Table::target).toList());
     return new RestoreSpec(
@@ -194,16 +194,21 @@ public final class Restores {
       warnings.add("table " + target + " was disabled at the cut, and is restored disabled");
     }
     for (TableSchema.Family family : image.getSchema().families()) {
+      String subject =
+          "family %s of table %s"
+              .formatted(new String(family.name(), StandardCharsets.UTF_8), target);
       if (family.ttlSeconds() != Integer.MAX_VALUE) {
+        String effect =
+            request.keepTtl()
+                ? "hides the cells that expired after the cut"
+                : "is removed so that the table shows what the source showed at the cut; --keep-ttl keeps it";
         warnings.add(
-            "family %s of table %s %s"
-                .formatted(
-                    new String(family.name(), StandardCharsets.UTF_8),
-                    target,
-                    (request.keepTtl()
-                            ? "keeps its TTL of %d s, which hides cells that expired after the cut"
-                            : "had a TTL of %d s, which is removed so that the table shows what the source showed at the cut; --keep-ttl keeps it")
-                        .formatted(family.ttlSeconds())));
+            "%s had a TTL of %d s, which %s".formatted(subject, family.ttlSeconds(), effect));
+      }
+      if (family.newVersionBehavior() && family.keepDeleted() != TableSchema.KeepDeleted.FALSE) {
+        warnings.add(
+            subject
+                + " has NEW_VERSION_BEHAVIOR and KEEP_DELETED_CELLS; its deleted cells are not restored, so restore an earlier time to read them");
       }
     }
   }

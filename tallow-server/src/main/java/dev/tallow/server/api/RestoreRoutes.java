@@ -2,7 +2,6 @@ package dev.tallow.server.api;
 
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.model.KeyRange;
-import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.restore.RestoreRequest;
 import dev.tallow.rpc.api.ApiRequest;
 import dev.tallow.rpc.api.RestoreView;
@@ -41,10 +40,6 @@ record RestoreRoutes(RestoreService restores) {
 
   private RestoreView startRestore(ApiRequest request) throws IOException {
     RestoreView.Request body = request.parseBody(RestoreView.Request.class);
-    if (body.site() == RestoreView.TargetSite.SOURCE) {
-      throw new RefusedException(
-          "this version restores only to the remote site; omit --site source");
-    }
     return RestoreView.of(restores.submit(convertRequest(body)));
   }
 
@@ -64,7 +59,10 @@ record RestoreRoutes(RestoreService restores) {
           body.table(),
           body.toTable(),
           new KeyRange(rows.getStartRow(), rows.getStopRow()),
-          body.keepTtl());
+          body.keepTtl(),
+          body.site() == RestoreView.TargetSite.SOURCE
+              ? RestoreRequest.Site.SOURCE
+              : RestoreRequest.Site.REMOTE);
     } catch (IllegalArgumentException e) {
       throw new ConfigException("invalid restore: " + e.getMessage());
     }

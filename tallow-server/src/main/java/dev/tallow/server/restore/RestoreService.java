@@ -1,6 +1,7 @@
 package dev.tallow.server.restore;
 
 import dev.tallow.core.config.RestoreSettings;
+import dev.tallow.core.config.SiteSettings;
 import dev.tallow.core.restore.DestructiveOperation;
 import dev.tallow.core.restore.RestoreContext;
 import dev.tallow.core.restore.RestoreRequest;
@@ -12,32 +13,39 @@ import dev.tallow.core.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.restore.HBaseRestoreTarget;
 import dev.tallow.server.ServerContext;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Runs this server's share of the restore jobs, and answers requests about all of them. */
-public final class RestoreService {
+public final class RestoreService implements Closeable {
   private static final Duration BUSY_INTERVAL = Duration.ofMillis(50);
   private static final Duration IDLE_INTERVAL = Duration.ofMillis(250);
   private static final int JOB_THREADS = 16;
   private static final int DDL_THREADS = 32;
 
   private final Restores restores;
+  private final Collection<HBaseSite> ownedSites;
 
-  private RestoreService(Restores restores) {
+  private RestoreService(Restores restores, Collection<HBaseSite> ownedSites) {
+    this.ownedSites = ownedSites;
     this.restores = restores;
   }
 
-  /** Starts restoring to the server's own site. */
+  /** Starts the service. Only a restore to the source site reads that site's configuration. */
   public static RestoreService start(ServerContext context) {
-    return start(context, context.site());
-  }
-
-  /** Starts restoring to {@code site}. */
-  public static RestoreService start(ServerContext context, HBaseSite site) {
     TaskRunner tasks = context.tasks();
+    ExecutorService ddl = tasks.newExecutor("restore-ddl", DDL_THREADS);
+    Map<RestoreRequest.Site, HBaseSite> sites = new ConcurrentHashMap<>();
+    Function<RestoreRequest.Site, HBaseSite> loadSource =
+        site -> HBaseSite.load(context.settings().get(), SiteSettings.SOURCE_HBASE_CONFIG);
     RestoreContext restoreContext =
         new RestoreContext(
             context.settings(),
@@ -46,7 +54,12 @@ public final class RestoreService {
             context.storage(),
             context.catalog(),
             new RestoreStore(context.storage()),
-            new HBaseRestoreTarget(site, tasks.newExecutor("restore-ddl", DDL_THREADS)));
+            site ->
+                new HBaseRestoreTarget(
+                    site == RestoreRequest.Site.REMOTE
+                        ? context.site()
+                        : sites.computeIfAbsent(site, loadSource),
+                    ddl));
     RestoreRunner runner = new RestoreRunner(restoreContext);
     Supplier<Duration> interval = () -> runner.isBusy() ? BUSY_INTERVAL : IDLE_INTERVAL;
     tasks.repeatForEach(
@@ -57,7 +70,7 @@ public final class RestoreService {
         context.settings().get().get(RestoreSettings.THREADS),
         runner::listOwnedRanges,
         runner::loadRange);
-    return new RestoreService(new Restores(restoreContext));
+    return new RestoreService(new Restores(restoreContext), sites.values());
   }
 
   public RestoreStatus submit(RestoreRequest request) throws IOException {
@@ -78,5 +91,12 @@ public final class RestoreService {
 
   public List<DestructiveOperation> listDestructiveOperations(String tenant) throws IOException {
     return restores.listDestructiveOperations(tenant);
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (HBaseSite site : ownedSites) {
+      site.close();
+    }
   }
 }

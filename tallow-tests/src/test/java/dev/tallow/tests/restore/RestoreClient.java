@@ -70,12 +70,21 @@ final class RestoreClient implements Closeable {
             storage,
             new Repository(storage, InstantSource.system()),
             new RestoreStore(storage),
-            new HBaseRestoreTarget(site, MoreExecutors.newDirectExecutorService()));
+            target -> new HBaseRestoreTarget(site, MoreExecutors.newDirectExecutorService()));
     restores = new Restores(context);
   }
 
   static RestoreRequest createRequest(String tenant, Long time, String toNamespace) {
-    return new RestoreRequest(tenant, null, time, toNamespace, null, null, KeyRange.ALL, false);
+    return new RestoreRequest(
+        tenant,
+        null,
+        time,
+        toNamespace,
+        null,
+        null,
+        KeyRange.ALL,
+        false,
+        RestoreRequest.Site.REMOTE);
   }
 
   /** Returns each cell as {@code row/family:qualifier/timestamp=value}. */

@@ -137,13 +137,49 @@ class RestoreJobIT {
 
     RestoreStatus status =
         client.restore(
-            new RestoreRequest("ranged", null, null, "default", "t", "part", rows, false));
+            new RestoreRequest(
+                "ranged",
+                null,
+                null,
+                "default",
+                "t",
+                "part",
+                rows,
+                false,
+                RestoreRequest.Site.REMOTE));
 
     assertThat(status.tables()).containsExactly("part");
     assertThat(scanCells(TableName.valueOf("part"))).containsExactly(listCells(70, 120));
     assertThatThrownBy(() -> client.submit(createRequest("ranged", null, "bad name")))
         .isInstanceOf(RefusedException.class)
         .hasMessageContaining("'bad name'");
+  }
+
+  @Test
+  void commandRestoresARowPrefixToTheSourceSite() throws Exception {
+    buildChain("returned", createDescriptor(family -> family), 1, NamespaceSettings.DEFAULT);
+    await()
+        .atMost(RestoreClient.TIMEOUT)
+        .until(() -> FIXTURE.runCommand("backup", "list", "returned").exitCode() == 0);
+
+    var result =
+        FIXTURE.runJson(
+            "restore",
+            "returned",
+            "--latest",
+            "--to-namespace",
+            "back",
+            "--site",
+            "source",
+            "--row-prefix",
+            "row0002");
+
+    assertThat(result.get("row_count").asInt()).isEqualTo(10);
+    assertThat(
+            RestoreClient.scanCells(
+                FIXTURE.getConnection(Site.SOURCE), TableName.valueOf("back:t"), new Scan()))
+        .containsExactly(listCells(20, 30));
+    assertThat(admin.listNamespaces()).doesNotContain("back");
   }
 
   @Test
@@ -174,7 +210,16 @@ class RestoreJobIT {
 
     RestoreStatus status = client.restore(createRequest("aged", null, "ttl_removed"));
     client.restore(
-        new RestoreRequest("aged", null, null, "ttl_kept", null, null, KeyRange.ALL, true));
+        new RestoreRequest(
+            "aged",
+            null,
+            null,
+            "ttl_kept",
+            null,
+            null,
+            KeyRange.ALL,
+            true,
+            RestoreRequest.Site.REMOTE));
 
     assertThat(scanCells(TableName.valueOf("ttl_removed:t")))
         .containsExactly("family/f:q/" + time + "=v", "tagged/f:q/" + time + "=v");
