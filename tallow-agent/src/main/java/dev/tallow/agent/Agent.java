@@ -2,6 +2,8 @@ package dev.tallow.agent;
 
 import com.google.common.io.Closer;
 import dev.tallow.agent.api.AgentApi;
+import dev.tallow.agent.capture.CaptureService;
+import dev.tallow.agent.full.FullService;
 import dev.tallow.agent.link.LinkService;
 import dev.tallow.agent.spool.SpoolService;
 import dev.tallow.core.config.ConfigException;
@@ -9,12 +11,14 @@ import dev.tallow.core.config.LinkSettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SiteSettings;
 import dev.tallow.core.config.SpoolSettings;
+import dev.tallow.core.spool.CapBudget;
 import dev.tallow.core.spool.CappedSpool;
 import dev.tallow.core.store.Storage;
 import dev.tallow.core.work.Ownership;
 import dev.tallow.core.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.store.ObjectStores;
+import dev.tallow.hbase.wal.HBaseWalSource;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
 import dev.tallow.storage.Storages;
 import dev.tallow.storage.config.SettingsFile;
@@ -27,6 +31,7 @@ import java.time.InstantSource;
 /** The source-site process: wires its services together and stops them. */
 public final class Agent implements Closeable {
   private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration BUDGET_INTERVAL = Duration.ofSeconds(5);
 
   private final Closer resources = Closer.create();
 
@@ -60,7 +65,14 @@ public final class Agent implements Closeable {
 
     tasks.repeat("configuration", () -> RELOAD_INTERVAL, file::reload);
     SpoolService.start(context, spool);
-    resources.register(LinkService.start(context));
+    HBaseWalSource walSource = resources.register(new HBaseWalSource(site, spoolUri));
+    tasks.repeat(
+        "held-file-budget",
+        () -> BUDGET_INTERVAL,
+        () -> walSource.publishBudget(new CapBudget(file.get().get(SpoolSettings.CAP))));
+    CaptureService capture = CaptureService.start(context, walSource);
+    LinkService link = resources.register(LinkService.start(context));
+    FullService.start(context, link.getClient(), capture);
     resources.register(AgentApi.start(context));
   }
 

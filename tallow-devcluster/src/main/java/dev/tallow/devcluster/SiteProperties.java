@@ -1,6 +1,7 @@
 package dev.tallow.devcluster;
 
 import com.google.common.io.Resources;
+import dev.tallow.plugin.PluginSettings;
 import dev.tallow.plugin.standby.StandbyPluginSettings;
 import java.io.IOException;
 import java.io.InputStream;
@@ -42,7 +43,7 @@ final class SiteProperties {
 
   private static Map<String, String> getPluginProperties(ClusterFiles files, Site site) {
     return switch (site) {
-      case SOURCE -> Map.of("tallow.spool", files.getSpoolUri());
+      case SOURCE -> PluginSettings.getSourceProperties(files.getSpoolUri());
       case REMOTE -> StandbyPluginSettings.getProperties();
     };
   }

@@ -1,0 +1,48 @@
+package dev.tallow.hbase.wal;
+
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellType;
+import dev.tallow.hbase.CellConverter;
+import dev.tallow.plugin.source.ColumnReset;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.hadoop.hbase.wal.WALEdit;
+import org.apache.hadoop.hbase.wal.WALKey;
+
+/** Converts the cells of a WAL entry. */
+final class EditConverter {
+  private EditConverter() {}
+
+  /** Returns cells with distinct keys. Among equal keys the edit's last cell wins, as in HBase. */
+  static List<Cell> convertCells(WALKey key, WALEdit edit) throws IOException {
+    long sequenceId = key.getSequenceId();
+    List<Cell> cells = new ArrayList<>(edit.size());
+    for (ColumnReset reset : ColumnReset.readFrom(key)) {
+      cells.add(
+          new Cell(
+              reset.row(),
+              reset.family(),
+              reset.qualifier(),
+              Long.MAX_VALUE,
+              CellType.COLUMN_RESET,
+              Cell.EMPTY,
+              Cell.EMPTY,
+              0,
+              sequenceId));
+      reset.survivors().forEach(cell -> cells.add(CellConverter.fromHBase(cell, sequenceId)));
+    }
+    edit.getCells().forEach(cell -> cells.add(CellConverter.fromHBase(cell, sequenceId)));
+    // The sort is stable.
+    cells.sort(Cell::compareKeys);
+    int count = 0;
+    for (int index = 0; index < cells.size(); index++) {
+      if (index + 1 == cells.size()
+          || Cell.compareKeys(cells.get(index), cells.get(index + 1)) != 0) {
+        cells.set(count++, cells.get(index));
+      }
+    }
+    cells.subList(count, cells.size()).clear();
+    return cells;
+  }
+}

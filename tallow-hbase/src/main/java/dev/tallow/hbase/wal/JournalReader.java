@@ -1,0 +1,135 @@
+package dev.tallow.hbase.wal;
+
+import dev.tallow.core.capture.RegionEpoch;
+import dev.tallow.core.capture.WalEntry;
+import dev.tallow.core.capture.WalPosition;
+import dev.tallow.core.capture.WalSource.Loss;
+import dev.tallow.core.capture.WalSource.Read;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.NamespaceSettings;
+import dev.tallow.core.model.Operation;
+import dev.tallow.core.model.TableSchema;
+import dev.tallow.hbase.SchemaConverter;
+import dev.tallow.plugin.source.JournalFiles;
+import dev.tallow.plugin.source.JournalRecord;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.exceptions.DeserializationException;
+import org.apache.hadoop.hbase.util.Bytes;
+
+/** Reads the master's journal as a stream. A position's offset is the last file that was read. */
+final class JournalReader {
+  static final String STREAM = "journal";
+
+  /** A file's records get consecutive sequence ids below the next file's. */
+  private static final int RECORD_INDEX_BITS = 24;
+
+  private static final int MAX_FILES_PER_READ = 200;
+
+  /** Reads a namespace's current quotas and grants, which the journal does not hold. */
+  interface SettingsReader {
+    NamespaceSettings read(String namespace) throws IOException;
+  }
+
+  private final SourceCluster cluster;
+  private final SettingsReader settingsReader;
+
+  JournalReader(SourceCluster cluster, SettingsReader settingsReader) {
+    this.cluster = cluster;
+    this.settingsReader = settingsReader;
+  }
+
+  Read read(WalPosition from, WalPosition end, long maxBytes) throws IOException {
+    JournalFiles files = cluster.control().getJournal();
+    List<WalEntry> entries = new ArrayList<>();
+    List<Loss> losses = new ArrayList<>();
+    long number =
+        from.equals(WalPosition.START)
+            ? files.listNumbers().stream().findFirst().orElse(1L) - 1
+            : from.offset();
+    if (number > end.offset() && files.findFile(number).isEmpty()) {
+      String message = "the journal ends at file " + end.offset() + ", before captured " + number;
+      losses.add(SourceCluster.createLoss("journal-" + number, cluster.listTenants(), message));
+      return new Read(entries, end, true, 0, losses);
+    }
+    long last = Math.min(end.offset(), number + Math.min(maxBytes, MAX_FILES_PER_READ));
+    while (number < last) {
+      number++;
+      long sequenceId = number << RECORD_INDEX_BITS;
+      for (JournalRecord record : files.findFile(number).orElse(createMissingRecord(number))) {
+        if (record.kind() == JournalRecord.Kind.LOSS) {
+          Set<String> tenants =
+              record.tenant().isEmpty() ? cluster.listTenants() : Set.of(record.tenant());
+          losses.add(
+              SourceCluster.createLoss("journal-" + sequenceId++, tenants, getCause(record)));
+        }
+        RegionEpoch epoch =
+            record.generation() == 0
+                ? null
+                : new RegionEpoch(STREAM + number, record.generation(), 0, KeyRange.ALL);
+        for (Operation operation : convertRecord(record)) {
+          WalEntry.Change change = new WalEntry.Change(operation);
+          entries.add(
+              new WalEntry(
+                  record.tenant(), record.table(), epoch, sequenceId++, record.time(), change));
+        }
+      }
+    }
+    return new Read(entries, new WalPosition(STREAM, number), number >= end.offset(), 0, losses);
+  }
+
+  private static List<JournalRecord> createMissingRecord(long number) {
+    byte[] cause = Bytes.toBytes("file " + number + " of the master's journal is missing");
+    return List.of(new JournalRecord(JournalRecord.Kind.LOSS, "", "", 0, 0, List.of(cause)));
+  }
+
+  private List<Operation> convertRecord(JournalRecord record) throws IOException {
+    String table = record.table();
+    return switch (record.kind()) {
+      case DEFINE_NAMESPACE -> List.of(new Operation.DefineNamespace(readSettings(record)));
+      case DROP_NAMESPACE -> List.of(new Operation.DropNamespace());
+      case CREATE_TABLE -> List.of(convertCreation(record));
+      case ALTER_TABLE -> List.of(new Operation.AlterTable(parseSchema(record)));
+      case ENABLE_TABLE -> List.of(new Operation.SetTableEnabled(table, true));
+      case DISABLE_TABLE -> List.of(new Operation.SetTableEnabled(table, false));
+      // A full that listed tables in mid-truncate lacks this one, so it is also defined again.
+      case TRUNCATE_TABLE -> List.of(new Operation.TruncateTable(table), convertCreation(record));
+      case DROP_TABLE -> List.of(new Operation.DropTable(table));
+      case INVALIDATE_TABLE -> List.of(new Operation.InvalidateTable(table, getCause(record)));
+      case LOSS -> List.of();
+    };
+  }
+
+  private NamespaceSettings readSettings(JournalRecord record) throws IOException {
+    Map<String, String> properties = new TreeMap<>();
+    for (int index = 0; index < record.arguments().size(); index += 2) {
+      properties.put(
+          Bytes.toString(record.arguments().get(index)),
+          Bytes.toString(record.arguments().get(index + 1)));
+    }
+    NamespaceSettings current = settingsReader.read(record.tenant());
+    return new NamespaceSettings(properties, current.quotas(), current.permissions());
+  }
+
+  private static Operation convertCreation(JournalRecord record) throws IOException {
+    return new Operation.CreateTable(
+        parseSchema(record), record.arguments().stream().skip(1).toList());
+  }
+
+  private static TableSchema parseSchema(JournalRecord record) throws IOException {
+    try {
+      return SchemaConverter.fromHBase(TableDescriptorBuilder.parseFrom(record.arguments().get(0)));
+    } catch (DeserializationException e) {
+      throw new IOException("the journal's descriptor of " + record.table() + " is malformed", e);
+    }
+  }
+
+  private static String getCause(JournalRecord record) {
+    return Bytes.toString(record.arguments().get(0));
+  }
+}

@@ -1,0 +1,56 @@
+package dev.tallow.hbase.wal;
+
+import dev.tallow.core.capture.RegionEpoch;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.plugin.source.RegionPresence;
+import dev.tallow.plugin.source.ServerRecords;
+import dev.tallow.plugin.source.WalOffset;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the epoch of a server's WAL entries from its presence records. Thread-safe. */
+final class RegionEpochs {
+  private final ServerRecords records;
+  private final Set<String> loadedNames = new HashSet<>();
+  private final Map<String, NavigableMap<WalOffset, RegionEpoch>> epochs = new HashMap<>();
+
+  RegionEpochs(ServerRecords records) {
+    this.records = records;
+  }
+
+  /** Loads new records. Afterwards every entry that was durable before this call has its epoch. */
+  synchronized void refresh() throws IOException {
+    for (String name : records.listPresenceNames()) {
+      if (!loadedNames.contains(name)) {
+        records.findPresence(name).ifPresent(this::addPresence);
+        loadedNames.add(name);
+      }
+    }
+  }
+
+  /** Returns null if the region opened without the plugin. */
+  synchronized @Nullable RegionEpoch findEpoch(String encodedName, WalOffset entryEnd) {
+    NavigableMap<WalOffset, RegionEpoch> openings = epochs.get(encodedName);
+    Map.Entry<WalOffset, RegionEpoch> opening =
+        openings == null ? null : openings.lowerEntry(entryEnd);
+    return opening == null ? null : opening.getValue();
+  }
+
+  private void addPresence(RegionPresence presence) {
+    RegionEpoch epoch =
+        new RegionEpoch(
+            presence.encodedName(),
+            presence.regionId(),
+            presence.openSequenceId(),
+            new KeyRange(presence.startKey(), presence.endKey()));
+    epochs
+        .computeIfAbsent(epoch.encodedName(), name -> new TreeMap<>())
+        .put(presence.start(), epoch);
+  }
+}

@@ -1,0 +1,60 @@
+package dev.tallow.hbase.wal;
+
+import dev.tallow.plugin.source.SampleService;
+import dev.tallow.plugin.source.ServerSample;
+import java.io.Closeable;
+import java.io.IOException;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.ServerName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.ConnectionFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Calls the plugin's sample RPC over a connection of its own, which has short timeouts. */
+final class SampleClient implements Closeable {
+  private static final int TIMEOUT_MILLIS = 4_000;
+
+  private final Configuration configuration;
+  private @Nullable Connection connection;
+
+  SampleClient(Configuration siteConfiguration) {
+    configuration = new Configuration(siteConfiguration);
+    configuration.setInt(HConstants.HBASE_RPC_TIMEOUT_KEY, TIMEOUT_MILLIS);
+    configuration.setInt(HConstants.HBASE_CLIENT_OPERATION_TIMEOUT, TIMEOUT_MILLIS);
+    configuration.setInt(HConstants.HBASE_CLIENT_RETRIES_NUMBER, 1);
+  }
+
+  ServerSample sampleMaster() throws IOException {
+    try (Admin admin = getConnection().getAdmin()) {
+      return SampleService.requestSample(admin.coprocessorService());
+    }
+  }
+
+  ServerSample sampleRegionServer(String server) throws IOException {
+    try (Admin admin = getConnection().getAdmin()) {
+      ServerSample sample =
+          SampleService.requestSample(admin.coprocessorService(ServerName.valueOf(server)));
+      if (!sample.server().equals(server)) {
+        throw new IOException(
+            server + " was replaced by " + sample.server() + " and awaits recovery");
+      }
+      return sample;
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    if (connection != null) {
+      connection.close();
+    }
+  }
+
+  private synchronized Connection getConnection() throws IOException {
+    if (connection == null) {
+      connection = ConnectionFactory.createConnection(configuration);
+    }
+    return connection;
+  }
+}

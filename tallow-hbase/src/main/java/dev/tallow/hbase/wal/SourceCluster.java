@@ -1,0 +1,75 @@
+package dev.tallow.hbase.wal;
+
+import dev.tallow.core.capture.WalSource.Loss;
+import dev.tallow.core.model.Gap;
+import dev.tallow.plugin.source.ClusterFlags;
+import dev.tallow.plugin.source.ControlDirectory;
+import dev.tallow.plugin.source.ServerRecords;
+import java.io.IOException;
+import java.net.URI;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+
+/** The source cluster's files that capture reads. */
+record SourceCluster(
+    Configuration configuration,
+    ControlDirectory control,
+    ClusterFlags flags,
+    WalDirectories wals,
+    BulkLoadFiles loads) {
+
+  static SourceCluster open(Configuration configuration, URI spool) throws IOException {
+    return new SourceCluster(
+        configuration,
+        new ControlDirectory(spool, configuration),
+        new ClusterFlags(configuration),
+        new WalDirectories(configuration),
+        new BulkLoadFiles(configuration));
+  }
+
+  static Loss createLoss(String id, Set<String> tenants, String message) {
+    return new Loss(id, tenants, new Gap(Gap.Cause.CAPTURE_LOSS, message));
+  }
+
+  /** Lists directories, which unlike table hbase:namespace need no RegionServer. */
+  Set<String> listTenants() throws IOException {
+    Path data = new Path(CommonFSUtils.getRootDir(configuration), HConstants.BASE_NAMESPACE_DIR);
+    return Stream.of(data.getFileSystem(configuration).listStatus(data))
+        .map(status -> status.getPath().getName())
+        .filter(
+            name ->
+                !name.startsWith(".")
+                    && !name.equals(NamespaceDescriptor.SYSTEM_NAMESPACE_NAME_STR))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Without complete presence records, the answer is every tenant. */
+  Set<String> listTenantsOn(String server) throws IOException {
+    ServerRecords records = control.getServer(server);
+    return records.isCovered() && !flags.listBacklogged().contains(server)
+        ? records.listTenants()
+        : listTenants();
+  }
+
+  Loss describeMissingFile(String fileName, Set<String> tenants) throws IOException {
+    return control
+        .findLoss(fileName)
+        .map(loss -> new Loss(fileName, tenants, new Gap(Gap.Cause.CAP_BREACH, loss.message())))
+        .orElse(
+            createLoss(
+                fileName, tenants, fileName + " was deleted before capture; run tallow check"));
+  }
+
+  void releaseBulkLoad(BulkLoadReference load) throws IOException {
+    for (String name : load.listFileNames()) {
+      control.releaseLoadedFile(name);
+    }
+  }
+}

@@ -1,0 +1,276 @@
+package dev.tallow.hbase.wal;
+
+import dev.tallow.core.capture.RegionEpoch;
+import dev.tallow.core.capture.WalEntry;
+import dev.tallow.core.capture.WalPosition;
+import dev.tallow.core.capture.WalSource.Loss;
+import dev.tallow.core.capture.WalSource.Read;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.Operation;
+import dev.tallow.plugin.source.PurgeMarker;
+import dev.tallow.plugin.source.WalFileName;
+import dev.tallow.plugin.source.WalOffset;
+import java.io.Closeable;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.shaded.protobuf.generated.WALProtos.BulkLoadDescriptor;
+import org.apache.hadoop.hbase.shaded.protobuf.generated.WALProtos.RegionEventDescriptor;
+import org.apache.hadoop.hbase.shaded.protobuf.generated.WALProtos.StoreDescriptor;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.wal.WAL;
+import org.apache.hadoop.hbase.wal.WALEdit;
+import org.apache.hadoop.hbase.wal.WALKey;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one WAL stream of a RegionServer, file after file. Calls are serialized. */
+final class StreamReader implements Closeable {
+  private final SourceCluster cluster;
+  private final String server;
+  private final RegionEpochs epochs;
+  private @Nullable WalFileReader reader;
+
+  /** The state of one call of {@link #read}. */
+  private static final class Batch {
+    final List<WalEntry> entries = new ArrayList<>();
+    final Map<String, Loss> losses = new LinkedHashMap<>();
+    final long maxBytes;
+    WalOffset position;
+    long walBytes;
+    boolean epochsRefreshed;
+
+    Batch(WalOffset position, long maxBytes) {
+      this.position = position;
+      this.maxBytes = maxBytes;
+    }
+
+    void addLoss(Loss loss) {
+      losses.putIfAbsent(loss.id(), loss);
+    }
+  }
+
+  StreamReader(SourceCluster cluster, String server) {
+    this.cluster = cluster;
+    this.server = server;
+    this.epochs = new RegionEpochs(cluster.control().getServer(server));
+  }
+
+  synchronized Read read(WalPosition from, WalPosition endPosition, long maxBytes)
+      throws IOException {
+    WalOffset end = new WalOffset(WalFileName.parse(endPosition.file()), endPosition.offset());
+    NavigableSet<WalFileName> files = new TreeSet<>(Set.of(end.file()));
+    if (!from.file().equals(endPosition.file())) {
+      files.addAll(cluster.control().getServer(server).listWalFiles(end.file().stream()));
+    }
+    Batch batch =
+        new Batch(
+            from.equals(WalPosition.START)
+                ? new WalOffset(files.first(), 0)
+                : new WalOffset(WalFileName.parse(from.file()), from.offset()),
+            maxBytes);
+    boolean reachedEnd = batch.position.file().compareTo(end.file()) > 0;
+    try {
+      while (!reachedEnd && readFile(batch, end)) {
+        reachedEnd = batch.position.file().equals(end.file());
+        if (!reachedEnd) {
+          batch.position = new WalOffset(files.higher(batch.position.file()), 0);
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+    return new Read(
+        batch.entries,
+        new WalPosition(batch.position.file().toString(), batch.position.offset()),
+        reachedEnd,
+        batch.walBytes,
+        List.copyOf(batch.losses.values()));
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    WalFileReader current = reader;
+    reader = null;
+    if (current != null) {
+      current.close();
+    }
+  }
+
+  /** Returns whether the current file was read to its end, or to {@code end}. */
+  private boolean readFile(Batch batch, WalOffset end) throws IOException {
+    WalFileName file = batch.position.file();
+    boolean open = file.equals(end.file()) && end.offset() != HBaseWalSource.END_OF_FILE;
+    if (batch.position.offset() == HBaseWalSource.END_OF_FILE) {
+      return true;
+    }
+    try {
+      long limit = open ? end.offset() : awaitClosedLength(file);
+      if (!open && limit < batch.position.offset()) {
+        throw new WalFileReader.DamagedWalException(
+            "WAL %s has %d bytes, but %d were captured"
+                .formatted(file, limit, batch.position.offset()),
+            null);
+      }
+      if (!readEntries(batch, limit)) {
+        return false;
+      }
+      if (open) {
+        return true;
+      }
+    } catch (FileNotFoundException e) {
+      batch.addLoss(cluster.describeMissingFile(file.toString(), cluster.listTenantsOn(server)));
+    } catch (WalFileReader.DamagedWalException e) {
+      batch.addLoss(createDamageLoss(batch, end, open, e));
+      if (open) {
+        batch.position = end;
+        close();
+        return true;
+      }
+    }
+    batch.position = new WalOffset(file, HBaseWalSource.END_OF_FILE);
+    close();
+    return true;
+  }
+
+  private Loss createDamageLoss(Batch batch, WalOffset end, boolean open, IOException cause)
+      throws IOException {
+    String id = batch.position.file() + (open ? "@" + end.offset() : "");
+    return SourceCluster.createLoss(id, cluster.listTenantsOn(server), "" + cause.getMessage());
+  }
+
+  /** HBase closes a rolled file in the background, after the next one is in use. */
+  private long awaitClosedLength(WalFileName file) throws IOException {
+    for (int attempt = 0; attempt < 40; attempt++) {
+      OptionalLong length = cluster.wals().findClosedLength(file);
+      if (length.isPresent()) {
+        return length.getAsLong();
+      }
+      com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly(
+          Duration.ofMillis(50));
+    }
+    throw new IOException("WAL " + file + " was rolled, but HBase has not closed it yet");
+  }
+
+  private boolean readEntries(Batch batch, long limit) throws IOException {
+    if (reader == null || !reader.getOffset().equals(batch.position)) {
+      close();
+      // Another reader may have passed the open markers before this position.
+      refreshEpochs(batch);
+      reader =
+          new WalFileReader(
+              cluster.wals(),
+              batch.position.file(),
+              batch.position.offset(),
+              cluster.configuration());
+    }
+    WalFileReader current = reader;
+    while (batch.walBytes < batch.maxBytes) {
+      WAL.Entry entry = current.readEntry(limit);
+      if (entry == null) {
+        return true;
+      }
+      WalOffset entryEnd = current.getOffset();
+      batch.walBytes += entryEnd.offset() - batch.position.offset();
+      batch.position = entryEnd;
+      if (!entry.getKey().getTableName().isSystemTable() && !entry.getEdit().isEmpty()) {
+        convertEntry(batch, entry.getKey(), entry.getEdit());
+      }
+    }
+    return false;
+  }
+
+  private void convertEntry(Batch batch, WALKey key, WALEdit edit) throws IOException {
+    org.apache.hadoop.hbase.Cell first = edit.getCells().get(0);
+    if (!WALEdit.isMetaEditFamily(first)) {
+      List<Cell> cells = EditConverter.convertCells(key, edit);
+      addEntry(batch, key, epoch -> new WalEntry.Cells(cells));
+      return;
+    }
+    RegionEventDescriptor event = WALEdit.getRegionEventDescriptor(first);
+    if (event != null && event.getEventType() == RegionEventDescriptor.EventType.REGION_OPEN) {
+      refreshEpochs(batch);
+      addEntry(batch, key, epoch -> new WalEntry.RegionOpen());
+    }
+    BulkLoadDescriptor load = WALEdit.getBulkLoadDescriptor(first);
+    if (load != null) {
+      convertBulkLoad(batch, key, load);
+    }
+    Optional<PurgeMarker> purge = PurgeMarker.tryParse(first);
+    if (purge.isPresent()) {
+      String table = key.getTableName().getQualifierAsString();
+      addEntry(
+          batch,
+          key,
+          epoch ->
+              new WalEntry.Change(
+                  new Operation.PurgeTombstones(
+                      table, epoch.range(), purge.get().family(), purge.get().maxSequenceId())));
+    }
+  }
+
+  private void convertBulkLoad(Batch batch, WALKey key, BulkLoadDescriptor descriptor)
+      throws IOException {
+    TableName table = key.getTableName();
+    List<String> files = new ArrayList<>();
+    for (StoreDescriptor store : descriptor.getStoresList()) {
+      for (String name : store.getStoreFileList()) {
+        files.add(store.getFamilyName().toStringUtf8() + "/" + name);
+      }
+    }
+    BulkLoadReference load =
+        new BulkLoadReference(
+            table, Bytes.toString(key.getEncodedRegionName()), key.getSequenceId(), files);
+    Optional<String> missing = cluster.loads().findMissingFile(load);
+    if (missing.isPresent()) {
+      batch.addLoss(
+          cluster.describeMissingFile(missing.get(), Set.of(table.getNamespaceAsString())));
+    } else if (descriptor.getBulkloadSeqNum() < 0) {
+      String cause = "a bulk load has no sequence id, so its order among writes is unknown";
+      Operation operation = new Operation.InvalidateTable(table.getQualifierAsString(), cause);
+      addEntry(batch, key, epoch -> new WalEntry.Change(operation));
+    } else {
+      addEntry(batch, key, epoch -> new WalEntry.BulkLoad(load.format()));
+      return;
+    }
+    cluster.releaseBulkLoad(load);
+  }
+
+  private void addEntry(Batch batch, WALKey key, Function<RegionEpoch, WalEntry.Payload> payload) {
+    String tenant = key.getTableName().getNamespaceAsString();
+    String region = Bytes.toString(key.getEncodedRegionName());
+    RegionEpoch epoch = epochs.findEpoch(region, batch.position);
+    if (epoch == null) {
+      String id = batch.position.file() + "/" + tenant;
+      String message = "region " + region + " was open on " + server + " without the plugin";
+      batch.addLoss(SourceCluster.createLoss(id, Set.of(tenant), message));
+      return;
+    }
+    batch.entries.add(
+        new WalEntry(
+            tenant,
+            key.getTableName().getQualifierAsString(),
+            epoch,
+            key.getSequenceId(),
+            key.getWriteTime(),
+            payload.apply(epoch)));
+  }
+
+  private void refreshEpochs(Batch batch) throws IOException {
+    if (!batch.epochsRefreshed) {
+      epochs.refresh();
+      batch.epochsRefreshed = true;
+    }
+  }
+}

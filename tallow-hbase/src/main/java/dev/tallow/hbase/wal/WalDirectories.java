@@ -1,0 +1,113 @@
+package dev.tallow.hbase.wal;
+
+import dev.tallow.plugin.source.WalFileName;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.ServerName;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+
+/** Finds WAL files as HBase moves them from a server's directory to the archive. */
+final class WalDirectories {
+  private static final String SPLITTING_SUFFIX = "-splitting";
+
+  private final FileSystem fileSystem;
+  private final Path live;
+  private final Path archive;
+
+  WalDirectories(Configuration configuration) throws IOException {
+    Path root = CommonFSUtils.getWALRootDir(configuration);
+    this.fileSystem = root.getFileSystem(configuration);
+    this.live = new Path(root, HConstants.HREGION_LOGDIR_NAME);
+    this.archive = new Path(root, HConstants.HREGION_OLDLOGDIR_NAME);
+  }
+
+  /** An action on a path that may not exist. */
+  interface PathAction<T> {
+    T apply(FileSystem fileSystem, Path path) throws IOException;
+  }
+
+  FileSystem getFileSystem() {
+    return fileSystem;
+  }
+
+  /** Lists the servers that are live or whose WALs are being split. */
+  Set<String> listServers() throws IOException {
+    Set<String> servers = new TreeSet<>();
+    for (FileStatus status : listDirectory(live)) {
+      String server = status.getPath().getName().replaceFirst(SPLITTING_SUFFIX + "$", "");
+      if (ServerName.isFullServerName(server)) {
+        servers.add(server);
+      }
+    }
+    return servers;
+  }
+
+  /** Whether the master has not yet fenced the server by renaming its directory. */
+  boolean isLive(String server) throws IOException {
+    return fileSystem.exists(new Path(live, server));
+  }
+
+  /** HBase may leave the directory behind with only a WAL of hbase:meta in it. */
+  boolean isSplitting(String server) throws IOException {
+    return listDirectory(new Path(live, server + SPLITTING_SUFFIX)).stream()
+        .anyMatch(status -> WalFileName.tryParse(status.getPath().getName()).isPresent());
+  }
+
+  /** Lists the archived WAL files with their modification times. */
+  Map<WalFileName, Long> listArchive() throws IOException {
+    Map<WalFileName, Long> files = new TreeMap<>();
+    for (FileStatus child : listDirectory(archive)) {
+      for (FileStatus file : child.isFile() ? List.of(child) : listDirectory(child.getPath())) {
+        WalFileName.tryParse(file.getPath().getName())
+            .ifPresent(name -> files.put(name, file.getModificationTime()));
+      }
+    }
+    return files;
+  }
+
+  /** Tries the file's locations in the order in which it moves, so a move cannot hide it. */
+  <T> T applyToFile(WalFileName file, PathAction<T> action) throws IOException {
+    for (Path directory :
+        List.of(
+            new Path(live, file.server()),
+            new Path(live, file.server() + SPLITTING_SUFFIX),
+            archive)) {
+      try {
+        return action.apply(fileSystem, new Path(directory, file.toString()));
+      } catch (FileNotFoundException e) {
+        continue;
+      }
+    }
+    return action.apply(fileSystem, new Path(new Path(archive, file.server()), file.toString()));
+  }
+
+  /** Returns the file's final length, or empty while its writer or lease recovery has it open. */
+  OptionalLong findClosedLength(WalFileName file) throws IOException {
+    return applyToFile(
+        file,
+        (system, path) ->
+            system instanceof org.apache.hadoop.fs.LeaseRecoverable recoverable
+                    && !recoverable.isFileClosed(path)
+                ? OptionalLong.empty()
+                : OptionalLong.of(system.getFileStatus(path).getLen()));
+  }
+
+  private List<FileStatus> listDirectory(Path directory) throws IOException {
+    try {
+      return List.of(fileSystem.listStatus(directory));
+    } catch (FileNotFoundException e) {
+      return List.of();
+    }
+  }
+}

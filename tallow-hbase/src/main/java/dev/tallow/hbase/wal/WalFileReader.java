@@ -1,0 +1,113 @@
+package dev.tallow.hbase.wal;
+
+import dev.tallow.plugin.source.WalFileName;
+import dev.tallow.plugin.source.WalOffset;
+import java.io.Closeable;
+import java.io.IOException;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FilterFileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.regionserver.wal.WALHeaderEOFException;
+import org.apache.hadoop.hbase.wal.WAL;
+import org.apache.hadoop.hbase.wal.WALFactory;
+import org.apache.hadoop.hbase.wal.WALTailingReader;
+import org.jspecify.annotations.Nullable;
+
+/** Parses one WAL file. Keeping it open keeps the dictionaries of a compressed WAL. */
+final class WalFileReader implements Closeable {
+  /** An empty trailer, its length and the closing magic. No entry is this short. */
+  private static final int TRAILER_BYTES = 8;
+
+  /** The file's bytes are readable and are not a WAL. */
+  static final class DamagedWalException extends IOException {
+    DamagedWalException(String message, @Nullable Throwable cause) {
+      super(message, cause);
+    }
+  }
+
+  private final WalFileName file;
+  private final Configuration configuration;
+  private final WalInputStream input;
+  private final FileSystem view;
+  private @Nullable WALTailingReader parser;
+  private long offset;
+
+  /** {@code offset} is zero or the end of an entry. */
+  WalFileReader(
+      WalDirectories directories, WalFileName file, long offset, Configuration configuration) {
+    this.file = file;
+    this.offset = offset;
+    this.configuration = configuration;
+    this.input = new WalInputStream(directories, file);
+    this.view =
+        new FilterFileSystem(directories.getFileSystem()) {
+          @Override
+          public FSDataInputStream open(Path path) {
+            return new FSDataInputStream(input);
+          }
+
+          /** A length of zero keeps the parser from looking for a trailer. */
+          @Override
+          public FileStatus getFileStatus(Path path) {
+            return new FileStatus(0, false, 0, 0, 0, path);
+          }
+        };
+  }
+
+  /** Returns the end of the last entry that was read. */
+  WalOffset getOffset() {
+    return new WalOffset(file, offset);
+  }
+
+  /** Returns the next entry that ends at or before {@code limit}, or null. */
+  WAL.@Nullable Entry readEntry(long limit) throws IOException {
+    if (limit - offset <= TRAILER_BYTES) {
+      return null;
+    }
+    input.setLimit(limit);
+    if (parser == null) {
+      parser = openParser();
+    }
+    if (parser == null || input.available() <= TRAILER_BYTES) {
+      return null;
+    }
+    WALTailingReader.Result result = parser.next(limit);
+    input.rethrowFailure();
+    if (result.getState() == WALTailingReader.State.NORMAL) {
+      offset = result.getEntryEndPos();
+      return result.getEntry();
+    }
+    // A partial entry may have changed the dictionaries.
+    close();
+    if (!result.getState().eof()) {
+      throw new DamagedWalException("WAL " + file + " is damaged after offset " + offset, null);
+    }
+    return null;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (parser != null) {
+      parser.close();
+      parser = null;
+    }
+    input.close();
+  }
+
+  private @Nullable WALTailingReader openParser() throws IOException {
+    input.seek(0);
+    try {
+      return WALFactory.createTailingReader(
+          view, new Path("/wal/" + file), configuration, offset == 0 ? -1 : offset);
+    } catch (IOException e) {
+      input.rethrowFailure();
+      if (e instanceof WALHeaderEOFException && offset == 0) {
+        return null;
+      }
+      throw new DamagedWalException("WAL " + file + " cannot be parsed: " + e.getMessage(), e);
+    }
+  }
+}

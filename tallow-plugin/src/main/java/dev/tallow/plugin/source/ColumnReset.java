@@ -1,0 +1,151 @@
+package dev.tallow.plugin.source;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.KeyValue;
+import org.apache.hadoop.hbase.PrivateCellUtil;
+import org.apache.hadoop.hbase.Tag;
+import org.apache.hadoop.hbase.TagType;
+import org.apache.hadoop.hbase.TagUtil;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.wal.WALEdit;
+import org.apache.hadoop.hbase.wal.WALKey;
+
+/**
+ * The puts of one column that exist at the source just before a version delete. The source may have
+ * discarded older versions, which a replay of the delete would expose. Resets are an attribute of
+ * the delete's WAL key, so they are durable with it.
+ */
+public record ColumnReset(byte[] row, byte[] family, byte[] qualifier, List<Cell> survivors) {
+  private static final String ATTRIBUTE = "tallow.resets";
+  private static final int MAX_ATTRIBUTE_BYTES = 64 << 20;
+
+  /** Returns the resets that belong to a WAL entry. */
+  public static List<ColumnReset> readFrom(WALKey key) throws IOException {
+    byte[] attribute = key.getExtendedAttribute(ATTRIBUTE);
+    return attribute == null
+        ? List.of()
+        : RecordCodec.decode(attribute, input -> RecordCodec.readList(input, ColumnReset::read));
+  }
+
+  /** Whether deleting {@code cell}'s target can expose a version beyond the family's limit. */
+  static boolean isVersionDelete(Cell cell, TableDescriptor table) {
+    Cell.Type type = cell.getType();
+    return (type == Cell.Type.Delete || type == Cell.Type.DeleteFamilyVersion)
+        && !table.getColumnFamily(CellUtil.cloneFamily(cell)).isNewVersionBehavior();
+  }
+
+  /** Adds the resets for {@code edit}. No other write to the region may be in progress. */
+  static void addTo(WALKey key, WALEdit edit, HRegion region) throws IOException {
+    Map<KeyValue, Integer> deleteCounts = new TreeMap<>(region.getCellComparator());
+    for (Cell cell : edit.getCells()) {
+      if (isVersionDelete(cell, region.getTableDescriptor())) {
+        for (Cell target : listTargets(cell, region)) {
+          KeyValue column =
+              new KeyValue(
+                  CellUtil.cloneRow(target),
+                  CellUtil.cloneFamily(target),
+                  CellUtil.cloneQualifier(target),
+                  0,
+                  KeyValue.Type.Put);
+          deleteCounts.merge(column, 1, Integer::sum);
+        }
+      }
+    }
+    if (deleteCounts.isEmpty()) {
+      return;
+    }
+    key.addExtendedAttribute(
+        ATTRIBUTE,
+        RecordCodec.encode(
+            output -> {
+              output.writeInt(deleteCounts.size());
+              for (Map.Entry<KeyValue, Integer> column : deleteCounts.entrySet()) {
+                readColumn(region, column.getKey(), column.getValue()).write(output);
+                if (output.size() > MAX_ATTRIBUTE_BYTES) {
+                  throw new IOException(
+                      "version deletes affect more than " + MAX_ATTRIBUTE_BYTES + " bytes");
+                }
+              }
+            }));
+  }
+
+  private static List<Cell> listTargets(Cell delete, HRegion region) throws IOException {
+    if (delete.getType() == Cell.Type.Delete) {
+      return List.of(delete);
+    }
+    Get get = new Get(CellUtil.cloneRow(delete)).addFamily(CellUtil.cloneFamily(delete));
+    return region.get(get.setTimestamp(delete.getTimestamp()), false);
+  }
+
+  private static ColumnReset readColumn(HRegion region, Cell column, int deleteCount)
+      throws IOException {
+    byte[] row = CellUtil.cloneRow(column);
+    byte[] family = CellUtil.cloneFamily(column);
+    byte[] qualifier = CellUtil.cloneQualifier(column);
+    int maxVersions = region.getTableDescriptor().getColumnFamily(family).getMaxVersions();
+    List<Cell> survivors = new ArrayList<>();
+    // A read returns at most maxVersions cells, counted within its time range.
+    long endTimestamp = Long.MAX_VALUE;
+    while (survivors.size() < (long) maxVersions + deleteCount) {
+      Get get = new Get(row).addColumn(family, qualifier).readAllVersions();
+      List<Cell> versions = region.get(get.setTimeRange(0, endTimestamp), false);
+      survivors.addAll(versions);
+      if (versions.size() < maxVersions) {
+        break;
+      }
+      endTimestamp = versions.get(versions.size() - 1).getTimestamp();
+    }
+    return new ColumnReset(row, family, qualifier, survivors);
+  }
+
+  private void write(DataOutputStream output) throws IOException {
+    for (byte[] field : List.of(row, family, qualifier)) {
+      RecordCodec.writeBytes(output, field);
+    }
+    output.writeInt(survivors.size());
+    for (Cell cell : survivors) {
+      output.writeLong(cell.getTimestamp());
+      RecordCodec.writeBytes(output, CellUtil.cloneValue(cell));
+      RecordCodec.writeBytes(output, cloneLoggedTags(cell));
+    }
+  }
+
+  /** A resolved MOB value keeps reference tags, which would make a reader resolve it again. */
+  private static byte[] cloneLoggedTags(Cell cell) {
+    List<Tag> tags = new ArrayList<>(PrivateCellUtil.getTags(cell));
+    tags.removeIf(
+        tag ->
+            tag.getType() == TagType.MOB_REFERENCE_TAG_TYPE
+                || tag.getType() == TagType.MOB_TABLE_NAME_TAG_TYPE);
+    return TagUtil.fromList(tags);
+  }
+
+  private static ColumnReset read(DataInputStream input) throws IOException {
+    byte[] row = RecordCodec.readBytes(input);
+    byte[] family = RecordCodec.readBytes(input);
+    byte[] qualifier = RecordCodec.readBytes(input);
+    List<Cell> survivors =
+        RecordCodec.readList(
+            input,
+            in ->
+                new KeyValue(
+                    row,
+                    family,
+                    qualifier,
+                    in.readLong(),
+                    KeyValue.Type.Put,
+                    RecordCodec.readBytes(in),
+                    RecordCodec.readBytes(in)));
+    return new ColumnReset(row, family, qualifier, survivors);
+  }
+}

@@ -1,0 +1,147 @@
+package dev.tallow.plugin.source;
+
+import dev.tallow.plugin.PluginSettings;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+
+/**
+ * The spool's {@code control/} directory, which the plugin shares with the agents. The layout is in
+ * docs/plugin.md.
+ */
+public final class ControlDirectory {
+  private static final String ATTACHED = "attached";
+
+  private final RecordDirectory records;
+
+  public ControlDirectory(URI spool, Configuration configuration) throws IOException {
+    this.records = new RecordDirectory(new Path(new Path(spool), "control"), configuration);
+  }
+
+  static ControlDirectory open(Configuration configuration) throws IOException {
+    String spool = configuration.getTrimmed(PluginSettings.SPOOL_KEY, "");
+    if (spool.isEmpty()) {
+      throw new IOException(PluginSettings.SPOOL_KEY + " is not set; add it to hbase-site.xml");
+    }
+    return new ControlDirectory(new Path(spool).toUri(), configuration);
+  }
+
+  public ServerRecords getServer(String server) {
+    return new ServerRecords(records, server);
+  }
+
+  public JournalFiles getJournal() {
+    return new JournalFiles(records);
+  }
+
+  /** Lists the servers that have records and are not retired. */
+  public Set<String> listServers() throws IOException {
+    return records.listNames("servers");
+  }
+
+  /** Records that capture has begun. Files that are archived earlier are of no use to it. */
+  public void markAttached() throws IOException {
+    records.createMarker(ATTACHED);
+  }
+
+  OptionalLong findAttachTime() throws IOException {
+    return records.findModificationTime(ATTACHED);
+  }
+
+  /** Sets how many bytes of files the cleaners may hold. */
+  public void publishBudget(long heldFileBytes) throws IOException {
+    NavigableSet<String> previous = records.listNames("budget");
+    if (!previous.isEmpty() && parseField(previous.last(), 1) == heldFileBytes) {
+      return;
+    }
+    long version = previous.isEmpty() ? 0 : parseField(previous.last(), 0) + 1;
+    records.createMarker("budget/%019d.%d".formatted(version, heldFileBytes));
+    for (String name : previous) {
+      records.delete("budget/" + name);
+    }
+  }
+
+  /** Returns zero until a budget is published. */
+  public long readBudget() throws IOException {
+    NavigableSet<String> names = records.listNames("budget");
+    return names.isEmpty() ? 0 : parseField(names.last(), 1);
+  }
+
+  /**
+   * Returns whether capture may still need an archived WAL, and records the file if its server did
+   * not, because the server lacks the plugin or could not write to the spool.
+   */
+  public boolean claimArchivedWal(WalFileName file, long modificationTime) throws IOException {
+    ServerRecords server = getServer(file.server());
+    NavigableSet<WalFileName> stream = server.listWalFiles(file.stream());
+    if (stream.contains(file)) {
+      return true;
+    }
+    boolean needed =
+        stream.isEmpty()
+            ? modificationTime >= findAttachTime().orElse(Long.MAX_VALUE) && !server.isRetired()
+            : stream.first().number() < file.number();
+    if (needed) {
+      server.addWalFile(file);
+    }
+    return needed;
+  }
+
+  /** Asks the cleaner to keep a bulk-loaded file. */
+  void holdLoadedFile(String fileName, String tenant) throws IOException {
+    records.createMarker("loads/" + fileName + "/" + tenant);
+  }
+
+  /** Returns the tenant of a held bulk-loaded file. */
+  Optional<String> findLoadedFileTenant(String fileName) throws IOException {
+    return records.listNames("loads/" + fileName).stream().findAny();
+  }
+
+  public void releaseLoadedFile(String fileName) throws IOException {
+    records.delete("loads/" + fileName);
+  }
+
+  void addLoss(LossRecord loss) throws IOException {
+    records.createRecord("losses/" + loss.id(), loss::write);
+  }
+
+  public Optional<LossRecord> findLoss(String id) throws IOException {
+    return records.findRecord("losses/" + id, LossRecord::read);
+  }
+
+  /** Lists the losses whose ids start with {@code idPrefix}. */
+  public List<LossRecord> listLosses(String idPrefix) throws IOException {
+    List<LossRecord> losses = new ArrayList<>();
+    for (String id : records.listNames("losses")) {
+      if (id.startsWith(idPrefix)) {
+        findLoss(id).ifPresent(losses::add);
+      }
+    }
+    return losses;
+  }
+
+  /** Deletes losses and retirement markers older than {@code time} that capture does not need. */
+  public void deleteRecordsBefore(long time) throws IOException {
+    Set<String> servers = listServers();
+    for (String directory : List.of("losses", "retired", "tmp")) {
+      for (String name : records.listNames(directory)) {
+        String path = directory + "/" + name;
+        if (servers.stream().noneMatch(name::startsWith)
+            && records.findModificationTime(path).orElse(time) < time) {
+          records.delete(path);
+        }
+      }
+    }
+  }
+
+  private static long parseField(String name, int index) {
+    return Long.parseLong(name.split("\\.", -1)[index]);
+  }
+}

@@ -1,0 +1,53 @@
+package dev.tallow.plugin.source;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.hbase.master.cleaner.BaseHFileCleanerDelegate;
+
+/** Holds archived bulk-loaded files until they are captured, within the budget. */
+public final class HFileCleaner extends BaseHFileCleanerDelegate implements HoldingCleaner {
+  /** HBase adds this to the name of a loaded file that has a sequence id. */
+  private static final String LOADED_FILE_INFIX = "_SeqId_";
+
+  public HFileCleaner() {
+    HeldFiles.markLoaded(HFileCleaner.class);
+  }
+
+  @Override
+  public Iterable<FileStatus> getDeletableFiles(Iterable<FileStatus> files) {
+    return HeldFiles.SHARED.selectDeletable(files, this, getConf());
+  }
+
+  @Override
+  protected boolean isFileDeletable(FileStatus file) {
+    return getDeletableFiles(List.of(file)).iterator().hasNext();
+  }
+
+  @Override
+  public boolean isCandidate(String fileName) {
+    return fileName.contains(LOADED_FILE_INFIX);
+  }
+
+  @Override
+  public boolean isNeeded(ControlDirectory control, FileStatus file) throws IOException {
+    return control.findLoadedFileTenant(file.getPath().getName()).isPresent();
+  }
+
+  @Override
+  public void recordRelease(
+      ControlDirectory control, FileStatus file, boolean attached, String cause)
+      throws IOException {
+    String name = file.getPath().getName();
+    Optional<String> tenant = control.findLoadedFileTenant(name);
+    if (attached && tenant.isPresent()) {
+      long now = System.currentTimeMillis();
+      control.addLoss(
+          new LossRecord(
+              name, "", Set.of(tenant.get()), true, file.getModificationTime(), now, cause));
+    }
+    control.releaseLoadedFile(name);
+  }
+}

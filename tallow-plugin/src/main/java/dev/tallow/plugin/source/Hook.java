@@ -1,0 +1,28 @@
+package dev.tallow.plugin.source;
+
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The body of a coprocessor hook. HBase aborts the server if a hook throws. */
+interface Hook {
+  void run() throws Exception;
+
+  /** Runs {@code hook} and passes any failure to {@code lossRecorder}. It never throws. */
+  static void runGuarded(Hook hook, Consumer<String> lossRecorder) {
+    try {
+      hook.run();
+    } catch (Throwable failure) {
+      Logger log = LoggerFactory.getLogger(Hook.class);
+      log.error("A Tallow hook failed; the affected tenants will be re-baselined", failure);
+      try {
+        lossRecorder.accept("a plugin hook failed: %.500s".formatted(failure));
+      } catch (Throwable recordFailure) {
+        log.error("Tallow cannot record the hook's failure", recordFailure);
+      }
+      if (failure instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package dev.tallow.plugin.source;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.hadoop.hbase.TableName;
+
+/** The master's records in the control directory: the journal, intents and table generations. */
+public final class JournalFiles {
+  private final RecordDirectory records;
+
+  JournalFiles(RecordDirectory records) {
+    this.records = records;
+  }
+
+  /** Lists the numbers of the journal's files in ascending order. They start at 1. */
+  public List<Long> listNumbers() throws IOException {
+    return records.listNames("journal").stream().map(Long::valueOf).toList();
+  }
+
+  /** Returns false if the file exists. */
+  boolean createFile(long number, List<JournalRecord> content) throws IOException {
+    return records.createRecord(
+        getName(number),
+        output -> {
+          output.writeInt(content.size());
+          for (JournalRecord record : content) {
+            record.write(output);
+          }
+        });
+  }
+
+  public Optional<List<JournalRecord>> findFile(long number) throws IOException {
+    return records.findRecord(
+        getName(number), input -> RecordCodec.readList(input, JournalRecord::read));
+  }
+
+  /** Deletes the files before {@code number}. That file remains, so numbering continues. */
+  public void deleteBefore(long number) throws IOException {
+    for (long existing : listNumbers()) {
+      if (existing < number) {
+        records.delete(getName(existing));
+      }
+    }
+  }
+
+  Set<String> listIntents() throws IOException {
+    return records.listNames("intents");
+  }
+
+  void addIntent(String name) throws IOException {
+    records.createMarker("intents/" + name);
+  }
+
+  void removeIntent(String name) throws IOException {
+    records.delete("intents/" + name);
+  }
+
+  /** Returns zero for a table that has none. */
+  long readGeneration(TableName table) throws IOException {
+    NavigableSet<String> names = records.listNames(getGenerationDirectory(table));
+    return names.isEmpty() ? 0 : Long.parseLong(names.last());
+  }
+
+  void writeGeneration(TableName table, long generation) throws IOException {
+    String directory = getGenerationDirectory(table) + "/";
+    String name = "%019d".formatted(generation);
+    records.createMarker(directory + name);
+    for (String older : records.listNames(directory).headSet(name)) {
+      records.delete(directory + older);
+    }
+  }
+
+  /** Lists the namespaces that the journal defined and has not dropped. */
+  Set<String> listNamespaces() throws IOException {
+    return records.listNames("namespaces");
+  }
+
+  boolean hasNamespace(String namespace) throws IOException {
+    return records.exists("namespaces/" + namespace);
+  }
+
+  void addNamespace(String namespace) throws IOException {
+    records.createMarker("namespaces/" + namespace);
+  }
+
+  void removeNamespace(String namespace) throws IOException {
+    records.delete("generations/" + namespace);
+    records.delete("namespaces/" + namespace);
+  }
+
+  private static String getGenerationDirectory(TableName table) {
+    return "generations/" + table.getNamespaceAsString() + "/" + table.getQualifierAsString();
+  }
+
+  private static String getName(long number) {
+    return "journal/%019d".formatted(number);
+  }
+}

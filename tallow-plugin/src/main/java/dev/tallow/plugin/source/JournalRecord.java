@@ -1,0 +1,60 @@
+package dev.tallow.plugin.source;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * One operation in the master's journal.
+ *
+ * @param tenant empty in a {@link Kind#LOSS} of every tenant
+ * @param generation positive if the operation follows the table's regions with smaller region ids
+ *     and precedes the others; otherwise zero
+ * @param arguments as {@link Kind} describes
+ */
+public record JournalRecord(
+    Kind kind, String tenant, String table, long generation, long time, List<byte[]> arguments) {
+
+  /** The operations. They are stored by name. */
+  public enum Kind {
+    /** Arguments: each property's key and value. */
+    DEFINE_NAMESPACE,
+    DROP_NAMESPACE,
+    /** Arguments: the table descriptor, then the split keys. */
+    CREATE_TABLE,
+    /** Argument: the table descriptor. */
+    ALTER_TABLE,
+    ENABLE_TABLE,
+    DISABLE_TABLE,
+    /** Arguments: as for {@link #CREATE_TABLE}. */
+    TRUNCATE_TABLE,
+    DROP_TABLE,
+    /** Argument: the cause. */
+    INVALIDATE_TABLE,
+    /** Argument: the cause. */
+    LOSS
+  }
+
+  void write(DataOutputStream output) throws IOException {
+    output.writeUTF(kind.name());
+    output.writeUTF(tenant);
+    output.writeUTF(table);
+    output.writeLong(generation);
+    output.writeLong(time);
+    output.writeInt(arguments.size());
+    for (byte[] argument : arguments) {
+      RecordCodec.writeBytes(output, argument);
+    }
+  }
+
+  static JournalRecord read(DataInputStream input) throws IOException {
+    return new JournalRecord(
+        Kind.valueOf(input.readUTF()),
+        input.readUTF(),
+        input.readUTF(),
+        input.readLong(),
+        input.readLong(),
+        RecordCodec.readList(input, RecordCodec::readBytes));
+  }
+}

@@ -1,0 +1,238 @@
+package dev.tallow.plugin.source;
+
+import dev.tallow.plugin.source.JournalRecord.Kind;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.master.MasterServices;
+import org.apache.hadoop.hbase.master.procedure.RestoreSnapshotProcedure;
+import org.apache.hadoop.hbase.procedure2.Procedure;
+import org.apache.hadoop.hbase.util.Bytes;
+
+/** The active master's journal of operations. Its state belongs to the writer's thread. */
+final class MasterJournal implements Closeable {
+  private static final String PROCESS_PREFIX = "master,";
+
+  /** How long a snapshot restore may take from its RPC hook to its procedure's submission. */
+  private static final long SUBMISSION_TIMEOUT_MILLIS = 60_000;
+
+  private final MasterServices master;
+  private final RecordWriter writer;
+  private final Set<DdlIntent> intents = new HashSet<>();
+  private final Map<TableName, Long> submissionDeadlines = new ConcurrentHashMap<>();
+  private long lastNumber;
+
+  MasterJournal(MasterServices master) throws IOException {
+    this.master = master;
+    String process = PROCESS_PREFIX + master.getServerName();
+    this.writer =
+        new RecordWriter(master.getConfiguration(), process, cause -> createLossWrite("", cause));
+    writer.write(control -> recover(control.getJournal(), process));
+  }
+
+  /** Records an operation that needs no intent. */
+  void append(Kind kind, TableName table, byte[]... arguments) {
+    JournalRecord record = createRecord(kind, table, 0, List.of(arguments));
+    writer.write(control -> appendFile(control.getJournal(), List.of(record)));
+  }
+
+  /** Records an operation under an intent, without replacing the table's regions. */
+  void begin(DdlIntent intent, Kind kind, byte[] argument) {
+    JournalRecord record = createRecord(kind, intent.table(), 0, List.of(argument));
+    writer.write(
+        control -> {
+          addIntent(control.getJournal(), intent);
+          appendFile(control.getJournal(), List.of(record));
+        });
+  }
+
+  /** Records an operation that replaces regions. Regions that open later get greater region ids. */
+  void beginGeneration(DdlIntent intent, Kind kind, List<byte[]> arguments) {
+    TableName table = intent.table();
+    long now = System.currentTimeMillis();
+    long minimum =
+        master.getAssignmentManager().getRegionStates().getRegionsOfTable(table).stream()
+            .mapToLong(region -> region.getRegionId() + 1)
+            .reduce(now, Math::max);
+    if (intent.procedureId() == DdlIntent.SNAPSHOT_RESTORE) {
+      submissionDeadlines.put(table, now + SUBMISSION_TIMEOUT_MILLIS);
+    }
+    boolean durable =
+        writer.write(
+            control -> {
+              JournalFiles files = control.getJournal();
+              addIntent(files, intent);
+              long generation = Math.max(minimum, files.readGeneration(table) + 2);
+              files.writeGeneration(table, generation);
+              // Other regions keep their generation when one is truncated.
+              long ordering = kind == Kind.INVALIDATE_TABLE ? 0 : generation;
+              appendFile(files, List.of(createRecord(kind, table, ordering, arguments)));
+            });
+    if (!durable) {
+      recordLoss(table.getNamespaceAsString(), table + " changed before the journal recorded it");
+    }
+  }
+
+  void markRestoreSubmitted(TableName table) {
+    submissionDeadlines.remove(table);
+  }
+
+  void complete(DdlIntent intent) {
+    writer.write(control -> removeIntent(control.getJournal(), intent));
+  }
+
+  void defineNamespaces(List<NamespaceDescriptor> namespaces) {
+    List<JournalRecord> records = new ArrayList<>();
+    for (NamespaceDescriptor namespace : namespaces) {
+      List<byte[]> properties = new ArrayList<>();
+      namespace
+          .getConfiguration()
+          .forEach(
+              (key, value) -> properties.addAll(List.of(Bytes.toBytes(key), Bytes.toBytes(value))));
+      records.add(createTenantRecord(Kind.DEFINE_NAMESPACE, namespace.getName(), properties));
+    }
+    writer.write(
+        control -> {
+          for (NamespaceDescriptor namespace : namespaces) {
+            control.getJournal().addNamespace(namespace.getName());
+          }
+          appendFile(control.getJournal(), records);
+        });
+  }
+
+  /** Records the drop of a namespace that does not exist, unless the journal has it. */
+  void dropNamespace(String namespace) {
+    writer.write(
+        control -> {
+          if (control.getJournal().hasNamespace(namespace)) {
+            appendDrop(control.getJournal(), namespace);
+          }
+        });
+  }
+
+  /** Records the drops that a previous master did not. */
+  void dropMissingNamespaces(Predicate<String> isMissing) {
+    writer.write(
+        control -> {
+          for (String namespace : control.getJournal().listNamespaces()) {
+            if (isMissing.test(namespace)) {
+              appendDrop(control.getJournal(), namespace);
+            }
+          }
+        });
+  }
+
+  void recordLoss(String tenant, String cause) {
+    writer.write(createLossWrite(tenant, cause));
+  }
+
+  ServerSample takeSample() throws IOException {
+    return writer.callAfterWrites(
+        () -> {
+          JournalFiles files = ControlDirectory.open(master.getConfiguration()).getJournal();
+          Set<String> heldTenants = new TreeSet<>();
+          for (DdlIntent intent : List.copyOf(intents)) {
+            String tenant = intent.table().getNamespaceAsString();
+            if (isRunning(intent)) {
+              heldTenants.add(tenant);
+            } else {
+              if (intent.lossUnlessCompleted()) {
+                appendLoss(files, tenant, "an operation on " + intent.table() + " rolled back");
+              }
+              removeIntent(files, intent);
+            }
+          }
+          String server = master.getServerName().getServerName();
+          return new ServerSample(
+              server, List.of(), lastNumber, heldTenants, List.of(), HeldFiles.listFaults());
+        });
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+  }
+
+  private boolean isRunning(DdlIntent intent) {
+    if (intent.procedureId() != DdlIntent.SNAPSHOT_RESTORE) {
+      Procedure<?> procedure =
+          master.getMasterProcedureExecutor().getProcedure(intent.procedureId());
+      return procedure != null && !procedure.isFinished();
+    }
+    return submissionDeadlines.getOrDefault(intent.table(), 0L) > System.currentTimeMillis()
+        || master.getMasterProcedureExecutor().getActiveProceduresNoCopy().stream()
+            .anyMatch(
+                procedure ->
+                    procedure instanceof RestoreSnapshotProcedure restore
+                        && restore.getTableName().equals(intent.table())
+                        && !restore.isFinished());
+  }
+
+  private void recover(JournalFiles files, String process) throws IOException {
+    lastNumber = files.listNumbers().stream().reduce(0L, Math::max);
+    files.listIntents().forEach(name -> intents.add(DdlIntent.parse(name)));
+    ClusterFlags flags = new ClusterFlags(master.getConfiguration());
+    for (String previous : flags.listBacklogged()) {
+      if (previous.startsWith(PROCESS_PREFIX) && !previous.equals(process)) {
+        appendLoss(files, "", previous + " stopped with operations missing from the journal");
+        flags.clearBacklogged(previous);
+      }
+    }
+  }
+
+  private void addIntent(JournalFiles files, DdlIntent intent) throws IOException {
+    intents.add(intent);
+    files.addIntent(intent.formatName());
+  }
+
+  private void removeIntent(JournalFiles files, DdlIntent intent) throws IOException {
+    files.removeIntent(intent.formatName());
+    intents.remove(intent);
+  }
+
+  private RecordWriter.Write createLossWrite(String tenant, String cause) {
+    return control -> appendLoss(control.getJournal(), tenant, cause);
+  }
+
+  private void appendLoss(JournalFiles files, String tenant, String cause) throws IOException {
+    appendFile(
+        files, List.of(createTenantRecord(Kind.LOSS, tenant, List.of(Bytes.toBytes(cause)))));
+  }
+
+  private void appendDrop(JournalFiles files, String namespace) throws IOException {
+    appendFile(files, List.of(createTenantRecord(Kind.DROP_NAMESPACE, namespace, List.of())));
+    files.removeNamespace(namespace);
+  }
+
+  private void appendFile(JournalFiles files, List<JournalRecord> records) throws IOException {
+    while (!files.createFile(lastNumber + 1, records)) {
+      lastNumber++;
+    }
+    lastNumber++;
+  }
+
+  private static JournalRecord createTenantRecord(
+      Kind kind, String tenant, List<byte[]> arguments) {
+    return new JournalRecord(kind, tenant, "", 0, System.currentTimeMillis(), arguments);
+  }
+
+  private static JournalRecord createRecord(
+      Kind kind, TableName table, long generation, List<byte[]> arguments) {
+    return new JournalRecord(
+        kind,
+        table.getNamespaceAsString(),
+        table.getQualifierAsString(),
+        generation,
+        System.currentTimeMillis(),
+        arguments);
+  }
+}

@@ -1,0 +1,53 @@
+package dev.tallow.plugin.source;
+
+import java.io.IOException;
+import java.util.Optional;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.KeyValue;
+import org.apache.hadoop.hbase.client.RegionInfo;
+import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.wal.WALEdit;
+import org.apache.hadoop.hbase.wal.WALKeyImpl;
+
+/** A WAL marker: a compaction dropped a store's tombstones up to {@code maxSequenceId}. */
+public record PurgeMarker(byte[] family, long maxSequenceId) {
+  private static final byte[] QUALIFIER = Bytes.toBytes("TALLOW::PURGE");
+
+  /** Returns empty for any other cell of the WAL's marker family. */
+  public static Optional<PurgeMarker> tryParse(Cell cell) throws IOException {
+    if (!CellUtil.matchingQualifier(cell, QUALIFIER)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        RecordCodec.decode(
+            CellUtil.cloneValue(cell),
+            input -> new PurgeMarker(RecordCodec.readBytes(input), input.readLong())));
+  }
+
+  /** Appends the marker to the region's WAL and syncs it. HBase's recovery skips it. */
+  void appendTo(HRegion region) throws IOException {
+    RegionInfo info = region.getRegionInfo();
+    long now = System.currentTimeMillis();
+    byte[] value =
+        RecordCodec.encode(
+            output -> {
+              RecordCodec.writeBytes(output, family);
+              output.writeLong(maxSequenceId);
+            });
+    WALEdit edit = new WALEdit();
+    edit.add(
+        new KeyValue(WALEdit.getRowForRegion(info), WALEdit.METAFAMILY, QUALIFIER, now, value),
+        WALEdit.METAFAMILY);
+    WALKeyImpl key =
+        new WALKeyImpl(info.getEncodedNameAsBytes(), info.getTable(), now, region.getMVCC());
+    try {
+      region.getWAL().sync(region.getWAL().appendMarker(info, key, edit));
+    } finally {
+      if (key.getWriteEntry() != null) {
+        region.getMVCC().complete(key.getWriteEntry());
+      }
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package dev.tallow.plugin.source;
+
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+
+/**
+ * A directory of immutable records, addressed by relative names. A marker is an empty record; it
+ * needs no data block, so it can be created on a filesystem that is out of space.
+ */
+final class RecordDirectory {
+  private final FileSystem fileSystem;
+  private final Path root;
+
+  RecordDirectory(Path root, Configuration configuration) throws IOException {
+    this.fileSystem = root.getFileSystem(configuration);
+    this.root = root;
+  }
+
+  /** Lists the names in a subdirectory, which may be absent. */
+  NavigableSet<String> listNames(String directory) throws IOException {
+    try {
+      return Stream.of(fileSystem.listStatus(resolve(directory)))
+          .map(status -> status.getPath().getName())
+          .collect(Collectors.toCollection(TreeSet::new));
+    } catch (FileNotFoundException e) {
+      return new TreeSet<>();
+    }
+  }
+
+  boolean exists(String name) throws IOException {
+    return fileSystem.exists(resolve(name));
+  }
+
+  OptionalLong findModificationTime(String name) throws IOException {
+    try {
+      return OptionalLong.of(fileSystem.getFileStatus(resolve(name)).getModificationTime());
+    } catch (FileNotFoundException e) {
+      return OptionalLong.empty();
+    }
+  }
+
+  /** Creates a marker unless it exists. */
+  void createMarker(String name) throws IOException {
+    try {
+      fileSystem.create(resolve(name), false).close();
+    } catch (IOException e) {
+      if (!exists(name)) {
+        throw e;
+      }
+    }
+  }
+
+  /** Creates a record atomically and durably; returns false if the name exists. */
+  boolean createRecord(String name, RecordCodec.Encoder encoder) throws IOException {
+    Path target = resolve(name);
+    Path temporary = resolve("tmp/" + UUID.randomUUID());
+    boolean renamed = false;
+    try {
+      try (FSDataOutputStream output = fileSystem.create(temporary, false)) {
+        output.write(RecordCodec.encode(encoder));
+        output.hsync();
+      }
+      fileSystem.mkdirs(target.getParent());
+      renamed = !exists(name) && fileSystem.rename(temporary, target);
+      if (!renamed && !exists(name)) {
+        throw new IOException("cannot rename " + temporary + " to " + target);
+      }
+      return renamed;
+    } finally {
+      if (!renamed) {
+        fileSystem.delete(temporary, false);
+      }
+    }
+  }
+
+  <T> Optional<T> findRecord(String name, RecordCodec.Decoder<T> decoder) throws IOException {
+    try (FSDataInputStream input = fileSystem.open(resolve(name))) {
+      return Optional.of(RecordCodec.decode(input.readAllBytes(), decoder));
+    } catch (FileNotFoundException e) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw new IOException("cannot read " + resolve(name) + ": " + e.getMessage(), e);
+    }
+  }
+
+  void delete(String name) throws IOException {
+    fileSystem.delete(resolve(name), true);
+  }
+
+  private Path resolve(String name) {
+    return new Path(root, name);
+  }
+}

@@ -1,0 +1,199 @@
+package dev.tallow.plugin.source;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.apache.hadoop.conf.Configuration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes one process's records to the spool, in order, on its own thread, and polls the kill
+ * switch.
+ *
+ * <p>A hook waits for its write only until a deadline. After that HBase proceeds, the write is
+ * retried until it succeeds, and a flag outside the spool says that the process is backlogged. No
+ * sample succeeds meanwhile, and a process that dies with the flag set counts as a loss.
+ */
+final class RecordWriter implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(RecordWriter.class);
+  private static final long DEADLINE_MILLIS = 10_000;
+  private static final long RETRY_MILLIS = 500;
+  private static final long POLL_MILLIS = 2_000;
+  private static final int MAX_PENDING_WRITES = 10_000;
+
+  /** A write that may run more than once. */
+  interface Write {
+    void run(ControlDirectory control) throws IOException;
+  }
+
+  private final Configuration configuration;
+  private final String process;
+  private final Function<String, Write> lossFactory;
+  private final ClusterFlags flags;
+  private final ExecutorService writeExecutor = createExecutor("tallow-records");
+  private final ScheduledExecutorService pollExecutor = createExecutor("tallow-kill-switch");
+  private volatile boolean disabled;
+  private int pendingCount;
+  private boolean backlogged;
+  private boolean overflowed;
+
+  /**
+   * @param lossFactory given a cause, returns the write that records a loss of all the process's
+   *     tenants
+   */
+  RecordWriter(Configuration configuration, String process, Function<String, Write> lossFactory)
+      throws IOException {
+    this.configuration = configuration;
+    this.process = process;
+    this.lossFactory = lossFactory;
+    this.flags = new ClusterFlags(configuration);
+    pollExecutor.scheduleWithFixedDelay(
+        this::pollKillSwitch, POLL_MILLIS, POLL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  boolean isDisabled() {
+    return disabled;
+  }
+
+  /** Returns whether the write became durable before the deadline. */
+  boolean write(Write write) {
+    Future<?> result;
+    boolean wait;
+    synchronized (this) {
+      if (pendingCount >= MAX_PENDING_WRITES) {
+        overflowed = true;
+        markBacklogged();
+        return false;
+      }
+      result = enqueue(write);
+      wait = !backlogged && !disabled;
+    }
+    try {
+      result.get(wait ? DEADLINE_MILLIS : 0, TimeUnit.MILLISECONDS);
+      return true;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | TimeoutException e) {
+      LOG.debug("A record of {} missed its deadline", process, e);
+    }
+    markBacklogged();
+    return false;
+  }
+
+  /** Runs {@code query} on the writer's thread, after every earlier write. */
+  <T> T callAfterWrites(Callable<T> query) throws IOException {
+    synchronized (this) {
+      if (disabled || backlogged) {
+        throw new IOException(
+            disabled
+                ? "the plugin's kill switch is set"
+                : "the plugin on " + process + " cannot write to the spool; see that server's log");
+      }
+    }
+    FutureTask<T> task = new FutureTask<>(query);
+    writeExecutor.execute(task);
+    try {
+      return task.get(DEADLINE_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while sampling " + process);
+    } catch (ExecutionException | TimeoutException e) {
+      task.cancel(false);
+      markBacklogged();
+      throw new IOException("the plugin on " + process + " cannot use the spool: " + e, e);
+    }
+  }
+
+  @Override
+  public void close() {
+    pollExecutor.shutdownNow();
+    writeExecutor.shutdownNow();
+  }
+
+  private synchronized Future<?> enqueue(Write write) {
+    Future<?> result =
+        writeExecutor.submit(
+            () -> {
+              runWithRetries(write);
+              finishWrite();
+              return null;
+            });
+    pendingCount++;
+    return result;
+  }
+
+  private void runWithRetries(Write write) throws InterruptedException {
+    for (long attempt = 0; ; attempt++) {
+      try {
+        write.run(ControlDirectory.open(configuration));
+        return;
+      } catch (IOException | RuntimeException e) {
+        if (attempt % 120 == 0) {
+          LOG.warn("Tallow cannot write to the spool and will retry", e);
+        }
+        Thread.sleep(RETRY_MILLIS);
+      }
+    }
+  }
+
+  private synchronized void finishWrite() {
+    if (--pendingCount > 0) {
+      return;
+    }
+    if (overflowed) {
+      overflowed = false;
+      enqueue(lossFactory.apply("more than " + MAX_PENDING_WRITES + " records awaited the spool"));
+    } else if (backlogged) {
+      backlogged = false;
+      try {
+        flags.clearBacklogged(process);
+      } catch (IOException e) {
+        LOG.warn("Tallow cannot clear the backlog flag of {}", process, e);
+      }
+    }
+  }
+
+  private synchronized void markBacklogged() {
+    if (backlogged || pendingCount == 0) {
+      return;
+    }
+    backlogged = true;
+    try {
+      flags.markBacklogged(process);
+    } catch (IOException | RuntimeException e) {
+      LOG.error("Tallow cannot set the backlog flag of {}", process, e);
+    }
+  }
+
+  private void pollKillSwitch() {
+    try {
+      boolean requested = flags.isDisabled();
+      if (requested && !disabled) {
+        write(lossFactory.apply("the plugin's kill switch was set"));
+      }
+      disabled = requested;
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("Tallow cannot read its kill switch", e);
+    }
+  }
+
+  private static ScheduledExecutorService createExecutor(String threadName) {
+    return Executors.newSingleThreadScheduledExecutor(
+        task -> {
+          Thread thread = new Thread(task, threadName);
+          thread.setDaemon(true);
+          return thread;
+        });
+  }
+}

@@ -1,0 +1,49 @@
+package dev.tallow.plugin.source;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The reply of a RegionServer or the active master to {@link SampleService}.
+ *
+ * @param ends the synced length of each WAL stream; empty for the master
+ * @param journalEnd the number of the journal's last file; zero for a RegionServer
+ * @param heldTenants tenants with a change whose outcome is not yet known
+ * @param faults what is wrong with the plugin's installation on the server
+ */
+public record ServerSample(
+    String server,
+    List<WalOffset> ends,
+    long journalEnd,
+    Set<String> heldTenants,
+    List<LossRecord> losses,
+    Set<String> faults) {
+
+  void write(DataOutputStream output) throws IOException {
+    output.writeUTF(server);
+    output.writeInt(ends.size());
+    for (WalOffset end : ends) {
+      end.write(output);
+    }
+    output.writeLong(journalEnd);
+    RecordCodec.writeStrings(output, heldTenants);
+    output.writeInt(losses.size());
+    for (LossRecord loss : losses) {
+      loss.write(output);
+    }
+    RecordCodec.writeStrings(output, faults);
+  }
+
+  static ServerSample read(DataInputStream input) throws IOException {
+    return new ServerSample(
+        input.readUTF(),
+        RecordCodec.readList(input, WalOffset::read),
+        input.readLong(),
+        RecordCodec.readStrings(input),
+        RecordCodec.readList(input, LossRecord::read),
+        RecordCodec.readStrings(input));
+  }
+}

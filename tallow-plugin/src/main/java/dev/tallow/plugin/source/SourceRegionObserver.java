@@ -1,0 +1,33 @@
+package dev.tallow.plugin.source;
+
+import java.util.Optional;
+import org.apache.hadoop.hbase.CoprocessorEnvironment;
+import org.apache.hadoop.hbase.coprocessor.CoreCoprocessor;
+import org.apache.hadoop.hbase.coprocessor.HasRegionServerServices;
+import org.apache.hadoop.hbase.coprocessor.RegionCoprocessor;
+import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
+import org.apache.hadoop.hbase.coprocessor.RegionObserver;
+import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.jspecify.annotations.Nullable;
+
+/** Makes one region's WAL entries sufficient to reproduce the region. */
+@CoreCoprocessor
+public final class SourceRegionObserver implements RegionCoprocessor {
+  private volatile @Nullable RegionObserver observer;
+
+  @Override
+  @SuppressWarnings("rawtypes")
+  public void start(CoprocessorEnvironment environment) {
+    HRegion region = (HRegion) ((RegionCoprocessorEnvironment) environment).getRegion();
+    if (ServerRecorder.isProtected(region.getRegionInfo())) {
+      observer =
+          new RegionHooks(
+              region, ((HasRegionServerServices) environment).getRegionServerServices());
+    }
+  }
+
+  @Override
+  public Optional<RegionObserver> getRegionObserver() {
+    return Optional.ofNullable(observer);
+  }
+}
