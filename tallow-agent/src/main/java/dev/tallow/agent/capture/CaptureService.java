@@ -1,5 +1,6 @@
 package dev.tallow.agent.capture;
 
+import dev.tallow.core.sequence.ShardWorker;
 import com.google.common.collect.Comparators;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.core.capture.CaptureClock;
@@ -73,21 +74,8 @@ public final class CaptureService implements CaptureClock {
             source,
             context.settings(),
             context.clock());
-    context
-        .tasks()
-        .repeat(
-            "capture-" + shard.getIndex(),
-            this::getInterval,
-            () -> {
-              boolean backlogged = true;
-              while (backlogged && shards.listOwnedShards(context.ownership()).contains(shard)) {
-                try {
-                  backlogged = capture.runOnce();
-                } finally {
-                  collector.runOnce();
-                }
-              }
-            });
+    ShardWorker worker = new ShardWorker(shards, shard, context.ownership(), capture, collector);
+    context.tasks().repeat("capture-" + shard.getIndex(), this::getInterval, worker::runOnce);
   }
 
   /** Returns an executor that runs a task on the calling thread when all its threads are busy. */

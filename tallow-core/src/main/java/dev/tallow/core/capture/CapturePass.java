@@ -1,5 +1,6 @@
 package dev.tallow.core.capture;
 
+import java.util.LinkedHashMap;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,6 +20,9 @@ final class CapturePass {
   private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
 
+  private static final long SCAN_READ_BYTES = 1 << 20;
+  private static final int SCAN_READ_COUNT = 256;
+
   private final ShardState base;
   private final WalSource source;
   private final ServerCalls calls;
@@ -28,7 +32,9 @@ final class CapturePass {
   private final BatchBuilder batch;
   private final Map<StreamId, StreamRead> reads = new HashMap<>();
   private Map<String, WalSource.Sample> samples = Map.of();
-  private long latestTime;
+  private Map<StreamId, Lookahead> lookaheads = Map.of();
+private long latestTime;
+private boolean outOfSpace;
 
   private record StreamId(String server, String stream) {
     @Override
@@ -66,16 +72,51 @@ final class CapturePass {
         .forEach(
             (stream, read) -> {
               if (batch.tryAdd(read)) {
-                reads.put(stream, read);
-              }
+                reads.put(stream, read); } else if (reads.isEmpty()) { outOfSpace = true; }
             });
   }
+
+  /** Scans the backlog that {@link #read} left, without storing it. */
+  void scanBacklog() throws InterruptedException {
+    Map<StreamId, ServerCursor.StreamCursor> backlogs = new LinkedHashMap<>();
+    for (StreamId stream : listUnreadStreams()) {
+      StreamRead read = reads.get(stream);
+      ServerCursor.StreamCursor cursor = read == null ? getCursor(stream) : read.getCursor(sampleTime);
+      if (read == null || cursor.backlogged()) { backlogs.put(stream, cursor); }
+    }
+    lookaheads = calls.callEach("scan", backlogs.keySet(), READ_TIMEOUT, stream -> scanStream(stream, Objects.requireNonNull(backlogs.get(stream))));
+  }
+
+  private Lookahead scanStream(StreamId stream, ServerCursor.StreamCursor cursor) throws IOException {
+    Lookahead lookahead = Objects.requireNonNullElse(cursor.lookahead(), Lookahead.startAt(cursor.position()));
+    for (int i = 0; i < SCAN_READ_COUNT && lookahead.pass() <= base.pass(); i++) {
+      WalSource.Read read = source.read(stream.server(), stream.stream(), lookahead.position(), getEnd(stream), SCAN_READ_BYTES);
+      if (!read.losses().isEmpty()) {
+        // Any epoch may have had entries there, so only capturing the loss can pass it.
+        break;
+      }
+      lookahead = lookahead.extend(read, base.pass() + 1);
+    }
+    return lookahead;
+  }
+
+  /** Whether the read of the most delayed stream did not fit. */
+  boolean isOutOfSpace() { return outOfSpace; }
 
   /**
    * Lists the streams with unread entries, the most delayed first. What a stream reads ahead of
    * another cannot be sealed yet, so once that fills the shard, only the most delayed one goes on.
    */
   private List<StreamId> selectStreams() {
+    List<StreamId> streams = listUnreadStreams();
+    streams.sort(Comparator.comparingLong(stream -> getCursor(stream).nextTime()));
+    if (usedBytes > budget.getPinnedBytes() && !streams.isEmpty()) {
+      streams.subList(1, streams.size()).removeIf(stream -> getCursor(stream).backlogged());
+    }
+    return streams;
+  }
+
+  private List<StreamId> listUnreadStreams() {
     List<StreamId> streams = new ArrayList<>();
     samples.forEach(
         (server, sample) ->
@@ -84,10 +125,6 @@ final class CapturePass {
                     .map(stream -> new StreamId(server, stream))
                     .filter(stream -> !isAtEnd(stream))
                     .forEach(streams::add));
-    streams.sort(Comparator.comparingLong(stream -> getCursor(stream).nextTime()));
-    if (usedBytes > budget.getPinnedBytes() && !streams.isEmpty()) {
-      streams.subList(1, streams.size()).removeIf(stream -> getCursor(stream).backlogged());
-    }
     return streams;
   }
 
@@ -143,13 +180,15 @@ final class CapturePass {
         losses.addAll(read.listLosses());
       } else if (isAtEnd(stream)) {
         long nextTime = Math.max(cursor.nextTime(), sampleTime + 1);
-        cursor = new ServerCursor.StreamCursor(cursor.position(), nextTime, false);
+        cursor = new ServerCursor.StreamCursor(cursor.position(), nextTime, false, null);
       } else {
-        cursor = new ServerCursor.StreamCursor(cursor.position(), cursor.nextTime(), true);
+        cursor = cursor.withBacklog(cursor.lookahead());
       }
+      if (lookaheads.containsKey(stream)) { cursor = cursor.withBacklog(lookaheads.get(stream)); }
       streams.put(name, cursor);
       if (cursor.backlogged()) {
-        progress = progress.limitTo(new Progress(cursor.nextTime() - 1, 0, server));
+        long scannedPass = cursor.lookahead() == null ? 0 : cursor.lookahead().pass();
+progress = progress.limitTo(new Progress(cursor.nextTime() - 1, 0, scannedPass, server));
       }
     }
     losses.forEach(loss -> batch.addLoss(loss, latestTime));
@@ -174,10 +213,10 @@ final class CapturePass {
       ServerCursor cursor = Objects.requireNonNull(cursors.get(server));
       if (!cursor.finished() && cursor.progress().pass() <= base.pass()) {
         lagging.put(
-            server, new Progress(cursor.progress().time(), cursor.progress().pass(), server));
+            server, cursor.progress().withBlockingServer(server));
       }
       for (String tenant : cursor.heldTenants()) {
-        limits.merge(tenant, new Progress(0, 0, server), Progress::limitTo);
+        limits.merge(tenant, Progress.NONE.withBlockingServer(server), Progress::limitTo);
       }
     }
     Map<String, Set<String>> tenantsByServer =
@@ -203,7 +242,7 @@ final class CapturePass {
   }
 
   private Progress getCompleteProgress() {
-    return new Progress(sampleTime, base.pass() + 1, null);
+    return new Progress(sampleTime, base.pass() + 1, base.pass() + 1, null);
   }
 
   private ServerCursor.StreamCursor getCursor(StreamId stream) {

@@ -1,5 +1,6 @@
 package dev.tallow.core.capture;
 
+import java.util.Comparator;
 import dev.tallow.core.model.KeyRange;
 
 /**
@@ -9,4 +10,9 @@ import dev.tallow.core.model.KeyRange;
  * <p>Creating, truncating or dropping a table is an epoch of its own over {@link KeyRange#ALL},
  * whose region id lies above the regions it removes and below the regions it creates.
  */
-public record RegionEpoch(String encodedName, long regionId, long openSequenceId, KeyRange range) {}
+public record RegionEpoch(String encodedName, long regionId, long openSequenceId, KeyRange range) {
+  public static final Comparator<RegionEpoch> ORDER = Comparator.comparingLong(RegionEpoch::regionId).thenComparingLong(RegionEpoch::openSequenceId);
+
+  /** Whether this epoch's entries must precede those of {@code other}, of the same table. */
+  public boolean precedes(RegionEpoch other) { return ORDER.compare(this, other) < 0 && range.overlaps(other.range); }
+}

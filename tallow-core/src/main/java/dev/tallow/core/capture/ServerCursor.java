@@ -1,5 +1,6 @@
 package dev.tallow.core.capture;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.Set;
 
@@ -25,9 +26,12 @@ public record ServerCursor(
    *
    * @param nextTime the least provisional time of the next entry
    * @param backlogged whether the last read stopped before the sampled end
+   * @param lookahead what is known about the backlog, if it was scanned
    */
-  public record StreamCursor(WalPosition position, long nextTime, boolean backlogged) {
-    static final StreamCursor NEW = new StreamCursor(WalPosition.START, 0, false);
+  public record StreamCursor(WalPosition position, long nextTime, boolean backlogged, @Nullable Lookahead lookahead) {
+    static final StreamCursor NEW = new StreamCursor(WalPosition.START, 0, false, null);
+
+StreamCursor withBacklog(@Nullable Lookahead newLookahead) { return new StreamCursor(position, nextTime, true, newLookahead); }
   }
 
   StreamCursor getStream(String stream) {

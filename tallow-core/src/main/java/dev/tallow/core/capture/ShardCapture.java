@@ -25,6 +25,16 @@ public final class ShardCapture {
   private final ServerCalls calls;
   private final Map<String, Map<String, WalPosition>> released = new ConcurrentHashMap<>();
 
+  /** How a pass ended. */
+  public enum Outcome {
+    /** Nothing more can be read before the next interval. */
+    WAITING,
+    /** It read part of a backlog, so the next pass should follow at once. */
+    BACKLOGGED,
+    /** The most delayed stream cannot advance until batches are freed. */
+    OUT_OF_SPACE
+  }
+
   /** Calls to {@code source} run on {@code executor}, which needs a thread for each stream. */
   public ShardCapture(
       Shards shards,
@@ -41,10 +51,7 @@ public final class ShardCapture {
     this.calls = new ServerCalls(executor);
   }
 
-  /**
-   * Runs one pass; returns whether it read part of a backlog, so the next should follow at once.
-   */
-  public boolean runOnce() throws IOException, InterruptedException {
+  public Outcome runOnce() throws IOException, InterruptedException {
     ShardState base = shard.refresh();
     long usedBytes = shard.deleteUnusedBatches(base);
     // Following the newest shard keeps the shards together when one agent's clock is wrong.
@@ -58,6 +65,7 @@ public final class ShardCapture {
     CapturePass pass =
         new CapturePass(base, source, calls, shards.getBudget(), usedBytes, sampleTime);
     pass.read(servers, clock);
+    if (shards.getView().needsLookahead(shards.getBudget())) { pass.scanBacklog(); }
     ShardChange.Capture change = pass.finish(servers, shard, ownership.getMembers());
     ShardState committed = shard.commit(base, change);
     released.keySet().retainAll(servers);
@@ -66,7 +74,8 @@ public final class ShardCapture {
         servers,
         RELEASE_TIMEOUT,
         server -> release(server, committed.getServer(server)));
-    return change.walBytes() > 0 && committed.isBacklogged();
+    if (pass.isOutOfSpace()) { return Outcome.OUT_OF_SPACE; }
+return change.walBytes() > 0 && committed.isBacklogged() ? Outcome.BACKLOGGED : Outcome.WAITING;
   }
 
   private boolean release(String server, ServerCursor cursor) throws IOException {

@@ -1,5 +1,6 @@
 package dev.tallow.core.capture;
 
+import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,8 +59,8 @@ public record ShardState(
 
   /** Whether a stream has durable entries that the last pass left unread. */
   public boolean isBacklogged() {
-    return servers.values().stream()
-        .flatMap(server -> server.streams().values().stream())
-        .anyMatch(ServerCursor.StreamCursor::backlogged);
+    return streamCursors().anyMatch(ServerCursor.StreamCursor::backlogged);
   }
+
+  Stream<ServerCursor.StreamCursor> streamCursors() { return servers.values().stream().flatMap(server -> server.streams().values().stream()); }
 }

@@ -1,5 +1,6 @@
 package dev.tallow.core.capture;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,7 +18,8 @@ final class StreamRead {
   private final Map<String, ShardState.Mark> marks = new HashMap<>();
   private final Map<String, TenantEntries> tenants = new TreeMap<>();
   private final WalSource.Read read;
-  private long lastTime;
+  private final @Nullable Lookahead lookahead;
+private long lastTime;
   private long order;
 
   /** What the read holds for one tenant. */
@@ -46,7 +48,8 @@ final class StreamRead {
     this.latestTime = latestTime;
     this.previousMarks = base.marks().getOrDefault(server, Map.of());
     this.lastTime = cursor.nextTime();
-    this.order = base.pass() << 28;
+    this.lookahead = cursor.lookahead() == null || !read.losses().isEmpty() ? null : cursor.lookahead().skipEntries(read.entries().size());
+this.order = base.pass() << 28;
     this.read =
         new WalSource.Read(
             List.of(), read.next(), read.reachedEnd(), read.walBytes(), read.losses());
@@ -109,8 +112,8 @@ final class StreamRead {
 
   /** Returns the cursor after this read, whose sample began after {@code sampleTime}. */
   ServerCursor.StreamCursor getCursor(long sampleTime) {
-    long nextTime = read.reachedEnd() ? Math.max(lastTime, sampleTime + 1) : lastTime;
-    return new ServerCursor.StreamCursor(read.next(), nextTime, !read.reachedEnd());
+    return read.reachedEnd() ? new ServerCursor.StreamCursor(read.next(), Math.max(lastTime, sampleTime + 1), false, null)
+     : new ServerCursor.StreamCursor(read.next(), lastTime, true, lookahead);
   }
 
   long getEncodedBytes() {

@@ -1,5 +1,6 @@
 package dev.tallow.core.sequence;
 
+import dev.tallow.core.capture.ShardCapture;
 import com.google.common.primitives.Bytes;
 import dev.tallow.core.capture.CaptureView;
 import dev.tallow.core.capture.Shard;
@@ -76,22 +77,24 @@ public final class BatchCollector {
     this.clock = clock;
   }
 
-  public void runOnce() throws IOException {
-    if (!shard.getState().slices().isEmpty()) {
-      ShardState state = abandonStalledTenants(removeSealedSlices());
-      copyStragglers(state);
-    } else {
+  /** Frees what it can after a capture pass that ended with {@code outcome}. */
+  public void runOnce(ShardCapture.Outcome outcome) throws IOException {
+    if (shard.getState().slices().isEmpty()) {
       stalls.clear();
+      return;
     }
+    long bytesBefore = shard.getState().getBatchBytes();
+    copyStragglers(removeSealedSlices());
+    ShardState state = shard.getState();
+    boolean blocked = outcome == ShardCapture.Outcome.OUT_OF_SPACE && state.getBatchBytes() >= bytesBefore;
+    abandonStalledTenant(state, blocked ? 0 : shards.getBudget().getPinnedBytes());
   }
 
   private ShardState removeSealedSlices() throws IOException {
     ShardState before = shard.getState();
     boolean pressure = before.getBatchBytes() > shards.getBudget().getSealPressureBytes();
     Map<String, Long> sealedTimes = new HashMap<>();
-    groupByTenant(before.slices().stream())
-        .forEach(
-            (tenant, slices) -> sealedTimes.put(tenant, readSealedTime(tenant, slices, pressure)));
+    for (String tenant : groupByTenant(before.slices().stream()).keySet()) { sealedTimes.put(tenant, readSealedTime(tenant, pressure)); }
     // Read after the sealed times, so it holds every entry that decided their final times.
     CaptureView view = shards.refresh();
     ShardState state = view.getState(shard);
@@ -122,7 +125,7 @@ public final class BatchCollector {
   }
 
   /** Returns a time up to which the tenant needs no slice; zero if its queue cannot be read. */
-  private long readSealedTime(String tenant, List<Slice> slices, boolean pressure) {
+  private long readSealedTime(String tenant, boolean pressure) {
     long now = clock.millis();
     long interval = settings.get().get(CaptureSettings.SEAL_INTERVAL).toMillis();
     try {
@@ -132,10 +135,12 @@ public final class BatchCollector {
       }
       refreshTimes.put(tenant, now);
       SpoolState state = queue.refresh();
-      if (state.tenant() == null && !source.listTenants().contains(tenant)) {
-        // The namespace was dropped without ever being registered, so no backup can need these.
-        Timeline timeline = new Timeline(slices);
-        return slices.stream().mapToLong(timeline::getLastTime).max().orElseThrow();
+      if (state.tenant() == null) {
+        // Losses and repeated drops of a namespace that is gone are never sealed.
+        Timeline timeline = new Timeline(shards.refresh().listSlices(tenant));
+        if (!timeline.hasContentAfter(state.sealedTo()) && !source.listTenants().contains(tenant)) {
+          return Math.max(state.sealedTo(), timeline.getLastTime());
+        }
       }
       return state.sealedTo();
     } catch (IOException e) {
@@ -158,15 +163,16 @@ public final class BatchCollector {
     }
   }
 
-  private ShardState abandonStalledTenants(ShardState state) throws IOException {
+  /** Abandons the largest stalled tenant if all of them hold more than {@code limitBytes}. */
+  private void abandonStalledTenant(ShardState state, long limitBytes) throws IOException {
+    // The log after a loss restores nothing before a new baseline, so it gets no second timeout.
+    Set<String> broken = state.slices().stream().filter(slice -> slice.lostRange() != null).map(Slice::tenant).collect(Collectors.toSet());
     Duration timeout = settings.get().get(CaptureSettings.STALL_TIMEOUT);
     List<Slice> stalled =
         state.slices().stream()
-            .filter(slice -> slice.extent() != null && isStalled(slice.tenant(), timeout))
+            .filter(slice -> slice.extent() != null).filter(slice -> broken.contains(slice.tenant()) || isStalled(slice.tenant(), timeout))
             .toList();
-    long limit = shards.getBudget().getPinnedBytes();
-    if (sumBytes(stalled) <= limit) {
-      return state;
+    if (sumBytes(stalled) <= limitBytes) { return;
     }
     List<Slice> largest =
         Collections.max(
@@ -175,14 +181,13 @@ public final class BatchCollector {
     String tenant = largest.get(0).tenant();
     String server = shards.getView().getProgress(tenant).blockingServer();
     String message =
-        "the log could not be sealed for %d s%s, and stalled tenants exceeded %d bytes of capture batches; raise log.cap"
-            .formatted(timeout.toSeconds(), server == null ? "" : " because of " + server, limit);
-    return abandon(state, largest, new Gap(Gap.Cause.CAP_BREACH, message));
+        "the log could not be sealed for %d s%s, and it filled a capture shard of %d bytes; raise log.cap"
+            .formatted(timeout.toSeconds(), server == null ? "" : " because of " + server, shards.getBudget().totalBytes()); abandon(state, largest, new Gap(Gap.Cause.CAP_BREACH, message));
   }
 
-  private ShardState abandon(ShardState state, List<Slice> slices, Gap gap) throws IOException {
+  private void abandon(ShardState state, List<Slice> slices, Gap gap) throws IOException {
     LOG.warn("tenant {} loses captured log: {}", slices.get(0).tenant(), gap.message());
-    return replace(state, slices, List.of(Slice.abandon(slices, gap)));
+    replace(state, slices, List.of(Slice.abandon(slices, gap)));
   }
 
   private void copyStragglers(ShardState state) throws IOException {
@@ -248,10 +253,10 @@ public final class BatchCollector {
     replace(state, selected, copies);
   }
 
-  private ShardState replace(ShardState state, List<Slice> removed, List<Slice> added)
+  private void replace(ShardState state, List<Slice> removed, List<Slice> added)
       throws IOException {
     Set<String> ids = removed.stream().map(Slice::id).collect(Collectors.toSet());
-    return shard.commit(state, new ShardChange.Replace(ids, added, Map.of()));
+    shard.commit(state, new ShardChange.Replace(ids, added, Map.of()));
   }
 
   private boolean isStalled(String tenant, Duration duration) {

@@ -1,5 +1,6 @@
 package dev.tallow.core.sequence;
 
+import java.util.OptionalLong;
 import dev.tallow.core.capture.Slice;
 import dev.tallow.core.model.Gap;
 import dev.tallow.core.model.Operation;
@@ -29,12 +30,8 @@ record SealPlan(long to, @Nullable Gap gap, boolean dropsNamespace) {
     } else if (loss.isPresent()) {
       to = Math.min(to, loss.get().firstTime() - 1);
     }
-    for (Slice.Marker marker : timeline.listMarkers(from, to)) {
-      if (marker.operation() instanceof Operation.DropNamespace) {
-        return new SealPlan(timeline.getTime(marker), gap, true);
-      }
-    }
-    return new SealPlan(to, gap, false);
+    OptionalLong dropTime = timeline.findDropTime(from, to);
+    return new SealPlan(dropTime.orElse(to), gap, dropTime.isPresent());
   }
 
   /**

@@ -61,6 +61,7 @@ public final class Sequencer implements CaptureClock {
     final Map<String, long[]> barriersByEpoch = new HashMap<>();
     long sealedTick;
     int ticksWithLoss;
+boolean lossReported;
   }
 
   /** Parts of large segments are encoded on {@code encoders}; see {@link PartWriter}. */
@@ -156,8 +157,7 @@ public final class Sequencer implements CaptureClock {
           start = currentPasses;
         }
         barriers.put(key, start);
-        if (!view.hasCapturedBeyond(start, tenant)) {
-          limit = Math.min(limit, marker.time() - 1);
+        if (!view.hasCapturedPredecessors(start, tenant, marker)) { limit = Math.min(limit, marker.time() - 1);
         }
       }
     }
@@ -166,14 +166,17 @@ public final class Sequencer implements CaptureClock {
     return limit;
   }
 
-  /** Gives an existing namespace a tenant id; returns whether it has one. */
+  /** Gives a namespace a tenant id if it exists, or has a drop to seal; returns whether it has one. */
   private boolean register(String tenant, TenantSpool queue, Timeline timeline) throws IOException {
     if (queue.getState().tenant() != null) {
       return true;
     }
+    long sealedTo = queue.getState().sealedTo();
+    boolean droppedLater = timeline.hasContentAfter(sealedTo) && timeline.findDropTime(sealedTo, Long.MAX_VALUE).isPresent();
+    boolean mayExist = namespaces.contains(tenant) || !timeline.listSlices().isEmpty();
     // A listing from before the drop was sealed would bring the namespace back.
-    return (namespaces.contains(tenant) || !timeline.listSlices().isEmpty())
-        && source.listTenants().contains(tenant)
+    return (droppedLater || (mayExist && source.listTenants().contains(tenant)))
+        && queue.refresh().sealedTo() == sealedTo
         && queue.register().tenant() != null;
   }
 
@@ -239,14 +242,14 @@ public final class Sequencer implements CaptureClock {
     SpoolState state = queue.getState();
     Optional<Slice.LostRange> loss = SealPlan.findLoss(timeline, state.sealedTo());
     memory.ticksWithLoss = loss.isEmpty() ? 0 : memory.ticksWithLoss + 1;
-    boolean caughtUp =
+    memory.lossReported &= loss.isPresent();
+boolean caughtUp =
         timeline.listSlices().stream()
             .allMatch(slice -> timeline.getFirstTimeAfter(slice, state.sealedTo()) > limit);
     boolean dropFollows =
-        timeline.listMarkers(limit, limit + 1).stream()
-            .anyMatch(marker -> marker.operation() instanceof Operation.DropNamespace);
-    if (memory.ticksWithLoss > 1 && state.sealedTo() <= limit && caughtUp && !dropFollows) {
-      queue.append(Segment.ofGap(state.sealedTo(), limit + 1, loss.orElseThrow().gap()));
+        timeline.findDropTime(limit, limit + 1).isPresent();
+    if (memory.ticksWithLoss > 1 && !memory.lossReported && state.sealedTo() <= limit && caughtUp && !dropFollows) {
+      memory.lossReported = queue.append(Segment.ofGap(state.sealedTo(), limit + 1, loss.orElseThrow().gap()));
     }
   }
 
@@ -263,9 +266,7 @@ public final class Sequencer implements CaptureClock {
     return () -> {
       CaptureView view = shards.getView();
       if (result.get() == 0 && view.hasCapturedBeyond(start, tenant)) {
-        Timeline timeline = new Timeline(view.listSlices(tenant));
-        long lastTime =
-            timeline.listSlices().stream().mapToLong(timeline::getLastTime).max().orElse(0);
+        long lastTime = new Timeline(view.listSlices(tenant)).getLastTime();
         long passedTime = Math.max(view.getProgress(tenant).time(), view.getCollectedTo(tenant));
         result.compareAndSet(0, Math.max(lastTime, passedTime));
       }

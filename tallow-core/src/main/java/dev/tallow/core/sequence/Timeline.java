@@ -1,5 +1,7 @@
 package dev.tallow.core.sequence;
 
+import dev.tallow.core.model.Operation;
+import java.util.OptionalLong;
 import dev.tallow.core.capture.CaptureView;
 import dev.tallow.core.capture.RegionEpoch;
 import dev.tallow.core.capture.Slice;
@@ -21,12 +23,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An epoch's entries are raised above every entry of the earlier epochs that overlap it, and an
  * operation of the master above the one before it. The times of an epoch are final once capture has
- * passed its opening; see {@link CaptureView#hasCapturedBeyond}.
+ * passed its opening; see {@link CaptureView#hasCapturedPredecessors}.
  */
 final class Timeline {
-  private static final Comparator<RegionEpoch> EPOCH_ORDER =
-      Comparator.comparingLong(RegionEpoch::regionId)
-          .thenComparingLong(RegionEpoch::openSequenceId);
+  
   private static final Comparator<Slice.Marker> STREAM_ORDER =
       Comparator.comparingLong(Slice.Marker::time).thenComparingLong(Slice.Marker::order);
 
@@ -104,7 +104,7 @@ final class Timeline {
     private void orderEpochsBefore(String table, @Nullable RegionEpoch end) {
       PriorityQueue<Node> pending = getPending(table);
       while (!pending.isEmpty()
-          && (end == null || EPOCH_ORDER.compare(pending.element().epoch(), end) < 0)) {
+          && (end == null || RegionEpoch.ORDER.compare(pending.element().epoch(), end) < 0)) {
         Node node = pending.remove();
         // Without its opening, which is removed only after it is sealed, no floor is ahead.
         Long openTime = openTimes.get(node.key());
@@ -117,8 +117,7 @@ final class Timeline {
     private long computeFloor(String table, RegionEpoch epoch) {
       long floor = 0;
       for (Node earlier : getOrdered(table)) {
-        if (EPOCH_ORDER.compare(earlier.epoch(), epoch) < 0
-            && earlier.epoch().range().overlaps(epoch.range())) {
+        if (earlier.epoch().precedes(epoch)) {
           floor = Math.max(floor, earlier.lastTime() + 1);
         }
       }
@@ -134,7 +133,7 @@ final class Timeline {
 
     private PriorityQueue<Node> getPending(String table) {
       return pendingByTable.computeIfAbsent(
-          table, name -> new PriorityQueue<>(Comparator.comparing(Node::epoch, EPOCH_ORDER)));
+          table, name -> new PriorityQueue<>(Comparator.comparing(Node::epoch, RegionEpoch.ORDER)));
     }
 
     private List<Node> getOrdered(String table) {
@@ -159,6 +158,17 @@ final class Timeline {
         .toList();
   }
 
+  /** Returns the first time in {@code (from, to]} at which the namespace is dropped. */
+  OptionalLong findDropTime(long from, long to) {
+    return listMarkers(from, to).stream().filter(marker -> marker.operation() instanceof Operation.DropNamespace).mapToLong(this::getTime).findFirst();
+  }
+
+  /** Whether anything but losses and repeated drops follows {@code from}. */
+  boolean hasContentAfter(long from) {
+    return slices.stream().anyMatch(slice -> !slice.spans().isEmpty() && getLastTime(slice) > from)
+      || listMarkers(from, Long.MAX_VALUE).stream().anyMatch(marker -> !(marker.operation() instanceof Operation.DropNamespace));
+  }
+
   /** Returns the least final time of the epoch's entries. */
   long getFloor(String epochKey) {
     return floors.getOrDefault(epochKey, 0L);
@@ -179,8 +189,7 @@ final class Timeline {
       }
     }
     for (Slice.Marker marker : slice.markers()) {
-      if (getTime(marker) > from) {
-        first = Math.min(first, marker.time());
+      if (getEndTime(marker) > from) { first = Math.min(first, marker.time());
       }
     }
     if (slice.lostRange() != null && getLastTime(slice) > from) {
@@ -189,13 +198,15 @@ final class Timeline {
     return Math.max(first, from + 1);
   }
 
-  long getLastTime(Slice slice) {
+  long getLastTime() { return slices.stream().mapToLong(this::getLastTime).max().orElse(0); }
+
+long getLastTime(Slice slice) {
     long last = slice.lostRange() == null ? 0 : slice.lostRange().lastTime();
     for (Slice.Span span : slice.spans()) {
       last = Math.max(last, Math.max(span.lastTime(), getFloor(span)));
     }
     for (Slice.Marker marker : slice.markers()) {
-      last = Math.max(last, getTime(marker));
+      last = Math.max(last, getEndTime(marker));
     }
     return last;
   }
@@ -211,6 +222,9 @@ final class Timeline {
     }
     return time;
   }
+
+  /** A gap can reach an opening whose predecessors are unknown, but only a sealed segment passes it. */
+  private long getEndTime(Slice.Marker marker) { return getTime(marker) + (marker.beginsEpoch() ? 1 : 0); }
 
   private long getFloor(Slice.Span span) {
     return floors.isEmpty() ? 0 : getFloor(span.getEpochKey());

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param events the most recent events, oldest first
  * @param partEpoch increases before unreferenced parts are deleted. A commit may refer only to
  *     parts stored in the current epoch.
+ * @param lastIncarnation of the newest tenant id, which a later one must exceed
  */
 public record SpoolState(
     @Nullable TenantId tenant,
@@ -27,9 +28,9 @@ public record SpoolState(
     List<Queued> queue,
     @Nullable Gap eviction,
     List<Event> events,
-    long partEpoch) {
+    long partEpoch, long lastIncarnation) {
   public static final SpoolState EMPTY =
-      new SpoolState(null, Mode.ACTIVE, 0, 0, List.of(), null, List.of(), 0);
+      new SpoolState(null, Mode.ACTIVE, 0, 0, List.of(), null, List.of(), 0, 0);
 
   /** What the operator asked for. */
   public enum Mode {

@@ -1,5 +1,6 @@
 package dev.tallow.core.spool;
 
+import com.google.common.primitives.Longs;
 import dev.tallow.core.model.Event;
 import dev.tallow.core.model.Gap;
 import dev.tallow.core.model.ObjectRef;
@@ -65,7 +66,7 @@ public final class TenantQueue implements TenantSpool {
                 ? List.of()
                 : List.of(
                     new SpoolChange.Register(
-                        new TenantId(name, Math.max(clock.millis(), state.sealedTo())))));
+                        new TenantId(name, Longs.max(clock.millis(), state.sealedTo(), state.lastIncarnation() + 1)))));
   }
 
   @Override
