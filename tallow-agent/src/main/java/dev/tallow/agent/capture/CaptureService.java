@@ -1,6 +1,5 @@
 package dev.tallow.agent.capture;
 
-import dev.tallow.core.sequence.ShardWorker;
 import com.google.common.collect.Comparators;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.core.capture.CaptureClock;
@@ -13,6 +12,7 @@ import dev.tallow.core.capture.WalSource;
 import dev.tallow.core.config.CaptureSettings;
 import dev.tallow.core.sequence.BatchCollector;
 import dev.tallow.core.sequence.Sequencer;
+import dev.tallow.core.sequence.ShardWorker;
 import dev.tallow.core.work.TaskRunner;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package dev.tallow.core.capture;
 
-import java.util.LinkedHashMap;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,8 +33,8 @@ final class CapturePass {
   private final Map<StreamId, StreamRead> reads = new HashMap<>();
   private Map<String, WalSource.Sample> samples = Map.of();
   private Map<StreamId, Lookahead> lookaheads = Map.of();
-private long latestTime;
-private boolean outOfSpace;
+  private long latestTime;
+  private boolean outOfSpace;
 
   private record StreamId(String server, String stream) {
     @Override
@@ -72,7 +72,10 @@ private boolean outOfSpace;
         .forEach(
             (stream, read) -> {
               if (batch.tryAdd(read)) {
-                reads.put(stream, read); } else if (reads.isEmpty()) { outOfSpace = true; }
+                reads.put(stream, read);
+              } else if (reads.isEmpty()) {
+                outOfSpace = true;
+              }
             });
   }
 
@@ -81,16 +84,32 @@ private boolean outOfSpace;
     Map<StreamId, ServerCursor.StreamCursor> backlogs = new LinkedHashMap<>();
     for (StreamId stream : listUnreadStreams()) {
       StreamRead read = reads.get(stream);
-      ServerCursor.StreamCursor cursor = read == null ? getCursor(stream) : read.getCursor(sampleTime);
-      if (read == null || cursor.backlogged()) { backlogs.put(stream, cursor); }
+      ServerCursor.StreamCursor cursor =
+          read == null ? getCursor(stream) : read.getCursor(sampleTime);
+      if (read == null || cursor.backlogged()) {
+        backlogs.put(stream, cursor);
+      }
     }
-    lookaheads = calls.callEach("scan", backlogs.keySet(), READ_TIMEOUT, stream -> scanStream(stream, Objects.requireNonNull(backlogs.get(stream))));
+    lookaheads =
+        calls.callEach(
+            "scan",
+            backlogs.keySet(),
+            READ_TIMEOUT,
+            stream -> scanStream(stream, Objects.requireNonNull(backlogs.get(stream))));
   }
 
-  private Lookahead scanStream(StreamId stream, ServerCursor.StreamCursor cursor) throws IOException {
-    Lookahead lookahead = Objects.requireNonNullElse(cursor.lookahead(), Lookahead.startAt(cursor.position()));
+  private Lookahead scanStream(StreamId stream, ServerCursor.StreamCursor cursor)
+      throws IOException {
+    Lookahead lookahead =
+        Objects.requireNonNullElse(cursor.lookahead(), Lookahead.startAt(cursor.position()));
     for (int i = 0; i < SCAN_READ_COUNT && lookahead.pass() <= base.pass(); i++) {
-      WalSource.Read read = source.read(stream.server(), stream.stream(), lookahead.position(), getEnd(stream), SCAN_READ_BYTES);
+      WalSource.Read read =
+          source.read(
+              stream.server(),
+              stream.stream(),
+              lookahead.position(),
+              getEnd(stream),
+              SCAN_READ_BYTES);
       if (!read.losses().isEmpty()) {
         // Any epoch may have had entries there, so only capturing the loss can pass it.
         break;
@@ -101,7 +120,9 @@ private boolean outOfSpace;
   }
 
   /** Whether the read of the most delayed stream did not fit. */
-  boolean isOutOfSpace() { return outOfSpace; }
+  boolean isOutOfSpace() {
+    return outOfSpace;
+  }
 
   /**
    * Lists the streams with unread entries, the most delayed first. What a stream reads ahead of
@@ -184,11 +205,13 @@ private boolean outOfSpace;
       } else {
         cursor = cursor.withBacklog(cursor.lookahead());
       }
-      if (lookaheads.containsKey(stream)) { cursor = cursor.withBacklog(lookaheads.get(stream)); }
+      if (lookaheads.containsKey(stream)) {
+        cursor = cursor.withBacklog(lookaheads.get(stream));
+      }
       streams.put(name, cursor);
       if (cursor.backlogged()) {
         long scannedPass = cursor.lookahead() == null ? 0 : cursor.lookahead().pass();
-progress = progress.limitTo(new Progress(cursor.nextTime() - 1, 0, scannedPass, server));
+        progress = progress.limitTo(new Progress(cursor.nextTime() - 1, 0, scannedPass, server));
       }
     }
     losses.forEach(loss -> batch.addLoss(loss, latestTime));
@@ -212,8 +235,7 @@ progress = progress.limitTo(new Progress(cursor.nextTime() - 1, 0, scannedPass, 
     for (String server : servers) {
       ServerCursor cursor = Objects.requireNonNull(cursors.get(server));
       if (!cursor.finished() && cursor.progress().pass() <= base.pass()) {
-        lagging.put(
-            server, cursor.progress().withBlockingServer(server));
+        lagging.put(server, cursor.progress().withBlockingServer(server));
       }
       for (String tenant : cursor.heldTenants()) {
         limits.merge(tenant, Progress.NONE.withBlockingServer(server), Progress::limitTo);

@@ -87,14 +87,22 @@ public final class CaptureView {
    */
   public boolean hasCapturedPredecessors(long[] start, String tenant, Slice.Marker opening) {
     return hasCapturedBeyond(start, tenant)
-        || (IntStream.range(0, states.size()).allMatch(i -> states.get(i).getProgress(tenant).scannedPass() >= start[i] + 2)
-            && states.stream().flatMap(ShardState::streamCursors).map(ServerCursor.StreamCursor::lookahead).noneMatch(lookahead -> lookahead != null && lookahead.hasPredecessor(tenant, opening)));
+        || (IntStream.range(0, states.size())
+                .allMatch(i -> states.get(i).getProgress(tenant).scannedPass() >= start[i] + 2)
+            && states.stream()
+                .flatMap(ShardState::streamCursors)
+                .map(ServerCursor.StreamCursor::lookahead)
+                .noneMatch(
+                    lookahead -> lookahead != null && lookahead.hasPredecessor(tenant, opening)));
   }
 
   /** Whether batches may be piling up behind an opening that waits for the end of a backlog. */
   boolean needsLookahead(ShardBudget budget) {
     return getLargestShardBytes() > budget.getSealPressureBytes()
-        && states.stream().flatMap(state -> state.slices().stream()).flatMap(slice -> slice.markers().stream()).anyMatch(Slice.Marker::beginsEpoch);
+        && states.stream()
+            .flatMap(state -> state.slices().stream())
+            .flatMap(slice -> slice.markers().stream())
+            .anyMatch(Slice.Marker::beginsEpoch);
   }
 
   /** Returns the argument for {@link #hasCapturedBeyond}. */

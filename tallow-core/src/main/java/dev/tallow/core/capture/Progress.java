@@ -13,13 +13,16 @@ import org.jspecify.annotations.Nullable;
 public record Progress(long time, long pass, long scannedPass, @Nullable String blockingServer) {
   static final Progress NONE = new Progress(0, 0, 0, null);
 
-Progress withBlockingServer(String server) { return new Progress(time, pass, scannedPass, server); }
+  Progress withBlockingServer(String server) {
+    return new Progress(time, pass, scannedPass, server);
+  }
 
   /** Returns the lower bound of both; the earlier one names the blocking server. */
   Progress limitTo(Progress other) {
     return new Progress(
         Math.min(time, other.time),
-        Math.min(pass, other.pass), Math.min(scannedPass, other.scannedPass),
+        Math.min(pass, other.pass),
+        Math.min(scannedPass, other.scannedPass),
         other.time < time || (other.time == time && blockingServer == null)
             ? other.blockingServer
             : blockingServer);
@@ -28,6 +31,7 @@ Progress withBlockingServer(String server) { return new Progress(time, pass, sca
   /** {@code scannedPass} may fall, because a lookahead is discarded after a loss. */
   Progress raiseTo(Progress other) {
     long newPass = Math.max(pass, other.pass);
-    return new Progress(Math.max(time, other.time), newPass, Math.max(scannedPass, newPass), blockingServer);
+    return new Progress(
+        Math.max(time, other.time), newPass, Math.max(scannedPass, newPass), blockingServer);
   }
 }

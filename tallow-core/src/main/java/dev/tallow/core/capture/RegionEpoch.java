@@ -1,7 +1,7 @@
 package dev.tallow.core.capture;
 
-import java.util.Comparator;
 import dev.tallow.core.model.KeyRange;
+import java.util.Comparator;
 
 /**
  * One opening of a region. Among epochs of one table with overlapping ranges, the one with the
@@ -11,8 +11,12 @@ import dev.tallow.core.model.KeyRange;
  * whose region id lies above the regions it removes and below the regions it creates.
  */
 public record RegionEpoch(String encodedName, long regionId, long openSequenceId, KeyRange range) {
-  public static final Comparator<RegionEpoch> ORDER = Comparator.comparingLong(RegionEpoch::regionId).thenComparingLong(RegionEpoch::openSequenceId);
+  public static final Comparator<RegionEpoch> ORDER =
+      Comparator.comparingLong(RegionEpoch::regionId)
+          .thenComparingLong(RegionEpoch::openSequenceId);
 
   /** Whether this epoch's entries must precede those of {@code other}, of the same table. */
-  public boolean precedes(RegionEpoch other) { return ORDER.compare(this, other) < 0 && range.overlaps(other.range); }
+  public boolean precedes(RegionEpoch other) {
+    return ORDER.compare(this, other) < 0 && range.overlaps(other.range);
+  }
 }

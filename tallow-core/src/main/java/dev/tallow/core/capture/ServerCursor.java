@@ -1,8 +1,8 @@
 package dev.tallow.core.capture;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far one server is captured.
@@ -28,10 +28,13 @@ public record ServerCursor(
    * @param backlogged whether the last read stopped before the sampled end
    * @param lookahead what is known about the backlog, if it was scanned
    */
-  public record StreamCursor(WalPosition position, long nextTime, boolean backlogged, @Nullable Lookahead lookahead) {
+  public record StreamCursor(
+      WalPosition position, long nextTime, boolean backlogged, @Nullable Lookahead lookahead) {
     static final StreamCursor NEW = new StreamCursor(WalPosition.START, 0, false, null);
 
-StreamCursor withBacklog(@Nullable Lookahead newLookahead) { return new StreamCursor(position, nextTime, true, newLookahead); }
+    StreamCursor withBacklog(@Nullable Lookahead newLookahead) {
+      return new StreamCursor(position, nextTime, true, newLookahead);
+    }
   }
 
   StreamCursor getStream(String stream) {

@@ -65,7 +65,9 @@ public final class ShardCapture {
     CapturePass pass =
         new CapturePass(base, source, calls, shards.getBudget(), usedBytes, sampleTime);
     pass.read(servers, clock);
-    if (shards.getView().needsLookahead(shards.getBudget())) { pass.scanBacklog(); }
+    if (shards.getView().needsLookahead(shards.getBudget())) {
+      pass.scanBacklog();
+    }
     ShardChange.Capture change = pass.finish(servers, shard, ownership.getMembers());
     ShardState committed = shard.commit(base, change);
     released.keySet().retainAll(servers);
@@ -74,8 +76,10 @@ public final class ShardCapture {
         servers,
         RELEASE_TIMEOUT,
         server -> release(server, committed.getServer(server)));
-    if (pass.isOutOfSpace()) { return Outcome.OUT_OF_SPACE; }
-return change.walBytes() > 0 && committed.isBacklogged() ? Outcome.BACKLOGGED : Outcome.WAITING;
+    if (pass.isOutOfSpace()) {
+      return Outcome.OUT_OF_SPACE;
+    }
+    return change.walBytes() > 0 && committed.isBacklogged() ? Outcome.BACKLOGGED : Outcome.WAITING;
   }
 
   private boolean release(String server, ServerCursor cursor) throws IOException {

@@ -1,9 +1,9 @@
 package dev.tallow.core.capture;
 
-import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The durable state of one capture shard.
@@ -62,5 +62,7 @@ public record ShardState(
     return streamCursors().anyMatch(ServerCursor.StreamCursor::backlogged);
   }
 
-  Stream<ServerCursor.StreamCursor> streamCursors() { return servers.values().stream().flatMap(server -> server.streams().values().stream()); }
+  Stream<ServerCursor.StreamCursor> streamCursors() {
+    return servers.values().stream().flatMap(server -> server.streams().values().stream());
+  }
 }

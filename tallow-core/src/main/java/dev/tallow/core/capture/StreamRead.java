@@ -1,12 +1,12 @@
 package dev.tallow.core.capture;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** One read of a stream: its entries without duplicates, with provisional times, by tenant. */
 final class StreamRead {
@@ -19,7 +19,7 @@ final class StreamRead {
   private final Map<String, TenantEntries> tenants = new TreeMap<>();
   private final WalSource.Read read;
   private final @Nullable Lookahead lookahead;
-private long lastTime;
+  private long lastTime;
   private long order;
 
   /** What the read holds for one tenant. */
@@ -48,8 +48,11 @@ private long lastTime;
     this.latestTime = latestTime;
     this.previousMarks = base.marks().getOrDefault(server, Map.of());
     this.lastTime = cursor.nextTime();
-    this.lookahead = cursor.lookahead() == null || !read.losses().isEmpty() ? null : cursor.lookahead().skipEntries(read.entries().size());
-this.order = base.pass() << 28;
+    this.lookahead =
+        cursor.lookahead() == null || !read.losses().isEmpty()
+            ? null
+            : cursor.lookahead().skipEntries(read.entries().size());
+    this.order = base.pass() << 28;
     this.read =
         new WalSource.Read(
             List.of(), read.next(), read.reachedEnd(), read.walBytes(), read.losses());
@@ -112,8 +115,10 @@ this.order = base.pass() << 28;
 
   /** Returns the cursor after this read, whose sample began after {@code sampleTime}. */
   ServerCursor.StreamCursor getCursor(long sampleTime) {
-    return read.reachedEnd() ? new ServerCursor.StreamCursor(read.next(), Math.max(lastTime, sampleTime + 1), false, null)
-     : new ServerCursor.StreamCursor(read.next(), lastTime, true, lookahead);
+    return read.reachedEnd()
+        ? new ServerCursor.StreamCursor(
+            read.next(), Math.max(lastTime, sampleTime + 1), false, null)
+        : new ServerCursor.StreamCursor(read.next(), lastTime, true, lookahead);
   }
 
   long getEncodedBytes() {

@@ -1,10 +1,10 @@
 package dev.tallow.core.sequence;
 
-import dev.tallow.core.capture.ShardCapture;
 import com.google.common.primitives.Bytes;
 import dev.tallow.core.capture.CaptureView;
 import dev.tallow.core.capture.Shard;
 import dev.tallow.core.capture.ShardBudget;
+import dev.tallow.core.capture.ShardCapture;
 import dev.tallow.core.capture.ShardChange;
 import dev.tallow.core.capture.ShardState;
 import dev.tallow.core.capture.Shards;
@@ -86,7 +86,8 @@ public final class BatchCollector {
     long bytesBefore = shard.getState().getBatchBytes();
     copyStragglers(removeSealedSlices());
     ShardState state = shard.getState();
-    boolean blocked = outcome == ShardCapture.Outcome.OUT_OF_SPACE && state.getBatchBytes() >= bytesBefore;
+    boolean blocked =
+        outcome == ShardCapture.Outcome.OUT_OF_SPACE && state.getBatchBytes() >= bytesBefore;
     abandonStalledTenant(state, blocked ? 0 : shards.getBudget().getPinnedBytes());
   }
 
@@ -94,7 +95,9 @@ public final class BatchCollector {
     ShardState before = shard.getState();
     boolean pressure = before.getBatchBytes() > shards.getBudget().getSealPressureBytes();
     Map<String, Long> sealedTimes = new HashMap<>();
-    for (String tenant : groupByTenant(before.slices().stream()).keySet()) { sealedTimes.put(tenant, readSealedTime(tenant, pressure)); }
+    for (String tenant : groupByTenant(before.slices().stream()).keySet()) {
+      sealedTimes.put(tenant, readSealedTime(tenant, pressure));
+    }
     // Read after the sealed times, so it holds every entry that decided their final times.
     CaptureView view = shards.refresh();
     ShardState state = view.getState(shard);
@@ -166,13 +169,19 @@ public final class BatchCollector {
   /** Abandons the largest stalled tenant if all of them hold more than {@code limitBytes}. */
   private void abandonStalledTenant(ShardState state, long limitBytes) throws IOException {
     // The log after a loss restores nothing before a new baseline, so it gets no second timeout.
-    Set<String> broken = state.slices().stream().filter(slice -> slice.lostRange() != null).map(Slice::tenant).collect(Collectors.toSet());
+    Set<String> broken =
+        state.slices().stream()
+            .filter(slice -> slice.lostRange() != null)
+            .map(Slice::tenant)
+            .collect(Collectors.toSet());
     Duration timeout = settings.get().get(CaptureSettings.STALL_TIMEOUT);
     List<Slice> stalled =
         state.slices().stream()
-            .filter(slice -> slice.extent() != null).filter(slice -> broken.contains(slice.tenant()) || isStalled(slice.tenant(), timeout))
+            .filter(slice -> slice.extent() != null)
+            .filter(slice -> broken.contains(slice.tenant()) || isStalled(slice.tenant(), timeout))
             .toList();
-    if (sumBytes(stalled) <= limitBytes) { return;
+    if (sumBytes(stalled) <= limitBytes) {
+      return;
     }
     List<Slice> largest =
         Collections.max(
@@ -182,7 +191,11 @@ public final class BatchCollector {
     String server = shards.getView().getProgress(tenant).blockingServer();
     String message =
         "the log could not be sealed for %d s%s, and it filled a capture shard of %d bytes; raise log.cap"
-            .formatted(timeout.toSeconds(), server == null ? "" : " because of " + server, shards.getBudget().totalBytes()); abandon(state, largest, new Gap(Gap.Cause.CAP_BREACH, message));
+            .formatted(
+                timeout.toSeconds(),
+                server == null ? "" : " because of " + server,
+                shards.getBudget().totalBytes());
+    abandon(state, largest, new Gap(Gap.Cause.CAP_BREACH, message));
   }
 
   private void abandon(ShardState state, List<Slice> slices, Gap gap) throws IOException {

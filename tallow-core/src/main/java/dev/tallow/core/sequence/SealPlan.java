@@ -1,13 +1,12 @@
 package dev.tallow.core.sequence;
 
-import java.util.OptionalLong;
 import dev.tallow.core.capture.Slice;
 import dev.tallow.core.model.Gap;
-import dev.tallow.core.model.Operation;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 

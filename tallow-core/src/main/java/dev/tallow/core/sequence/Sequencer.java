@@ -10,7 +10,6 @@ import dev.tallow.core.config.CaptureSettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SpoolSettings;
 import dev.tallow.core.model.Gap;
-import dev.tallow.core.model.Operation;
 import dev.tallow.core.model.Segment;
 import dev.tallow.core.spool.CapBudget;
 import dev.tallow.core.spool.Evictions;
@@ -61,7 +60,7 @@ public final class Sequencer implements CaptureClock {
     final Map<String, long[]> barriersByEpoch = new HashMap<>();
     long sealedTick;
     int ticksWithLoss;
-boolean lossReported;
+    boolean lossReported;
   }
 
   /** Parts of large segments are encoded on {@code encoders}; see {@link PartWriter}. */
@@ -157,7 +156,8 @@ boolean lossReported;
           start = currentPasses;
         }
         barriers.put(key, start);
-        if (!view.hasCapturedPredecessors(start, tenant, marker)) { limit = Math.min(limit, marker.time() - 1);
+        if (!view.hasCapturedPredecessors(start, tenant, marker)) {
+          limit = Math.min(limit, marker.time() - 1);
         }
       }
     }
@@ -166,13 +166,17 @@ boolean lossReported;
     return limit;
   }
 
-  /** Gives a namespace a tenant id if it exists, or has a drop to seal; returns whether it has one. */
+  /**
+   * Gives a namespace a tenant id if it exists, or has a drop to seal; returns whether it has one.
+   */
   private boolean register(String tenant, TenantSpool queue, Timeline timeline) throws IOException {
     if (queue.getState().tenant() != null) {
       return true;
     }
     long sealedTo = queue.getState().sealedTo();
-    boolean droppedLater = timeline.hasContentAfter(sealedTo) && timeline.findDropTime(sealedTo, Long.MAX_VALUE).isPresent();
+    boolean droppedLater =
+        timeline.hasContentAfter(sealedTo)
+            && timeline.findDropTime(sealedTo, Long.MAX_VALUE).isPresent();
     boolean mayExist = namespaces.contains(tenant) || !timeline.listSlices().isEmpty();
     // A listing from before the drop was sealed would bring the namespace back.
     return (droppedLater || (mayExist && source.listTenants().contains(tenant)))
@@ -243,13 +247,17 @@ boolean lossReported;
     Optional<Slice.LostRange> loss = SealPlan.findLoss(timeline, state.sealedTo());
     memory.ticksWithLoss = loss.isEmpty() ? 0 : memory.ticksWithLoss + 1;
     memory.lossReported &= loss.isPresent();
-boolean caughtUp =
+    boolean caughtUp =
         timeline.listSlices().stream()
             .allMatch(slice -> timeline.getFirstTimeAfter(slice, state.sealedTo()) > limit);
-    boolean dropFollows =
-        timeline.findDropTime(limit, limit + 1).isPresent();
-    if (memory.ticksWithLoss > 1 && !memory.lossReported && state.sealedTo() <= limit && caughtUp && !dropFollows) {
-      memory.lossReported = queue.append(Segment.ofGap(state.sealedTo(), limit + 1, loss.orElseThrow().gap()));
+    boolean dropFollows = timeline.findDropTime(limit, limit + 1).isPresent();
+    if (memory.ticksWithLoss > 1
+        && !memory.lossReported
+        && state.sealedTo() <= limit
+        && caughtUp
+        && !dropFollows) {
+      memory.lossReported =
+          queue.append(Segment.ofGap(state.sealedTo(), limit + 1, loss.orElseThrow().gap()));
     }
   }
 

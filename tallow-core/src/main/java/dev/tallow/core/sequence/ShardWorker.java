@@ -17,7 +17,8 @@ public record ShardWorker(
   /** Captures and collects while this process owns the shard and it has a backlog that fits. */
   public void runOnce() throws IOException, InterruptedException {
     ShardCapture.Outcome outcome = ShardCapture.Outcome.BACKLOGGED;
-    while (outcome == ShardCapture.Outcome.BACKLOGGED && shards.listOwnedShards(ownership).contains(shard)) {
+    while (outcome == ShardCapture.Outcome.BACKLOGGED
+        && shards.listOwnedShards(ownership).contains(shard)) {
       try {
         outcome = capture.runOnce();
       } finally {

@@ -1,10 +1,9 @@
 package dev.tallow.core.sequence;
 
-import dev.tallow.core.model.Operation;
-import java.util.OptionalLong;
 import dev.tallow.core.capture.CaptureView;
 import dev.tallow.core.capture.RegionEpoch;
 import dev.tallow.core.capture.Slice;
+import dev.tallow.core.model.Operation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,6 +11,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * passed its opening; see {@link CaptureView#hasCapturedPredecessors}.
  */
 final class Timeline {
-  
+
   private static final Comparator<Slice.Marker> STREAM_ORDER =
       Comparator.comparingLong(Slice.Marker::time).thenComparingLong(Slice.Marker::order);
 
@@ -160,13 +160,17 @@ final class Timeline {
 
   /** Returns the first time in {@code (from, to]} at which the namespace is dropped. */
   OptionalLong findDropTime(long from, long to) {
-    return listMarkers(from, to).stream().filter(marker -> marker.operation() instanceof Operation.DropNamespace).mapToLong(this::getTime).findFirst();
+    return listMarkers(from, to).stream()
+        .filter(marker -> marker.operation() instanceof Operation.DropNamespace)
+        .mapToLong(this::getTime)
+        .findFirst();
   }
 
   /** Whether anything but losses and repeated drops follows {@code from}. */
   boolean hasContentAfter(long from) {
     return slices.stream().anyMatch(slice -> !slice.spans().isEmpty() && getLastTime(slice) > from)
-      || listMarkers(from, Long.MAX_VALUE).stream().anyMatch(marker -> !(marker.operation() instanceof Operation.DropNamespace));
+        || listMarkers(from, Long.MAX_VALUE).stream()
+            .anyMatch(marker -> !(marker.operation() instanceof Operation.DropNamespace));
   }
 
   /** Returns the least final time of the epoch's entries. */
@@ -189,7 +193,8 @@ final class Timeline {
       }
     }
     for (Slice.Marker marker : slice.markers()) {
-      if (getEndTime(marker) > from) { first = Math.min(first, marker.time());
+      if (getEndTime(marker) > from) {
+        first = Math.min(first, marker.time());
       }
     }
     if (slice.lostRange() != null && getLastTime(slice) > from) {
@@ -198,9 +203,11 @@ final class Timeline {
     return Math.max(first, from + 1);
   }
 
-  long getLastTime() { return slices.stream().mapToLong(this::getLastTime).max().orElse(0); }
+  long getLastTime() {
+    return slices.stream().mapToLong(this::getLastTime).max().orElse(0);
+  }
 
-long getLastTime(Slice slice) {
+  long getLastTime(Slice slice) {
     long last = slice.lostRange() == null ? 0 : slice.lostRange().lastTime();
     for (Slice.Span span : slice.spans()) {
       last = Math.max(last, Math.max(span.lastTime(), getFloor(span)));
@@ -223,8 +230,12 @@ long getLastTime(Slice slice) {
     return time;
   }
 
-  /** A gap can reach an opening whose predecessors are unknown, but only a sealed segment passes it. */
-  private long getEndTime(Slice.Marker marker) { return getTime(marker) + (marker.beginsEpoch() ? 1 : 0); }
+  /**
+   * A gap can reach an opening whose predecessors are unknown, but only a sealed segment passes it.
+   */
+  private long getEndTime(Slice.Marker marker) {
+    return getTime(marker) + (marker.beginsEpoch() ? 1 : 0);
+  }
 
   private long getFloor(Slice.Span span) {
     return floors.isEmpty() ? 0 : getFloor(span.getEpochKey());

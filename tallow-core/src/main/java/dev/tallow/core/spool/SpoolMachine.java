@@ -71,7 +71,8 @@ final class SpoolMachine implements CommitLog.StateMachine<SpoolState, SpoolChan
     }
     long releasedTo = queue.isEmpty() ? sealedTo : queue.get(0).segment().from();
     long lastIncarnation = tenant == null ? state.lastIncarnation() : tenant.incarnation();
-return new SpoolState(tenant, mode, sealedTo, releasedTo, queue, eviction, events, partEpoch, lastIncarnation);
+    return new SpoolState(
+        tenant, mode, sealedTo, releasedTo, queue, eviction, events, partEpoch, lastIncarnation);
   }
 
   private static List<SpoolState.Queued> appendSegment(SpoolState state, Segment segment) {

@@ -28,7 +28,8 @@ public record SpoolState(
     List<Queued> queue,
     @Nullable Gap eviction,
     List<Event> events,
-    long partEpoch, long lastIncarnation) {
+    long partEpoch,
+    long lastIncarnation) {
   public static final SpoolState EMPTY =
       new SpoolState(null, Mode.ACTIVE, 0, 0, List.of(), null, List.of(), 0, 0);
 

@@ -66,7 +66,10 @@ public final class TenantQueue implements TenantSpool {
                 ? List.of()
                 : List.of(
                     new SpoolChange.Register(
-                        new TenantId(name, Longs.max(clock.millis(), state.sealedTo(), state.lastIncarnation() + 1)))));
+                        new TenantId(
+                            name,
+                            Longs.max(
+                                clock.millis(), state.sealedTo(), state.lastIncarnation() + 1)))));
   }
 
   @Override

@@ -1,0 +1,65 @@
+package dev.tallow.tests.simulation;
+
+import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.config.SpoolSettings;
+import dev.tallow.core.model.Event;
+import dev.tallow.core.model.Gap;
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.spool.CapBudget;
+
+/**
+ * P3: batches and segments stay within their shares of the cap after every write, and log is lost
+ * only for a cause that the scenario has, with an event that reports it.
+ */
+final class BoundedRetention extends Invariant {
+
+  private long batchBytes;
+  private long segmentBytes;
+
+  BoundedRetention(Simulation simulation) {
+    super("P3", simulation);
+
+    simulation.spoolDisk.setSizeListener(this::checkSize);
+  }
+
+  private void checkSize(String name, long difference) {
+    CapBudget budget = new CapBudget(simulation.settings.get(SpoolSettings.CAP));
+    if (name.contains("/batches/")) {
+      batchBytes += difference;
+      require(
+          batchBytes <= budget.getBatchBytes(), "batches hold %d bytes of %s", batchBytes, budget);
+    } else if (name.contains("/parts/")) {
+      segmentBytes += difference;
+      require(
+          segmentBytes <= budget.getSegmentBytes(),
+          "parts hold %d bytes of %s",
+          segmentBytes,
+          budget);
+    }
+  }
+
+  @Override
+  void check(TenantId tenant, CatalogState state) {
+    for (Segment segment : state.log()) {
+      Gap gap = segment.gap();
+      if (gap != null) {
+        scheduler.count("gap " + gap.cause());
+        boolean justified =
+            gap.cause() == Gap.Cause.CAP_BREACH
+                ? scheduler.scenario.tightCap()
+                : gap.cause() == Gap.Cause.CAPTURE_LOSS && scheduler.scenario.losesWals();
+        require(justified, "%s lost %s without cause", tenant, segment);
+        require(
+            state.events().stream().anyMatch(event -> reportsGap(event, segment)),
+            "no event of %s reports %s",
+            tenant,
+            segment);
+      }
+    }
+  }
+
+  private static boolean reportsGap(Event event, Segment gap) {
+    return event.gapTo() != null && event.gapFrom() < gap.to() && event.gapTo() > gap.from();
+  }
+}

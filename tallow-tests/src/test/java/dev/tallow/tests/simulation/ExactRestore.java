@@ -1,0 +1,105 @@
+package dev.tallow.tests.simulation;
+
+import dev.tallow.core.catalog.Backup;
+import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.catalog.Chains;
+import dev.tallow.core.catalog.RestorePlan;
+import dev.tallow.core.catalog.Window;
+import dev.tallow.core.image.TenantImage;
+import dev.tallow.core.image.TenantImages;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.TenantId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * P1: each completed backup, and any time in a window, restores a prefix of each row's history that
+ * holds every write acknowledged before the cut and none begun after it. A cut never changes.
+ */
+final class ExactRestore extends Invariant {
+  private static final int MAX_NEW_BACKUPS_PER_CHECK = 2;
+
+  private final Map<String, List<Cell>> contentByCut = new HashMap<>();
+  private final Set<String> checkedBackups = new HashSet<>();
+
+  ExactRestore(Simulation simulation) {
+    super("P1", simulation);
+  }
+
+  @Override
+  void check(TenantId tenant, CatalogState state) throws IOException {
+    List<Backup> complete =
+        state.backups().stream().filter(backup -> backup.state() == Backup.State.COMPLETE).toList();
+    if (complete.isEmpty()) {
+      return;
+    }
+    int newCount = 0;
+    for (Backup backup : complete) {
+      if (checkedBackups.add(backup.id())
+          && (backup.isFull() || newCount++ < MAX_NEW_BACKUPS_PER_CHECK)) {
+        checkCut(tenant, state, backup.requireCut());
+        scheduler.count(backup.isFull() ? "restored full" : "restored incremental");
+      }
+    }
+    checkCut(tenant, state, scheduler.drawElement(complete).requireCut());
+    Window window = scheduler.drawElement(Chains.listWindows(state));
+    checkCut(tenant, state, scheduler.random.nextLong(window.from(), window.to() + 1));
+  }
+
+  private void checkCut(TenantId tenant, CatalogState state, long cut) throws IOException {
+    RestorePlan plan =
+        scheduler.scenario.bug().wrapPlan(Chains.planRestore(tenant, state, cut), state);
+    List<Cell> cells = new ArrayList<>();
+    NamespaceHistory history;
+    try (TenantImage image =
+        TenantImages.open(simulation.repositoryStorage, simulation.repository.open(tenant), plan)) {
+      history = simulation.cluster.histories.get(NamespaceHistory.parseSerial(image.getSettings()));
+      for (TenantImage.TableImage table : image.getTables()) {
+        try (CellCursor cursor = table.read(KeyRange.ALL, 0)) {
+          for (Cell cell = cursor.next(); cell != null; cell = cursor.next()) {
+            cells.add(cell.withPosition(0, 0));
+          }
+        }
+      }
+    }
+    for (int row = 0; row < NamespaceHistory.ROW_COUNT; row++) {
+      checkRow(tenant, cut, history, row, cells);
+    }
+    List<Cell> lastWrites =
+        cells.stream().filter(cell -> !NamespaceHistory.isOwnColumn(cell)).toList();
+    List<Cell> earlier = contentByCut.putIfAbsent(tenant + "/" + cut, lastWrites);
+    require(earlier == null || earlier.equals(lastWrites), "cut %d of %s changed", cut, tenant);
+  }
+
+  private void checkRow(
+      TenantId tenant, long cut, NamespaceHistory history, int row, List<Cell> tableCells) {
+    List<Cell> actual = tableCells.stream().filter(cell -> cell.row()[0] == row).toList();
+    List<NamespaceHistory.Change> changes = history.listChanges(row);
+    long uncertainty = scheduler.scenario.getUncertaintyMillis();
+    int least =
+        (int) changes.stream().filter(change -> change.durableTime() < cut - uncertainty).count();
+    int most =
+        (int) changes.stream().filter(change -> change.startTime() <= cut + uncertainty).count();
+    if (IntStream.rangeClosed(least, most)
+        .noneMatch(count -> history.computeRow(row, count).equals(actual))) {
+      require(
+          false,
+          "row %d of %s at cut %d has the writes %s (last first), but its history is %s, of which %d to %d belong to the cut",
+          row,
+          tenant,
+          cut,
+          actual.stream().map(NamespaceHistory::parseWriteId).toList(),
+          changes.stream().map(NamespaceHistory.Change::id).toList(),
+          least,
+          most);
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package dev.tallow.tests.simulation;
+
+import dev.tallow.core.capture.CaptureView;
+import dev.tallow.core.capture.Shards;
+import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.catalog.Chains;
+import dev.tallow.core.catalog.Window;
+import dev.tallow.core.config.PolicySettings;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.spool.CappedSpool;
+import dev.tallow.core.spool.SpoolState;
+import dev.tallow.core.store.Storage;
+import dev.tallow.storage.Storages;
+import java.io.IOException;
+import java.time.InstantSource;
+
+/**
+ * P5: once faults and outages have been over for the recovery time, every tenant's newest
+ * restorable point is within its target.
+ */
+final class FreshRecoveryPoint extends Invariant {
+  /** The longest injected fault, the shipper's longest backoff, and a new baseline. */
+  private static final int RECOVERY_TICKS = 50;
+
+  FreshRecoveryPoint(Simulation simulation) {
+    super("P5", simulation);
+  }
+
+  @Override
+  void checkSite() throws IOException {
+    Scenario scenario = scheduler.scenario;
+    long now = scheduler.getTime();
+    int outageEnd = scenario.outageStartTick() + scenario.outageTicks();
+    if (now < scheduler.getTimeOfTick(scenario.faultTicks() + RECOVERY_TICKS)
+        || (now >= scheduler.getTimeOfTick(scenario.outageStartTick())
+            && now < scheduler.getTimeOfTick(outageEnd + RECOVERY_TICKS))) {
+      return;
+    }
+    long target = simulation.settings.get(PolicySettings.TARGET).toMillis();
+    for (String name : simulation.cluster.listTenants()) {
+      TenantId tenant = simulation.repository.findTenant(name).orElse(null);
+      require(tenant != null, "namespace %s is not protected", name);
+      CatalogState state = simulation.peekCatalog(tenant);
+      long age = now - Chains.findNewestWindow(state).map(Window::to).orElse(0L);
+      if (age > target + scenario.getUncertaintyMillis()) {
+        require(
+            false,
+            "the recovery point of %s is %d ms old, and its log ends at %d; source: %s; events: %s",
+            tenant,
+            age,
+            state.logEnd(),
+            describeSource(name),
+            state.events());
+      }
+      scheduler.count("fresh recovery point");
+    }
+  }
+
+  private String describeSource(String name) throws IOException {
+    Storage storage = Storages.open(simulation.spoolDisk);
+    CaptureView view = Shards.open(storage, () -> simulation.settings).refresh();
+    SpoolState queue =
+        new CappedSpool(storage, () -> simulation.settings, InstantSource.system())
+            .open(name)
+            .refresh();
+    return "%s, %s, %s sealed to %d and released to %d"
+        .formatted(
+            view.getStatus(),
+            view.getProgress(name),
+            queue.tenant(),
+            queue.sealedTo(),
+            queue.releasedTo());
+  }
+}

@@ -1,0 +1,87 @@
+package dev.tallow.tests.simulation;
+
+import dev.tallow.core.catalog.Backup;
+import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.catalog.Chains;
+import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.catalog.Window;
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.model.TenantId;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * P2: a completed backup has only ancestors that completed before it, stays complete until it
+ * expires, and has every object that its restore needs, whatever else expired.
+ */
+final class IntactChains extends Invariant {
+  private final Set<String> seenComplete = new HashSet<>();
+
+  IntactChains(Simulation simulation) {
+    super("P2", simulation);
+  }
+
+  @Override
+  void check(TenantId tenant, CatalogState state) throws IOException {
+    Map<String, Backup> backups = new HashMap<>();
+    state.backups().forEach(backup -> backups.put(backup.id(), backup));
+    Map<String, Window> windows = new HashMap<>();
+    for (Chains.Chain chain : Chains.listChains(state)) {
+      windows.put(chain.anchor().id(), chain.window());
+      checkObjects(tenant, state, chain);
+    }
+    for (Backup backup : state.backups()) {
+      if (backup.state() == Backup.State.COMPLETE) {
+        Window window = windows.get(backup.anchor());
+        require(
+            window != null && backup.requireCut() <= window.to(), "%s is not restorable", backup);
+        checkAncestor(backup, backups.get(backup.anchor()));
+        checkAncestor(backup, backups.get(backup.parent()));
+        if (seenComplete.add(backup.id()) && backup.isFull()) {
+          countOverlaps(backup, state);
+        }
+      } else if (backup.state() == Backup.State.EXPIRED) {
+        scheduler.count("expired backup");
+      } else {
+        require(!seenComplete.contains(backup.id()), "%s was complete", backup);
+      }
+    }
+  }
+
+  private void checkAncestor(Backup backup, Backup ancestor) {
+    require(
+        ancestor == null
+            || (Set.of(Backup.State.COMPLETE, Backup.State.EXPIRED).contains(ancestor.state())
+                && ancestor.requireCut() <= backup.requireCut()),
+        "%s depends on %s",
+        backup,
+        ancestor);
+  }
+
+  private void checkObjects(TenantId tenant, CatalogState state, Chains.Chain chain) {
+    TenantCatalog catalog = simulation.repository.open(tenant);
+    String manifest = chain.anchor().findStored().orElseThrow().manifest();
+    requireObject(catalog.getFullDirectory(chain.anchor().id()) + "/" + manifest);
+    for (Segment segment : state.listSegments(chain.logFrom(), chain.window().to())) {
+      segment.parts().forEach(part -> requireObject(catalog.getDirectory() + "/" + part.name()));
+    }
+  }
+
+  private void requireObject(String name) {
+    require(simulation.repositoryDisk.contains(name), "a retained backup needs %s", name);
+  }
+
+  private void countOverlaps(Backup full, CatalogState state) {
+    if (full.completed() - full.started() >= Duration.ofHours(28).toMillis()) {
+      scheduler.count("28 h full");
+    }
+    state.backups().stream()
+        .filter(backup -> !backup.isFull() && backup.started() > full.started())
+        .filter(backup -> !backup.anchor().equals(full.id()) && backup.started() < full.completed())
+        .forEach(backup -> scheduler.count("incremental within a full"));
+  }
+}

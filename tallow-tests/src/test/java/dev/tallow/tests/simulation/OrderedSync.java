@@ -1,0 +1,122 @@
+package dev.tallow.tests.simulation;
+
+import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.ObjectRef;
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.store.RunFormat;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * P4: a consumer that follows a tenant's log, as the standby does, receives each row's writes once,
+ * in commit order, and has every acknowledged write up to its sync point unless a gap covers it. A
+ * tenant id never holds the writes of two lifetimes of a namespace.
+ */
+final class OrderedSync extends Invariant {
+  private final Map<TenantId, Follower> followers = new HashMap<>();
+
+  private static final class Follower {
+    final int[] nextChanges = new int[NamespaceHistory.ROW_COUNT];
+    NamespaceHistory history;
+    long syncPoint;
+    long gapEnd;
+  }
+
+  OrderedSync(Simulation simulation) {
+    super("P4", simulation);
+  }
+
+  @Override
+  void check(TenantId tenant, CatalogState state) throws IOException {
+    Follower follower = followers.computeIfAbsent(tenant, id -> new Follower());
+    require(state.logEnd() >= follower.syncPoint, "the log of %s went back", tenant);
+    for (Segment segment : state.listSegments(follower.syncPoint, state.logEnd())) {
+      if (segment.gap() != null || segment.from() > follower.syncPoint) {
+        follower.gapEnd = segment.gap() != null ? segment.to() : segment.from();
+      }
+      for (Cell cell : readWrites(tenant, segment.trimTo(follower.syncPoint))) {
+        apply(tenant, follower, cell);
+      }
+      follower.syncPoint = segment.to();
+    }
+    if (follower.syncPoint < state.logEnd()) {
+      follower.syncPoint = state.logEnd();
+      follower.gapEnd = state.logEnd();
+    }
+    long dueTime = follower.syncPoint - scheduler.scenario.getUncertaintyMillis();
+    for (int row = 0; follower.history != null && row < NamespaceHistory.ROW_COUNT; row++) {
+      for (NamespaceHistory.Change change : listPending(follower, row)) {
+        require(
+            change.durableTime() >= dueTime || maySkip(follower, change),
+            "%s lacks write %d at sync point %d",
+            tenant,
+            change.id(),
+            follower.syncPoint);
+      }
+    }
+  }
+
+  private List<Cell> readWrites(TenantId tenant, Segment segment) throws IOException {
+    List<Cell> cells = new ArrayList<>();
+    RunFormat format = simulation.repositoryStorage.getRunFormat(tenant);
+    String directory = simulation.repository.open(tenant).getDirectory();
+    for (ObjectRef part : segment.parts()) {
+      try (CellCursor cursor =
+          format
+              .open(simulation.repositoryDisk, directory, part)
+              .read(NamespaceHistory.TABLE, KeyRange.ALL)) {
+        for (Cell cell = cursor.next(); cell != null; cell = cursor.next()) {
+          require(cell.commitTime() <= segment.to(), "%s lies after its segment", cell);
+          if (NamespaceHistory.isOwnColumn(cell) && cell.commitTime() > segment.from()) {
+            cells.add(cell);
+          }
+        }
+      }
+    }
+    cells.sort(Cell::compareCommitOrder);
+    return cells;
+  }
+
+  private void apply(TenantId tenant, Follower follower, Cell cell) {
+    NamespaceHistory history = simulation.cluster.histories.get(NamespaceHistory.parseSerial(cell));
+    require(
+        follower.history == null || follower.history == history,
+        "%s holds writes of two namespaces",
+        tenant);
+    follower.history = history;
+    int row = cell.row()[0];
+    int id = NamespaceHistory.parseWriteId(cell);
+    for (NamespaceHistory.Change change : listPending(follower, row)) {
+      follower.nextChanges[row]++;
+      if (change.id() == id) {
+        scheduler.count("synced write");
+        return;
+      }
+      require(
+          maySkip(follower, change),
+          "%s has write %d (%s) before write %d",
+          tenant,
+          id,
+          cell,
+          change.id());
+    }
+    require(false, "%s has write %d (%s) twice or out of order", tenant, id, cell);
+  }
+
+  private static List<NamespaceHistory.Change> listPending(Follower follower, int row) {
+    List<NamespaceHistory.Change> changes = follower.history.listChanges(row);
+    return changes.subList(follower.nextChanges[row], changes.size());
+  }
+
+  private boolean maySkip(Follower follower, NamespaceHistory.Change change) {
+    return change.cells().isEmpty()
+        || change.startTime() <= follower.gapEnd + scheduler.scenario.getUncertaintyMillis();
+  }
+}

@@ -1,0 +1,76 @@
+package dev.tallow.tests.simulation;
+
+import dev.tallow.core.capture.WalEntry;
+import dev.tallow.core.capture.WalSource;
+import dev.tallow.core.catalog.Backup;
+import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.catalog.Chains;
+import dev.tallow.core.catalog.RestorePlan;
+import dev.tallow.core.store.ObjectStore;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+
+/** Defects that the simulation must detect. Each is a wrapper around correct production code. */
+enum PlantedBug {
+  NONE,
+
+  /** A restore starts from the full that started last before its cut. */
+  ORDER_BY_START_TIME {
+    @Override
+    RestorePlan wrapPlan(RestorePlan plan, CatalogState state) {
+      Backup anchor =
+          Chains.listChains(state).stream()
+              .map(Chains.Chain::anchor)
+              .filter(full -> full.started() <= plan.cut())
+              .max(Comparator.comparingLong(Backup::started))
+              .orElse(plan.anchor());
+      long cut = Math.max(plan.cut(), anchor.requireCut());
+      long logFrom = anchor.findStored().orElseThrow().logFrom();
+      return new RestorePlan(plan.tenant(), anchor, state.listSegments(logFrom, cut), cut);
+    }
+  },
+
+  /** Region epochs are unknown, so write times alone order a row that moves. */
+  ORDER_BY_WRITE_TIME {
+    @Override
+    WalSource.Read wrapRead(WalSource.Read read, Runnable release) {
+      List<WalEntry> entries =
+          read.entries().stream()
+              .filter(entry -> !(entry.payload() instanceof WalEntry.RegionOpen))
+              .toList();
+      return new WalSource.Read(
+          entries, read.next(), read.reachedEnd(), read.walBytes(), read.losses());
+    }
+  },
+
+  /** A WAL is released when it is read, before its batch is committed. */
+  RELEASE_BEFORE_COMMIT {
+    @Override
+    WalSource.Read wrapRead(WalSource.Read read, Runnable release) {
+      release.run();
+      return read;
+    }
+  },
+
+  /** Creating an object replaces an existing one, so a paused owner's commit succeeds. */
+  NO_FENCE {
+    @Override
+    boolean wrapCreate(ObjectStore store, String name, byte[] content) throws IOException {
+      store.delete(name);
+      return store.create(name, content);
+    }
+  };
+
+  RestorePlan wrapPlan(RestorePlan plan, CatalogState state) {
+    return plan;
+  }
+
+  WalSource.Read wrapRead(WalSource.Read read, Runnable release) {
+    return read;
+  }
+
+  boolean wrapCreate(ObjectStore store, String name, byte[] content) throws IOException {
+    return store.create(name, content);
+  }
+}

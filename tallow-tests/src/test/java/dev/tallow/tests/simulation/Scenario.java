@@ -1,0 +1,113 @@
+package dev.tallow.tests.simulation;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+
+/**
+ * The parameters of one run. Everything else follows from the seed.
+ *
+ * @param tickMillis the capture interval; every other period is a multiple of it
+ * @param faultTicks faults are injected until this tick, and the rest of the run is calm
+ * @param faultRate the probability that one storage call meets a fault
+ * @param writesPerTick the mean over all tenants, which are Zipf-distributed
+ * @param skewMillis no clock is further than this from the true time
+ * @param tightCap whether the cap is low enough for breaches
+ * @param losesWals whether WALs may disappear before they are captured
+ * @param longFullTicks how long the second full of the largest tenant takes
+ * @param outageStartTick the link is down from here for {@code outageTicks}
+ */
+record Scenario(
+    long seed,
+    int tenantCount,
+    long tickMillis,
+    int faultTicks,
+    int totalTicks,
+    double faultRate,
+    double writesPerTick,
+    long skewMillis,
+    boolean tightCap,
+    boolean losesWals,
+    int longFullTicks,
+    int outageStartTick,
+    int outageTicks,
+    Map<String, String> settings,
+    PlantedBug bug) {
+
+  static final int VALUE_BYTES = 200;
+
+  /** About a minute of dense faults on a few tenants, then time to recover. */
+  static Scenario createShort(long seed, PlantedBug bug) {
+    Random random = new Random(Long.rotateLeft(seed * 0x9E3779B97F4A7C15L, 29));
+    boolean tightCap = random.nextInt(4) == 0;
+    Map<String, String> settings = new HashMap<>();
+    settings.put("log.cap", tightCap ? (30 + random.nextInt(200)) + "KB" : "1GB");
+    if (tightCap && random.nextBoolean()) {
+      settings.put("log.cap", (200 + random.nextInt(200)) + "KB");
+      settings.put("policy.log-cap", (5 + random.nextInt(20)) + "KB");
+    }
+    settings.put("capture.shards", Integer.toString(2 + random.nextInt(2)));
+    settings.put("log.seal-interval", (1 + random.nextInt(3)) + "s");
+    settings.put("capture.stall-timeout", "6s");
+    settings.put("link.bandwidth", "1Mbps");
+    settings.put("policy.target", "15s");
+    settings.put("policy.incremental-interval", "3s");
+    settings.put("policy.full-interval", "20s");
+    settings.put("policy.retention", "15s");
+    settings.put("repository.orphan-age", "20s");
+    return new Scenario(
+        seed,
+        1 + random.nextInt(3),
+        1000,
+        40,
+        95,
+        new double[] {0, 0.002, 0.01}[random.nextInt(3)],
+        3 + random.nextInt(6),
+        new long[] {0, 300, 3000}[random.nextInt(3)],
+        tightCap,
+        random.nextInt(6) == 0,
+        random.nextInt(15),
+        random.nextInt(25),
+        random.nextInt(15),
+        settings,
+        bug);
+  }
+
+  /**
+   * The default policy for a week, in steps of five minutes, with a 28 h full and a 36 h outage.
+   */
+  static Scenario createWeek(long seed) {
+    int hour = 12;
+    Map<String, String> settings =
+        Map.of(
+            "log.cap", "10GB",
+            "capture.shards", "4",
+            "log.seal-interval", "10m",
+            "capture.stall-timeout", "1h",
+            "link.bandwidth", "100Kbps",
+            "policy.retention", "1d",
+            "policy.full-interval", "3d");
+    return new Scenario(
+        seed,
+        400,
+        300_000,
+        0,
+        168 * hour,
+        0,
+        12,
+        1000,
+        false,
+        false,
+        28 * hour,
+        100 * hour,
+        36 * hour,
+        settings,
+        PlantedBug.NONE);
+  }
+
+  /** How far a commit time may lie outside the interval between a write's start and its ack. */
+  long getUncertaintyMillis() {
+    // Each change of epoch or operation that is raised above its predecessor adds a millisecond.
+    return skewMillis + 50;
+  }
+}

@@ -1,0 +1,252 @@
+package dev.tallow.tests.simulation;
+
+import dev.tallow.core.capture.RegionEpoch;
+import dev.tallow.core.capture.WalEntry;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.Operation;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/** The source's HBase: one table per namespace, on regions that move, split, merge and crash. */
+final class SimulatedCluster {
+  private static final int SERVER_COUNT = 3;
+
+  final Map<String, SimulatedRegionServer> unretiredServers = new TreeMap<>();
+  final Map<String, List<Cell>> bulkLoads = new HashMap<>();
+  final List<NamespaceHistory> histories = new ArrayList<>();
+  private final Scheduler scheduler;
+  private final SimulatedRegionServer master;
+  private final List<SimulatedRegionServer> liveServers = new ArrayList<>();
+  private final Map<String, Table> tables = new TreeMap<>();
+  private long nextId;
+
+  private record Table(NamespaceHistory history, List<Region> regions) {}
+
+  /** The rows {@code [startRow, endRow)}. It is offline while its server is dead. */
+  private static final class Region {
+    RegionEpoch epoch;
+    SimulatedRegionServer server;
+    int startRow;
+    int endRow;
+    long sequenceId;
+  }
+
+  /** One row as a snapshot holds it. */
+  record RowSnapshot(List<Cell> cells, long maxSequenceId) {}
+
+  SimulatedCluster(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    this.master = addServer();
+    IntStream.range(0, SERVER_COUNT).forEach(i -> liveServers.add(addServer()));
+    IntStream.range(0, scheduler.scenario.tenantCount()).forEach(i -> createNamespace("n" + i));
+    scheduler.repeat(1 / scheduler.scenario.writesPerTick(), () -> true, this::write);
+    scheduler.repeat(1.5, () -> true, this::changeRegions);
+    scheduler.repeat(4, scheduler::injectsFaults, this::injectFault);
+  }
+
+  Set<String> listTenants() {
+    return new TreeSet<>(tables.keySet());
+  }
+
+  Optional<NamespaceHistory> findNamespace(String name) {
+    return Optional.ofNullable(tables.get(name)).map(Table::history);
+  }
+
+  /** Flushes and reads a row; empty while its region is offline. */
+  Optional<RowSnapshot> snapshotRow(NamespaceHistory history, int row) {
+    Table table = tables.get(history.name);
+    if (table == null || table.history() != history || !isOnline(findRegion(table, row))) {
+      return Optional.empty();
+    }
+    Region region = findRegion(table, row);
+    region.server.sync();
+    return Optional.of(
+        new RowSnapshot(
+            history.computeRow(row, history.listChanges(row).size()), region.sequenceId));
+  }
+
+  private SimulatedRegionServer addServer() {
+    SimulatedRegionServer server = new SimulatedRegionServer(scheduler, "server" + nextId++);
+    unretiredServers.put(server.name, server);
+    return server;
+  }
+
+  private void createNamespace(String name) {
+    Table table = new Table(new NamespaceHistory(name, histories.size()), new ArrayList<>());
+    histories.add(table.history());
+    tables.put(name, table);
+    journal(name, null, new Operation.DefineNamespace(table.history().getSettings()));
+    createTable(table);
+  }
+
+  private void createTable(Table table) {
+    clearTable(table, new Operation.CreateTable(NamespaceHistory.SCHEMA, List.of()));
+    addRegion(table, 0, NamespaceHistory.ROW_COUNT, 0);
+  }
+
+  private void clearTable(Table table, Operation operation) {
+    table.regions().forEach(region -> region.server.sync());
+    table.regions().clear();
+    table.history().recordTruncation(scheduler.getTime());
+    journal(table.history().name, new RegionEpoch("table", nextId++, 0, KeyRange.ALL), operation);
+  }
+
+  private void journal(String tenant, RegionEpoch epoch, Operation operation) {
+    master.append(tenant, epoch, 0, new WalEntry.Change(operation), () -> {});
+    master.sync();
+  }
+
+  private void addRegion(Table table, int startRow, int endRow, long sequenceId) {
+    Region region = new Region();
+    region.startRow = startRow;
+    region.endRow = endRow;
+    region.sequenceId = sequenceId;
+    table.regions().add(region);
+    table.regions().sort(Comparator.comparingInt(other -> other.startRow));
+    openRegion(table, region, nextId++);
+  }
+
+  private void openRegion(Table table, Region region, long regionId) {
+    KeyRange range =
+        new KeyRange(new byte[] {(byte) region.startRow}, new byte[] {(byte) region.endRow});
+    region.epoch = new RegionEpoch("r" + regionId, regionId, ++region.sequenceId, range);
+    region.server = scheduler.drawElement(liveServers);
+    region.server.append(
+        table.history().name, region.epoch, region.sequenceId, new WalEntry.RegionOpen(), () -> {});
+    region.server.sync();
+  }
+
+  private Table drawTable() {
+    double rank = Math.pow(scheduler.scenario.tenantCount() + 1, scheduler.random.nextDouble());
+    return tables.get("n" + ((int) rank - 1));
+  }
+
+  private static Region findRegion(Table table, int row) {
+    return table.regions().stream().filter(region -> row < region.endRow).findFirst().orElseThrow();
+  }
+
+  private boolean isOnline(Region region) {
+    return liveServers.contains(region.server);
+  }
+
+  private void write() {
+    Table table = drawTable();
+    int row =
+        Math.min(
+            scheduler.random.nextInt(NamespaceHistory.ROW_COUNT * 2),
+            NamespaceHistory.ROW_COUNT - 1);
+    if (table == null || !isOnline(findRegion(table, row))) {
+      return;
+    }
+    Region region = findRegion(table, row);
+    NamespaceHistory history = table.history();
+    List<Cell> cells = history.createCells(row, ++region.sequenceId, scheduler.random);
+    WalEntry.Payload payload = new WalEntry.Cells(cells);
+    if (scheduler.drawBoolean(0.03)) {
+      String reference = "load" + nextId++;
+      bulkLoads.put(reference, cells);
+      payload = new WalEntry.BulkLoad(reference);
+    }
+    long startTime = scheduler.getTime();
+    SimulatedRegionServer server = region.server;
+    server.append(
+        history.name,
+        region.epoch,
+        region.sequenceId,
+        payload,
+        () -> history.recordWrite(cells, startTime, scheduler.getTime()));
+    scheduler.schedule(
+        scheduler.random.nextInt(300),
+        scheduler.drawBoolean(0.05) ? server::syncTwice : server::sync);
+  }
+
+  private void changeRegions() {
+    Table table = drawTable();
+    if (table == null || !table.regions().stream().allMatch(this::isOnline)) {
+      return;
+    }
+    List<Region> regions = table.regions();
+    int index = scheduler.random.nextInt(regions.size());
+    Region region = regions.get(index);
+    region.server.sync();
+    int kind = scheduler.random.nextInt(4);
+    if (kind == 0 && region.endRow - region.startRow > 1) {
+      int middle = (region.startRow + region.endRow) / 2;
+      regions.remove(index);
+      addRegion(table, region.startRow, middle, region.sequenceId);
+      addRegion(table, middle, region.endRow, region.sequenceId);
+      scheduler.count("split");
+    } else if (kind == 1 && index + 1 < regions.size()) {
+      Region right = regions.remove(index + 1);
+      right.server.sync();
+      regions.remove(index);
+      addRegion(
+          table, region.startRow, right.endRow, Math.max(region.sequenceId, right.sequenceId));
+      scheduler.count("merge");
+    } else {
+      openRegion(table, region, region.epoch.regionId());
+      scheduler.count("move");
+    }
+  }
+
+  private void injectFault() {
+    SimulatedRegionServer server = scheduler.drawElement(liveServers);
+    switch (scheduler.random.nextInt(7)) {
+      case 0, 1 -> crashServer(server);
+      case 2 -> (scheduler.drawBoolean(0.2) ? master : server).partition(scheduler.drawMillis(12));
+      case 3 -> {
+        String tenant = "n" + scheduler.random.nextInt(scheduler.scenario.tenantCount());
+        server.heldTenants.add(tenant);
+        scheduler.schedule(scheduler.drawMillis(12), () -> server.heldTenants.remove(tenant));
+      }
+      case 4 -> truncateOrDrop(drawTable());
+      default -> {
+        if (scheduler.scenario.losesWals()) {
+          server.delete(Long.MAX_VALUE);
+        }
+      }
+    }
+  }
+
+  private void crashServer(SimulatedRegionServer server) {
+    scheduler.count("region server crash");
+    server.crash();
+    liveServers.set(liveServers.indexOf(server), addServer());
+    scheduler.schedule(
+        scheduler.drawMillis(5),
+        () -> {
+          server.finishRecovery();
+          for (Table table : tables.values()) {
+            table.regions().stream()
+                .filter(region -> region.server == server)
+                .forEach(region -> openRegion(table, region, region.epoch.regionId()));
+          }
+        });
+  }
+
+  private void truncateOrDrop(Table table) {
+    if (table == null || !table.regions().stream().allMatch(this::isOnline)) {
+      return;
+    }
+    String name = table.history().name;
+    if (scheduler.drawBoolean(0.6)) {
+      scheduler.count("truncate");
+      createTable(table);
+    } else {
+      scheduler.count("namespace drop");
+      clearTable(table, new Operation.DropTable(NamespaceHistory.TABLE));
+      journal(name, null, new Operation.DropNamespace());
+      tables.remove(name);
+      scheduler.schedule(scheduler.drawMillis(3), () -> createNamespace(name));
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package dev.tallow.tests.simulation;
+
+import dev.tallow.core.config.LinkSettings;
+import dev.tallow.core.link.Lane;
+import dev.tallow.core.link.LogReceiver;
+import dev.tallow.core.link.LogTransport;
+import dev.tallow.core.link.Priorities;
+import dev.tallow.core.link.SendQueue;
+import dev.tallow.core.link.Shipment;
+import dev.tallow.core.link.TrafficClass;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.work.Task;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** One agent's connection: the production send queue, over a network that loses messages. */
+final class SimulatedLink implements LogTransport {
+  private static final int LATENCY_MILLIS = 40;
+  private static final int HEADER_BYTES = 100;
+
+  private final Simulation simulation;
+  private final Scheduler scheduler;
+  private final SimulatedProcess agent;
+  private final SendQueue queue;
+  private Task replyListener = () -> {};
+  private boolean listenerScheduled;
+  private SimulatedServer server;
+  private long creditBytes;
+
+  @FunctionalInterface
+  private interface Request<T> {
+    T handle(LogReceiver receiver) throws IOException;
+  }
+
+  SimulatedLink(Simulation simulation, SimulatedProcess agent, Priorities priorities) {
+    this.simulation = simulation;
+    this.scheduler = simulation.scheduler;
+    this.agent = agent;
+    this.queue = new SendQueue(priorities, agent);
+  }
+
+  /** Runs {@code listener} soon after replies, so that coarse ticks do not limit throughput. */
+  void setReplyListener(Task listener) {
+    replyListener = listener;
+  }
+
+  /** Spends this agent's equal share of the bandwidth. */
+  void sendForOneTick() {
+    creditBytes =
+        simulation.settings.get(LinkSettings.BANDWIDTH)
+            * scheduler.scenario.tickMillis()
+            / 1000
+            / Simulation.PROCESS_COUNT;
+    queue.spendCredit(Lane.LOG, creditBytes);
+  }
+
+  @Override
+  public boolean isUp() {
+    return simulation.isLinkUp();
+  }
+
+  @Override
+  public CompletableFuture<Shipment.Receipt> sendShipment(Shipment shipment, byte[] payload) {
+    CompletableFuture<Shipment.Receipt> reply = new CompletableFuture<>();
+    queue.add(
+        new SendQueue.Transfer() {
+          private long remainingBytes = HEADER_BYTES + payload.length;
+
+          @Override
+          public String getTenant() {
+            return shipment.tenant().name();
+          }
+
+          @Override
+          public TrafficClass getTrafficClass() {
+            return TrafficClass.LIVE_LOG;
+          }
+
+          @Override
+          public long getSendableBytes() {
+            return remainingBytes;
+          }
+
+          @Override
+          public void sendSlice(int byteCount) {
+            creditBytes -= byteCount;
+            remainingBytes -= byteCount;
+            if (remainingBytes == 0) {
+              deliver(receiver -> receiver.receiveShipment(shipment, payload), reply);
+            }
+          }
+
+          @Override
+          public boolean isFinished() {
+            return remainingBytes == 0;
+          }
+        });
+    return reply;
+  }
+
+  @Override
+  public CompletableFuture<?> sendIdleRanges(Map<TenantId, Segment> ranges) {
+    CompletableFuture<Boolean> reply = new CompletableFuture<>();
+    deliver(
+        receiver -> {
+          receiver.receiveIdleRanges(ranges);
+          return true;
+        },
+        reply);
+    return reply;
+  }
+
+  private <T> void deliver(Request<T> request, CompletableFuture<T> reply) {
+    Runnable fail = () -> answer(() -> reply.completeExceptionally(new IOException("no reply")));
+    if (server == null || !server.process.isAlive() || drawFault()) {
+      server = simulation.drawServer().orElse(null);
+    }
+    SimulatedServer target = server;
+    if (target == null || !isUp()) {
+      fail.run();
+      return;
+    }
+    // A request that timed out may still arrive, after its retry.
+    boolean timedOut = drawFault();
+    if (timedOut) {
+      scheduler.count("late request");
+      fail.run();
+    }
+    target.process.post(
+        LATENCY_MILLIS + (timedOut ? scheduler.drawMillis(5) : 0),
+        () -> {
+          try {
+            T result = request.handle(target.receiver);
+            answer(() -> reply.complete(result));
+          } catch (IOException | RefusedException e) {
+            fail.run();
+          }
+        },
+        fail);
+  }
+
+  private boolean drawFault() {
+    return scheduler.injectsFaults() && scheduler.drawBoolean(scheduler.scenario.faultRate() * 10);
+  }
+
+  private void answer(Runnable completion) {
+    agent.post(
+        LATENCY_MILLIS,
+        () -> {
+          completion.run();
+          if (!listenerScheduled) {
+            listenerScheduled = true;
+            agent.post(LATENCY_MILLIS, this::notifyListener, () -> {});
+          }
+        },
+        () -> {});
+  }
+
+  private void notifyListener() throws IOException, InterruptedException {
+    listenerScheduled = false;
+    replyListener.run();
+    queue.spendCredit(Lane.LOG, creditBytes);
+  }
+}

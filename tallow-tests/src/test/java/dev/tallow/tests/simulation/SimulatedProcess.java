@@ -1,0 +1,226 @@
+package dev.tallow.tests.simulation;
+
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.store.ObjectStore;
+import dev.tallow.core.store.Storage;
+import dev.tallow.core.work.Ownership;
+import dev.tallow.core.work.Task;
+import dev.tallow.core.work.TaskRunner;
+import dev.tallow.storage.Storages;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * One life of an agent or server: its clock, its membership, and the faults at its storage calls.
+ * It runs one step at a time, and other processes run while it is paused inside a step.
+ */
+final class SimulatedProcess implements Ownership, InstantSource {
+  private final Scheduler scheduler;
+  private final String name;
+  private final List<SimulatedProcess> peers;
+  private final long skewMillis;
+  private boolean alive = true;
+  private boolean busy;
+  private long sessionExpiredUntil;
+  private long partitionedUntil;
+
+  /** Unwinds a crashed process, whose later calls all fail. */
+  private static final class CrashError extends Error {
+    private static final long serialVersionUID = 1L;
+
+    CrashError() {
+      super("the process crashed", null, false, false);
+    }
+  }
+
+  /** Joins {@code peers}, the live processes of a site. */
+  SimulatedProcess(Scheduler scheduler, String name, List<SimulatedProcess> peers) {
+    this.scheduler = scheduler;
+    this.name = name;
+    this.peers = peers;
+    this.skewMillis = scheduler.drawSkew();
+    peers.add(this);
+  }
+
+  boolean isAlive() {
+    return alive;
+  }
+
+  void crash() {
+    alive = false;
+    peers.remove(this);
+    scheduler.count("crash");
+  }
+
+  /** Cuts the process off from ZooKeeper, so that it believes it owns everything. */
+  void partition(long millis) {
+    partitionedUntil = scheduler.getTime() + millis;
+    sessionExpiredUntil = partitionedUntil;
+    scheduler.count("partition");
+  }
+
+  /** Runs a periodic task; a period in which the process is paused is skipped. */
+  void repeat(double ticks, Task task) {
+    scheduler.repeat(
+        ticks,
+        this::isAlive,
+        () -> {
+          if (!busy) {
+            runStep(task);
+          }
+        });
+  }
+
+  /** Runs {@code task} once the process is free, or {@code onCrash} if it is dead by then. */
+  void post(long delayMillis, Task task, Runnable onCrash) {
+    scheduler.schedule(
+        delayMillis,
+        () -> {
+          if (busy && alive) {
+            post(1 + scheduler.drawMillis(0.5), task, onCrash);
+            return;
+          }
+          if (alive) {
+            runStep(task);
+          }
+          if (!alive) {
+            onCrash.run();
+          }
+        });
+  }
+
+  /** Runs {@code task} for each key; as in production, one key's failure skips no other. */
+  <K> void runForEach(Collection<K> keys, TaskRunner.KeyedTask<K> task)
+      throws InterruptedException {
+    for (K key : keys) {
+      try {
+        task.run(key);
+      } catch (IOException | RefusedException e) {
+        scheduler.count("failed step");
+      }
+    }
+  }
+
+  private void runStep(Task task) throws InterruptedException {
+    busy = true;
+    try {
+      runForEach(List.of(task), Task::run);
+    } catch (RuntimeException | Error e) {
+      if (alive) {
+        throw e;
+      }
+    } finally {
+      busy = false;
+    }
+  }
+
+  /** Called before each external effect. It may pause, crash or fail the process. */
+  void injectFault() throws IOException {
+    double rate = scheduler.injectsFaults() ? scheduler.scenario.faultRate() : 0;
+    if (alive && busy && rate > 0 && scheduler.drawBoolean(rate * 4)) {
+      int kind = scheduler.random.nextInt(40);
+      if (kind == 0) {
+        crash();
+      } else if (kind == 1) {
+        long millis = scheduler.drawMillis(6);
+        sessionExpiredUntil = scheduler.getTime() + millis;
+        scheduler.count("pause");
+        scheduler.runUntil(scheduler.getTime() + millis);
+      } else if (kind < 6) {
+        throw new IOException("injected failure");
+      } else {
+        scheduler.runUntil(scheduler.getTime() + scheduler.drawMillis(0.3));
+      }
+    }
+    if (!alive) {
+      throw new CrashError();
+    }
+  }
+
+  /** Returns this process's access to {@code disk}, with the production formats. */
+  Storage connect(ObjectStore disk) {
+    Storage storage = Storages.open(new Connection(disk));
+    return new Storage(
+        storage.objects(),
+        storage.logs(),
+        storage.documents(),
+        tenant -> new SeededRunFormat(storage.getRunFormat(tenant), scheduler.random));
+  }
+
+  @Override
+  public String getSelf() {
+    return name;
+  }
+
+  @Override
+  public List<String> getMembers() {
+    long now = scheduler.getTime();
+    List<String> members = new ArrayList<>(List.of(name));
+    for (SimulatedProcess peer : peers) {
+      if (peer != this && now >= partitionedUntil && now >= peer.sessionExpiredUntil) {
+        members.add(peer.name);
+      }
+    }
+    return members;
+  }
+
+  @Override
+  public Instant instant() {
+    return Instant.ofEpochMilli(millis());
+  }
+
+  @Override
+  public long millis() {
+    return scheduler.getTime() + skewMillis;
+  }
+
+  private final class Connection implements ObjectStore {
+    private final ObjectStore disk;
+
+    Connection(ObjectStore disk) {
+      this.disk = disk;
+    }
+
+    @Override
+    public boolean create(String object, byte[] content) throws IOException {
+      injectFault();
+      Task create = () -> scheduler.scenario.bug().wrapCreate(disk, object, content);
+      if (scheduler.injectsFaults() && scheduler.drawBoolean(scheduler.scenario.faultRate())) {
+        scheduler.count("unknown outcome");
+        scheduler.schedule(scheduler.drawMillis(2), create);
+        throw new IOException("the outcome of creating " + object + " is unknown");
+      }
+      boolean created = scheduler.scenario.bug().wrapCreate(disk, object, content);
+      injectFault();
+      return created;
+    }
+
+    @Override
+    public void replace(String object, byte[] content) throws IOException {
+      injectFault();
+      disk.replace(object, content);
+    }
+
+    @Override
+    public byte[] read(String object) throws IOException {
+      injectFault();
+      return disk.read(object);
+    }
+
+    @Override
+    public List<Entry> list(String directory) throws IOException {
+      injectFault();
+      return disk.list(directory);
+    }
+
+    @Override
+    public void delete(String object) throws IOException {
+      injectFault();
+      disk.delete(object);
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package dev.tallow.tests.simulation;
+
+import dev.tallow.core.capture.RegionEpoch;
+import dev.tallow.core.capture.WalEntry;
+import dev.tallow.core.capture.WalPosition;
+import dev.tallow.core.capture.WalSource;
+import dev.tallow.core.model.Gap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** A server's WAL, or the master's journal. An entry's offset is its index. */
+final class SimulatedRegionServer {
+  final String name;
+  final Set<String> hostedTenants = new TreeSet<>();
+  final Set<String> heldTenants = new TreeSet<>();
+  private final Scheduler scheduler;
+  private final long skewMillis;
+  private final List<WalEntry> durable = new ArrayList<>();
+  private final List<Unsynced> unsynced = new ArrayList<>();
+  private int deletedCount;
+  private long unreachableUntil;
+  private boolean finished;
+
+  private record Unsynced(WalEntry entry, Runnable onDurable) {}
+
+  SimulatedRegionServer(Scheduler scheduler, String name) {
+    this.scheduler = scheduler;
+    this.name = name;
+    this.skewMillis = scheduler.drawSkew();
+  }
+
+  void append(
+      String tenant,
+      RegionEpoch epoch,
+      long sequenceId,
+      WalEntry.Payload payload,
+      Runnable onDurable) {
+    hostedTenants.add(tenant);
+    String table = epoch == null ? "" : NamespaceHistory.TABLE;
+    long writeTime = scheduler.getTime() + skewMillis;
+    unsynced.add(
+        new Unsynced(
+            new WalEntry(tenant, table, epoch, sequenceId, writeTime, payload), onDurable));
+  }
+
+  void sync() {
+    syncPrefix(unsynced.size());
+  }
+
+  /** Syncs as after a stream failure, which leaves the entries in two files. */
+  void syncTwice() {
+    List<WalEntry> entries = unsynced.stream().map(Unsynced::entry).toList();
+    sync();
+    durable.addAll(entries);
+    entries.forEach(entry -> scheduler.count("rewritten entry"));
+  }
+
+  /** Loses some of the unsynced entries. */
+  void crash() {
+    syncPrefix(scheduler.random.nextInt(unsynced.size() + 1));
+    unreachableUntil = Long.MAX_VALUE;
+  }
+
+  private void syncPrefix(int entryCount) {
+    for (Unsynced entry : unsynced.subList(0, entryCount)) {
+      durable.add(entry.entry());
+      entry.onDurable().run();
+    }
+    unsynced.clear();
+  }
+
+  void finishRecovery() {
+    finished = true;
+    heldTenants.clear();
+  }
+
+  void partition(long millis) {
+    unreachableUntil = Math.max(unreachableUntil, scheduler.getTime() + millis);
+  }
+
+  /** Deletes the entries before {@code offset}. */
+  void delete(long offset) {
+    for (; deletedCount < Math.min(offset, durable.size()); deletedCount++) {
+      durable.set(deletedCount, null);
+    }
+  }
+
+  WalSource.Sample sample() throws IOException {
+    if (!finished && scheduler.getTime() < unreachableUntil) {
+      throw new IOException(name + " does not answer");
+    }
+    return new WalSource.Sample(
+        Map.of("wal", new WalPosition(name, durable.size())),
+        finished,
+        Set.copyOf(heldTenants),
+        List.of());
+  }
+
+  WalSource.Read read(long from, long end, long maxBytes) {
+    List<WalSource.Loss> losses = new ArrayList<>();
+    long start = Math.max(from, Math.min(end, deletedCount));
+    if (start > from) {
+      Gap gap = new Gap(Gap.Cause.CAPTURE_LOSS, "the WAL of " + name + " was deleted");
+      losses.add(new WalSource.Loss(name + from, Set.copyOf(hostedTenants), gap));
+    }
+    long next = Math.min(end, start + Math.max(1, maxBytes / Scenario.VALUE_BYTES));
+    return new WalSource.Read(
+        List.copyOf(durable.subList((int) start, (int) next)),
+        new WalPosition(name, next),
+        next == end,
+        (next - start) * Scenario.VALUE_BYTES,
+        losses);
+  }
+}

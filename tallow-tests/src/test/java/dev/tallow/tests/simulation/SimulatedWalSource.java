@@ -1,0 +1,85 @@
+package dev.tallow.tests.simulation;
+
+import dev.tallow.core.capture.WalPosition;
+import dev.tallow.core.capture.WalSource;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** One agent's access to the simulated cluster. */
+record SimulatedWalSource(SimulatedCluster cluster, SimulatedProcess process, PlantedBug bug)
+    implements WalSource {
+
+  @Override
+  public Set<String> listServers() throws IOException {
+    process.injectFault();
+    return new TreeSet<>(cluster.unretiredServers.keySet());
+  }
+
+  @Override
+  public Set<String> listTenants() throws IOException {
+    Set<String> tenants = cluster.listTenants();
+    process.injectFault();
+    return tenants;
+  }
+
+  @Override
+  public Sample sample(String server) throws IOException {
+    return getServer(server).sample();
+  }
+
+  @Override
+  public Set<String> listTenantsOn(String server) throws IOException {
+    return new TreeSet<>(getServer(server).hostedTenants);
+  }
+
+  @Override
+  public Read read(String server, String stream, WalPosition from, WalPosition end, long maxBytes)
+      throws IOException {
+    SimulatedRegionServer target = getServer(server);
+    Read read = target.read(from.offset(), end.offset(), maxBytes);
+    return bug.wrapRead(read, () -> target.delete(read.next().offset()));
+  }
+
+  @Override
+  public CellCursor readBulkLoad(String reference) throws IOException {
+    process.injectFault();
+    List<Cell> cells = cluster.bulkLoads.get(reference);
+    if (cells == null) {
+      throw new FileNotFoundException(reference);
+    }
+    return CellCursor.of(cells);
+  }
+
+  @Override
+  public void releaseBulkLoad(String reference) throws IOException {
+    process.injectFault();
+    cluster.bulkLoads.remove(reference);
+  }
+
+  @Override
+  public void release(String server, Map<String, WalPosition> positions) throws IOException {
+    SimulatedRegionServer target = getServer(server);
+    positions.values().forEach(position -> target.delete(position.offset()));
+  }
+
+  @Override
+  public void retire(String server) throws IOException {
+    process.injectFault();
+    cluster.unretiredServers.remove(server);
+  }
+
+  private SimulatedRegionServer getServer(String name) throws IOException {
+    process.injectFault();
+    SimulatedRegionServer server = cluster.unretiredServers.get(name);
+    if (server == null) {
+      throw new FileNotFoundException("server " + name + " is retired");
+    }
+    return server;
+  }
+}

@@ -1,0 +1,154 @@
+package dev.tallow.tests.simulation;
+
+import dev.tallow.core.catalog.Backup;
+import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.catalog.Repository;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.store.Storage;
+import dev.tallow.storage.Storages;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Both sites on one thread, with faults drawn from a seed and the promises checked throughout. */
+final class Simulation {
+  static final int PROCESS_COUNT = 2;
+
+  final Scheduler scheduler;
+  Settings settings;
+  final SimulatedCluster cluster;
+  final MemoryObjectStore spoolDisk = new MemoryObjectStore();
+  final MemoryObjectStore repositoryDisk = new MemoryObjectStore();
+
+  /** The invariants' access to the repository, free of faults. */
+  final Storage repositoryStorage = Storages.open(repositoryDisk);
+
+  final Repository repository;
+  private final Scenario scenario;
+  private final List<SimulatedProcess> agentProcesses = new ArrayList<>();
+  private final List<SimulatedProcess> serverProcesses = new ArrayList<>();
+  private final List<SimulatedServer> servers = new ArrayList<>();
+  private final List<Invariant> invariants;
+  private int processCount;
+  private long agentsDownUntil;
+
+  private Simulation(Scenario scenario) {
+    this.scenario = scenario;
+    this.scheduler = new Scheduler(scenario);
+    this.settings = new Settings(scenario.settings());
+    this.cluster = new SimulatedCluster(scheduler);
+    this.repository =
+        new Repository(repositoryStorage, () -> Instant.ofEpochMilli(scheduler.getTime()));
+    this.invariants =
+        List.of(
+            new ExactRestore(this),
+            new IntactChains(this),
+            new BoundedRetention(this),
+            new OrderedSync(this),
+            new FreshRecoveryPoint(this));
+  }
+
+  /** Returns what the run exercised, or throws an {@link AssertionError} that names the seed. */
+  static Map<String, Long> run(Scenario scenario) {
+    Simulation simulation = new Simulation(scenario);
+    Scheduler scheduler = simulation.scheduler;
+    simulation.startProcesses();
+    scheduler.repeat(2, () -> true, simulation::startProcesses);
+    scheduler.repeat(5, scheduler::injectsFaults, simulation::injectFault);
+    scheduler.repeat(simulation.getMaintenanceTicks(), () -> true, simulation::checkInvariants);
+    scheduler.repeat(simulation.getMaintenanceTicks() * 3, () -> true, simulation::expireAnyBackup);
+    scheduler.schedule(scenario.faultTicks() * scenario.tickMillis(), simulation::raiseCap);
+    long end = scheduler.getTimeOfTick(scenario.totalTicks());
+    scheduler.schedule(end - scheduler.getTime(), simulation::checkInvariants);
+    scheduler.runUntil(end);
+    scheduler.throwFailure();
+    return scheduler.getCounts();
+  }
+
+  double getMaintenanceTicks() {
+    return Math.max(5, scenario.totalTicks() / 40.0);
+  }
+
+  boolean isLinkUp() {
+    long now = scheduler.getTime();
+    return now < scheduler.getTimeOfTick(scenario.outageStartTick())
+        || now >= scheduler.getTimeOfTick(scenario.outageStartTick() + scenario.outageTicks());
+  }
+
+  Optional<SimulatedServer> drawServer() {
+    servers.removeIf(server -> !server.process.isAlive());
+    return servers.isEmpty() ? Optional.empty() : Optional.of(scheduler.drawElement(servers));
+  }
+
+  CatalogState peekCatalog(TenantId tenant) throws IOException {
+    return repository.open(tenant).refresh();
+  }
+
+  private void startProcesses() {
+    while (agentProcesses.size() < PROCESS_COUNT && scheduler.getTime() >= agentsDownUntil) {
+      SimulatedAgent.start(
+          this, new SimulatedProcess(scheduler, "agent" + processCount++, agentProcesses));
+    }
+    while (serverProcesses.size() < PROCESS_COUNT) {
+      servers.add(
+          new SimulatedServer(
+              this, new SimulatedProcess(scheduler, "server" + processCount++, serverProcesses)));
+    }
+  }
+
+  private void injectFault() {
+    List<SimulatedProcess> processes =
+        scheduler.drawBoolean(0.6) ? agentProcesses : serverProcesses;
+    int kind = scheduler.random.nextInt(6);
+    if (kind == 0) {
+      List.copyOf(processes).forEach(SimulatedProcess::crash);
+      boolean source = processes == agentProcesses;
+      (source ? spoolDisk : repositoryDisk).losePower();
+      agentsDownUntil = source ? scheduler.getTime() + scheduler.drawMillis(8) : agentsDownUntil;
+      scheduler.count("power loss");
+    } else if (kind == 1 && !processes.isEmpty()) {
+      scheduler.drawElement(processes).crash();
+    } else if (kind < 4 && !processes.isEmpty()) {
+      scheduler.drawElement(processes).partition(scheduler.drawMillis(8));
+    }
+  }
+
+  /** A tight cap holds too little log for the recovery-point target, so the operator raises it. */
+  private void raiseCap() {
+    Map<String, String> values = new HashMap<>(scenario.settings());
+    values.put("log.cap", "10GB");
+    values.remove("policy.log-cap");
+    settings = new Settings(values);
+  }
+
+  /** Acts as an operator who expires backups in any order. */
+  private void expireAnyBackup() throws IOException {
+    SimulatedServer server = drawServer().orElse(null);
+    if (server == null || repository.listTenants().isEmpty() || !scheduler.injectsFaults()) {
+      return;
+    }
+    TenantId tenant = scheduler.drawElement(repository.listTenants());
+    List<Backup> backups = peekCatalog(tenant).backups();
+    if (!backups.isEmpty()) {
+      String id = scheduler.drawElement(backups).id();
+      server.process.post(0, () -> server.repository.open(tenant).expire(id), () -> {});
+    }
+  }
+
+  private void checkInvariants() throws IOException {
+    for (TenantId tenant : repository.listTenants()) {
+      CatalogState state = peekCatalog(tenant);
+      for (Invariant invariant : invariants) {
+        invariant.check(tenant, state);
+      }
+    }
+    for (Invariant invariant : invariants) {
+      invariant.checkSite();
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.tallow.tests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.log4j.Level;
+import org.apache.log4j.LogManager;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** {@code -Dsimulation.seed=N} repeats one seed; {@code -Dsimulation.seeds=N} sets their number. */
+class SimulationTest {
+  private static final Long SEED = Long.getLong("simulation.seed");
+  private static final int SEED_COUNT = Integer.getInteger("simulation.seeds", 2000);
+
+  /** Injected faults would log gigabytes of warnings, which help only with a single seed. */
+  @BeforeAll
+  static void disableLogging() {
+    LogManager.getLoggerRepository().setThreshold(SEED == null ? Level.OFF : Level.ALL);
+  }
+
+  @AfterAll
+  static void enableLogging() {
+    LogManager.getLoggerRepository().setThreshold(Level.ALL);
+  }
+
+  @Test
+  void promisesHoldThroughFaults() {
+    Map<String, Long> counts = new ConcurrentHashMap<>();
+    List<AssertionError> failures =
+        (SEED == null ? LongStream.range(0, SEED_COUNT) : LongStream.of(SEED))
+            .parallel()
+            .mapToObj(seed -> findFailure(seed, PlantedBug.NONE, counts))
+            .flatMap(Optional::stream)
+            .toList();
+    System.out.println(new TreeMap<>(counts));
+    failures.forEach(failure -> System.out.println(failure.getMessage()));
+    if (!failures.isEmpty()) {
+      throw failures.get(0);
+    }
+    if (SEED == null) {
+      assertThat(counts)
+          .containsKeys(
+              "crash",
+              "pause",
+              "partition",
+              "power loss",
+              "unknown outcome",
+              "late request",
+              "move",
+              "split",
+              "merge",
+              "region server crash",
+              "rewritten entry",
+              "truncate",
+              "namespace drop",
+              "gap CAP_BREACH",
+              "gap CAPTURE_LOSS",
+              "restored full",
+              "restored incremental",
+              "incremental within a full",
+              "expired backup",
+              "synced write",
+              "fresh recovery point");
+    }
+  }
+
+  @Test
+  void promisesHoldFor400TenantsThroughAWeek() {
+    Map<String, Long> counts = Simulation.run(Scenario.createWeek(1));
+    System.out.println(counts);
+
+    assertThat(counts).containsKeys("28 h full", "incremental within a full", "expired backup");
+    assertThat(counts.get("restored full")).isGreaterThan(800);
+    assertThat(counts.get("fresh recovery point")).isGreaterThan(400 * 20);
+  }
+
+  @Test
+  void aSeedRepeatsItsRun() {
+    for (long seed = 0; seed < 40; seed++) {
+      Scenario scenario = Scenario.createShort(seed, PlantedBug.NONE);
+      assertThat(Simulation.run(scenario)).as("seed %d", seed).isEqualTo(Simulation.run(scenario));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ORDER_BY_START_TIME, P1",
+    "ORDER_BY_WRITE_TIME, P4",
+    "RELEASE_BEFORE_COMMIT, P3",
+    "NO_FENCE, P"
+  })
+  void aPlantedBugViolatesAPromise(PlantedBug bug, String promise) {
+    Stream<String> violations =
+        LongStream.range(0, 2000)
+            .mapToObj(seed -> findFailure(seed, bug, new HashMap<>()))
+            .flatMap(Optional::stream)
+            .map(AssertionError::getMessage);
+
+    assertThat(violations.filter(message -> message.contains("run: " + promise)).findFirst())
+        .hasValueSatisfying(
+            message -> assertThat(message).startsWith("seed ").contains("violated"));
+  }
+
+  private static Optional<AssertionError> findFailure(
+      long seed, PlantedBug bug, Map<String, Long> counts) {
+    try {
+      Simulation.run(Scenario.createShort(seed, bug))
+          .forEach((occurrence, count) -> counts.merge(occurrence, count, Long::sum));
+      return Optional.empty();
+    } catch (AssertionError e) {
+      return Optional.of(e);
+    }
+  }
+}
