@@ -1,0 +1,38 @@
+# Judging restores from the clients' side
+
+## Problem
+
+A restore or a standby has to be compared with what was written, at a time when writes were in
+flight, through crashes, without using any of the product's code.
+
+## Options for the expected state
+
+| option | result |
+| --- | --- |
+| Model HBase's semantics in the checker | Rejected before building. Server-assigned timestamps are not returned for puts and deletes, and a delete and a put in the same millisecond, a backdated put or a version delete depend on them and on flush timing. The model would have to accept sets of states, or forbid those requests. |
+| Hash the source table at the cut | Needs the writers stopped, so it cannot judge a cut taken under load. |
+| One writer per row, read back before and after each request | Chosen. The states are exact, timestamps included, and the commit order is known. It costs three RPCs and about 1 kB per request. |
+
+Rows with one writer never exercise concurrent commits, so each table also has a counter and a
+same-timestamp cell that all writers share. Increments return their position in the commit order;
+puts are judged by real-time order and a final read.
+
+## Client retries
+
+A retried request can be applied twice, or its first attempt can land after later requests. Writes
+of the history workload therefore use a connection with no retries. After an unknown outcome the
+row takes no more requests unless a read shows the effect. The traffic generator keeps retries and
+is idempotent instead: each put replaces a whole row and carries its batch's timestamp.
+
+## Checking large tables
+
+Keeping every row's digest needs memory in proportion to the table. The traffic generator
+regenerates its batches from the seed and compares sums of digests in 4,096 buckets; only rows newer
+than the required prefix are held. Its record is 24 bytes per batch.
+
+## Findings
+
+- The first run against a source without the plugin reported 9 rows after a RegionServer kill. The
+  five that were printed were all acknowledged `SKIP_WAL` writes that stock HBase had lost.
+- A source row that changes without a write is recorded as two valid states. So a write that the
+  source itself loses is reported only until the row is next read.
