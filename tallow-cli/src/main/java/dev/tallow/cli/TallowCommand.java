@@ -77,6 +77,7 @@ public final class TallowCommand {
     commands.put("wait", WaitCommand.class);
     commands.put("tenant", TenantCommand.class);
     commands.put("plan", PlanCommand.class);
+    commands.put("standby", StandbyCommand.class);
     commands.put("agent", AgentCommand.class);
     commands.put("server", ServerCommand.class);
     // Building one command's model instead of all shortens start-up.

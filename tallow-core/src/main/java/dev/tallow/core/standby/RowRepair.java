@@ -38,11 +38,10 @@ final class RowRepair {
       List<Cell> expectedCells = expected.getOrDefault(change, List.of());
       List<Cell> visibleCells = visible.getOrDefault(change, List.of());
       writer.trackTombstones(expectedCells);
-      firstWrites.addAll(writer.deleteExtraPuts(visibleCells, expectedCells, ordered));
+      List<Cell> stored = raw.getOrDefault(change, List.of());
+      firstWrites.addAll(writer.deleteExtraPuts(stored, expectedCells, ordered));
       secondWrites.addAll(TableWriter.listMissing(visibleCells, expectedCells));
-      secondWrites.addAll(
-          writer.deleteExtraPuts(
-              raw.getOrDefault(change, List.of()), expectedCells, ordered.negate()));
+      secondWrites.addAll(writer.deleteExtraPuts(stored, expectedCells, ordered.negate()));
     }
     writer.writeCells(firstWrites);
     writer.writeCells(secondWrites);

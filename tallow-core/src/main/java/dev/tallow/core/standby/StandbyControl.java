@@ -9,6 +9,7 @@ import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.StandbySettings;
 import dev.tallow.core.model.Event;
 import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.model.TenantId;
 import java.io.IOException;
 
 /** Changes of the standby's state that need no access to the standby cluster. */
@@ -58,21 +59,25 @@ public final class StandbyControl {
    * becomes PROMOTED when that is done; the watermark is then the last time that the copy holds.
    */
   public static void requestPromotion(TenantCatalog catalog) throws IOException {
-    CatalogState state = catalog.refresh();
+    checkPromotable(catalog.getTenant(), catalog.refresh());
+    catalog.updateStandby(StandbyState::withPromotionRequested);
+  }
+
+  /** Throws {@link RefusedException} if the tenant has nothing to promote. */
+  public static void checkPromotable(TenantId tenant, CatalogState state) {
     if (state.standby().phase() == StandbyState.Phase.PROMOTED) {
       return;
     }
-    if (state.dropped()) {
+    if (state.dropped() || state.standby().isFinal()) {
       throw new RefusedException(
           "namespace %s was dropped, so it has no standby; use 'tallow restore' instead"
-              .formatted(catalog.getTenant().name()));
+              .formatted(tenant.name()));
     }
     if (state.standby().watermark() == 0 && Chains.findNewestWindow(state).isEmpty()) {
       throw new RefusedException(
           "tenant %s has no standby copy and no complete full; run 'tallow backup list %1$s'"
-              .formatted(catalog.getTenant().name()));
+              .formatted(tenant.name()));
     }
-    catalog.updateStandby(StandbyState::withPromotionRequested);
   }
 
   static void recordEvent(TenantCatalog catalog, long time, String type, String message)

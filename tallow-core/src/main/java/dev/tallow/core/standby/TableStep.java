@@ -113,18 +113,17 @@ final class TableStep {
       int rowStart = batch.size();
       batch.addAll(change.getUnorderedCells());
       writer.trackTombstones(change.getUnorderedCells());
-      if (stored != null) {
-        batch.addAll(
-            writer.deleteExtraPuts(stored, change.getUnorderedCells(), change::resetsColumn));
+      if (stored == null) {
+        continue;
       }
+      batch.addAll(
+          writer.deleteExtraPuts(stored, change.getUnorderedCells(), change::resetsColumn));
       if (visibleCells != null) {
         List<Cell> expected = resolveOrderedCells(change, visibleCells);
-        firstWrites.addAll(writer.deleteExtraPuts(visibleCells, expected, change::isOrdered));
+        firstWrites.addAll(writer.deleteExtraPuts(stored, expected, change::isOrdered));
         batch.addAll(TableWriter.listMissing(visibleCells, expected));
       }
-      if (stored != null || visibleCells != null) {
-        batch.subList(rowStart, batch.size()).sort(Cell.ORDER);
-      }
+      batch.subList(rowStart, batch.size()).sort(Cell.ORDER);
     }
     writer.writeCells(firstWrites);
     return batch;
@@ -148,7 +147,9 @@ final class TableStep {
   }
 
   private boolean needsRawCells(RowChange change) {
-    return change.hasResets() || change.getUnorderedCells().stream().anyMatch(this::isBackdatedPut);
+    return change.hasResets()
+        || !change.getOrderedCells().isEmpty()
+        || change.getUnorderedCells().stream().anyMatch(this::isBackdatedPut);
   }
 
   private boolean isBackdatedPut(Cell cell) {

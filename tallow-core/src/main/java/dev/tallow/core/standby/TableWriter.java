@@ -59,12 +59,15 @@ final class TableWriter {
       if (!scope.test(cell) || expectedKeys.contains(cell)) {
         continue;
       }
-      boolean extra = cell.type() == CellType.PUT && tombstones.listMasking(cell).isEmpty();
+      // NEW_VERSION_BEHAVIOR counts puts that share a sequence id as one version, so a version
+      // that is only over the limit could return. Its tombstones mask no later put.
+      boolean ordered = RowChange.hasNewVersionBehavior(schema, cell);
+      boolean extra =
+          cell.type() == CellType.PUT && (ordered || tombstones.listMasking(cell).isEmpty());
       if (extra) {
         deletes.add(TombstoneIndex.createVersionTombstone(cell));
       }
-      if ((extra || cell.type() == CellType.DELETE_VERSION)
-          && !RowChange.hasNewVersionBehavior(schema, cell)) {
+      if ((extra || cell.type() == CellType.DELETE_VERSION) && !ordered) {
         maxStaleTimestamp = Math.max(maxStaleTimestamp, cell.timestamp());
       }
     }

@@ -90,6 +90,8 @@ public final class StandbyRegionObserver implements RegionCoprocessor, RegionObs
       throws IOException {
     if (keepsTombstones(context, store, type)) {
       options.setTimeToPurgeDeletes(Long.MAX_VALUE);
+      // HBase ignores that option unless one of the older ones is set as well.
+      options.setMaxVersions(options.getMaxVersions());
     }
   }
 

@@ -54,6 +54,7 @@ public final class ServerApi {
                 new FullProgressReader(context.storage(), repository, context.clock()),
                 context.clock())
             .listRoutes());
+    routes.addAll(new StandbyRoutes(repository).listRoutes());
     return new ApiServer(settings.get().get(ApiSettings.LISTEN), routes, context.tasks());
   }
 }

@@ -1,0 +1,47 @@
+package dev.tallow.server.api;
+
+import dev.tallow.core.catalog.Catalog;
+import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.catalog.Chains;
+import dev.tallow.core.catalog.StandbyState;
+import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.catalog.Window;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.standby.StandbyControl;
+import dev.tallow.core.standby.StandbyStatus;
+import dev.tallow.core.status.Times;
+import dev.tallow.rpc.api.ApiException;
+import dev.tallow.rpc.api.ApiRequest;
+import dev.tallow.rpc.api.Promotion;
+import dev.tallow.rpc.api.Route;
+import java.io.IOException;
+import java.util.List;
+
+/** Promotes standby copies. The request is idempotent, so a client polls by repeating it. */
+record StandbyRoutes(Catalog catalog) {
+  List<Route> listRoutes() {
+    return List.of(
+        Route.ofPost("/v1/tenants/{tenant}/standby/promote", this::promoteTenant, "dry_run"));
+  }
+
+  private Promotion promoteTenant(ApiRequest request) throws IOException {
+    String name = request.getParameter("tenant");
+    TenantId tenant =
+        catalog.findTenant(name).orElseThrow(() -> ApiException.ofUnknownTenant(name));
+    TenantCatalog tenantCatalog = catalog.open(tenant);
+    CatalogState state = tenantCatalog.refresh();
+    StandbyControl.checkPromotable(tenant, state);
+    if (!request.isSet("dry_run")) {
+      StandbyControl.requestPromotion(tenantCatalog);
+    }
+    boolean promoted = state.standby().phase() == StandbyState.Phase.PROMOTED;
+    long syncPoint = StandbyStatus.compute(state).syncPoint();
+    long windowEnd = Chains.findNewestWindow(state).map(Window::to).orElse(0L);
+    return new Promotion(
+        tenant.name(),
+        promoted,
+        Times.toInstant(syncPoint),
+        Times.toInstant(promoted ? syncPoint : Math.max(syncPoint, windowEnd)),
+        state.standby().error());
+  }
+}

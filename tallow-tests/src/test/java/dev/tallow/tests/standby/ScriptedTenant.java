@@ -1,0 +1,275 @@
+package dev.tallow.tests.standby;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.core.catalog.Backup;
+import dev.tallow.core.catalog.Chains;
+import dev.tallow.core.catalog.Repository;
+import dev.tallow.core.catalog.StandbyState;
+import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.image.TenantImage;
+import dev.tallow.core.image.TenantImages;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.CellType;
+import dev.tallow.core.model.Event;
+import dev.tallow.core.model.FullManifest;
+import dev.tallow.core.model.Gap;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.NamespaceSettings;
+import dev.tallow.core.model.ObjectRef;
+import dev.tallow.core.model.Operation;
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.model.TimedOperation;
+import dev.tallow.core.standby.StandbyApplier;
+import dev.tallow.core.standby.StandbyCluster;
+import dev.tallow.core.standby.StandbyContext;
+import dev.tallow.core.standby.StandbyStatus;
+import dev.tallow.core.store.RunFormat;
+import dev.tallow.core.store.Storage;
+import dev.tallow.hbase.CellConverter;
+import dev.tallow.hbase.SchemaConverter;
+import dev.tallow.storage.Storages;
+import dev.tallow.storage.store.FileObjectStore;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Result;
+import org.apache.hadoop.hbase.client.ResultScanner;
+import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.util.Bytes;
+
+/** One tenant in a file repository, whose log the test writes, with its applier. */
+final class ScriptedTenant implements Closeable {
+  static final String TABLE = "t";
+
+  final TenantId id;
+  final Storage storage;
+  final TenantCatalog catalog;
+  final Map<String, String> settings = new HashMap<>();
+  private final Connection connection;
+  private final StandbyApplier applier;
+  private final AtomicLong time = new AtomicLong(System.currentTimeMillis());
+  private final List<Cell> cells = new ArrayList<>();
+  private final List<TimedOperation> operations = new ArrayList<>();
+  private long sequenceId;
+
+  ScriptedTenant(TenantId id, Path directory, StandbyCluster cluster, Connection connection)
+      throws IOException {
+    this.id = id;
+    this.connection = connection;
+    InstantSource clock = () -> Instant.ofEpochMilli(time.get());
+    storage = Storages.open(new FileObjectStore(directory));
+    catalog = new Repository(storage, clock).open(id);
+    applier =
+        new StandbyApplier(
+            new StandbyContext(
+                catalog, storage, cluster, () -> new Settings(settings), clock, Runnable::run));
+    sealSegment();
+    completeFull();
+  }
+
+  /** Stores a full of a namespace without tables. */
+  void completeFull() throws IOException {
+    String backupId = catalog.startFull(Backup.Reason.OPERATOR, false).id();
+    long logFrom = sealSegment();
+    long cut = sealSegment();
+    FullManifest manifest = new FullManifest(logFrom, cut, NamespaceSettings.DEFAULT, List.of());
+    storage
+        .objects()
+        .create(
+            catalog.getFullDirectory(backupId) + "/manifest", storage.documents().encode(manifest));
+    catalog.storeFull(backupId, new Backup.Stored("manifest", logFrom, cut), 1, 1);
+  }
+
+  TableName getTableName() {
+    return TableName.valueOf(id.name(), TABLE);
+  }
+
+  /** Family d has the default rules, k keeps deleted cells, and n has NEW_VERSION_BEHAVIOR. */
+  TableDescriptorBuilder describeTable() {
+    TableDescriptorBuilder table = TableDescriptorBuilder.newBuilder(getTableName());
+    for (String family : List.of("d", "k", "n")) {
+      table.setColumnFamily(
+          ColumnFamilyDescriptorBuilder.newBuilder(Bytes.toBytes(family))
+              .setMaxVersions(family.equals("n") ? 3 : 100)
+              .setKeepDeletedCells(
+                  org.apache.hadoop.hbase.KeepDeletedCells.valueOf(
+                      family.equals("k") ? "TRUE" : "FALSE"))
+              .setNewVersionBehavior(family.equals("n"))
+              .build());
+    }
+    return table;
+  }
+
+  void logCreateTable(TableDescriptorBuilder table) {
+    logOperation(
+        new Operation.CreateTable(
+            SchemaConverter.fromHBase(table.build()), List.of(Bytes.toBytes("r2"))));
+  }
+
+  void logOperation(Operation operation) {
+    operations.add(new TimedOperation(time.incrementAndGet(), operation));
+  }
+
+  void logPurge() {
+    logOperation(
+        new Operation.PurgeTombstones(TABLE, KeyRange.ALL, Bytes.toBytes("d"), sequenceId));
+  }
+
+  /** Logs one WAL entry; {@code column} is {@code family:qualifier}. */
+  Cell logCell(CellType type, String row, String column, long timestamp) {
+    time.incrementAndGet();
+    sequenceId++;
+    return addCell(type, row, column, timestamp);
+  }
+
+  /** Adds a cell to the last WAL entry. */
+  Cell addCell(CellType type, String row, String column, long timestamp) {
+    boolean familyWide = type == CellType.DELETE_FAMILY || type == CellType.DELETE_FAMILY_VERSION;
+    Cell cell =
+        new Cell(
+            Bytes.toBytes(row),
+            Bytes.toBytes(column.substring(0, 1)),
+            familyWide ? Cell.EMPTY : Bytes.toBytes(column.substring(2)),
+            timestamp,
+            type,
+            type == CellType.PUT ? Bytes.toBytes("v" + sequenceId) : Cell.EMPTY,
+            Cell.EMPTY,
+            time.get(),
+            sequenceId);
+    cells.add(cell);
+    return cell;
+  }
+
+  /** Appends what was logged as a segment, and returns its end. */
+  long sealSegment() throws IOException {
+    List<ObjectRef> parts = new ArrayList<>();
+    if (!cells.isEmpty()) {
+      RunFormat.Writer writer = storage.getRunFormat(id).newWriter(RunFormat.Effort.FAST);
+      cells.stream().sorted(Cell.ORDER).forEach(cell -> writer.append(TABLE, cell));
+      RunFormat.Encoded part = writer.finish();
+      parts.add(catalog.storePart(part.object(), part.content()));
+    }
+    Segment segment =
+        new Segment(
+            catalog.refresh().logEnd(),
+            time.incrementAndGet(),
+            parts,
+            List.copyOf(operations),
+            null);
+    cells.clear();
+    operations.clear();
+    return catalog.appendSegments(List.of(segment), 0);
+  }
+
+  void appendGap() throws IOException {
+    Gap gap = new Gap(Gap.Cause.CAP_BREACH, "test");
+    catalog.appendSegments(
+        List.of(Segment.ofGap(catalog.refresh().logEnd(), time.incrementAndGet(), gap)), 0);
+  }
+
+  /** Runs the applier, past its retry delay and check interval, until it has nothing to do. */
+  void runApplier() throws IOException, InterruptedException {
+    time.addAndGet(60_000);
+    for (int stepCount = 0; applier.runOnce(); stepCount++) {
+      assertThat(stepCount).isLessThan(100);
+    }
+  }
+
+  /** Seals and applies the log, and compares the standby with a restore of the same cut. */
+  void applyAndCompare() throws IOException, InterruptedException {
+    long end = sealSegment();
+    runApplier();
+    assertThat(getSyncPoint()).isEqualTo(end);
+    assertThat(scanStandby()).isEqualTo(readImage());
+  }
+
+  long getSyncPoint() throws IOException {
+    return StandbyStatus.compute(catalog.refresh()).syncPoint();
+  }
+
+  StandbyState getState() throws IOException {
+    return catalog.refresh().standby();
+  }
+
+  List<String> listEventTypes() throws IOException {
+    return catalog.refresh().events().stream()
+        .filter(event -> "standby".equals(event.consumer()))
+        .map(Event::type)
+        .toList();
+  }
+
+  List<String> scanStandby() throws IOException {
+    List<String> visible = new ArrayList<>();
+    try (Table table = connection.getTable(getTableName());
+        ResultScanner scanner = table.getScanner(new Scan().readAllVersions())) {
+      for (Result result : scanner) {
+        result
+            .listCells()
+            .forEach(cell -> visible.add(formatCell(CellConverter.fromHBase(cell, 0))));
+      }
+    }
+    return visible;
+  }
+
+  private List<String> readImage() throws IOException {
+    List<String> visible = new ArrayList<>();
+    List<Cell> tombstones = new ArrayList<>();
+    try (TenantImage image =
+            TenantImages.open(storage, catalog, Chains.planLatest(id, catalog.refresh()));
+        CellCursor cursor = image.findTable(TABLE).orElseThrow().read(KeyRange.ALL, 0)) {
+      for (Cell cell = cursor.next(); cell != null; cell = cursor.next()) {
+        Cell put = cell;
+        if (cell.type() != CellType.PUT) {
+          tombstones.add(cell);
+        } else if (tombstones.stream().noneMatch(tombstone -> isMasking(tombstone, put))) {
+          visible.add(formatCell(cell));
+        }
+      }
+    }
+    return visible;
+  }
+
+  private static boolean isMasking(Cell tombstone, Cell put) {
+    boolean sameColumn = Arrays.equals(tombstone.qualifier(), put.qualifier());
+    return Arrays.equals(tombstone.row(), put.row())
+        && Arrays.equals(tombstone.family(), put.family())
+        && switch (tombstone.type()) {
+          case DELETE_FAMILY -> put.timestamp() <= tombstone.timestamp();
+          case DELETE_FAMILY_VERSION -> put.timestamp() == tombstone.timestamp();
+          case DELETE_COLUMN -> sameColumn && put.timestamp() <= tombstone.timestamp();
+          default -> sameColumn && put.timestamp() == tombstone.timestamp();
+        };
+  }
+
+  static String formatCell(Cell cell) {
+    return "%s/%s:%s/%d=%s"
+        .formatted(
+            Bytes.toString(cell.row()),
+            Bytes.toString(cell.family()),
+            Bytes.toString(cell.qualifier()),
+            cell.timestamp(),
+            Bytes.toString(cell.value()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    applier.close();
+  }
+}
