@@ -13,6 +13,7 @@ import dev.tallow.hbase.store.RepositoryStore;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
 import dev.tallow.server.api.ServerApi;
 import dev.tallow.server.chain.ChainService;
+import dev.tallow.server.full.FullReceiver;
 import dev.tallow.server.link.LinkServer;
 import dev.tallow.server.restore.RestoreService;
 import dev.tallow.server.standby.StandbyService;
@@ -58,7 +59,7 @@ public final class Server implements Closeable {
     ChainService.start(context, repository);
     resources.register(StandbyService.start(context));
     RestoreService restores = resources.register(RestoreService.start(context));
-    resources.register(LinkServer.start(context));
+    FullReceiver.start(context, resources.register(LinkServer.start(context)).getHandlers());
     resources.register(ServerApi.start(context, repository, restores));
   }
 
