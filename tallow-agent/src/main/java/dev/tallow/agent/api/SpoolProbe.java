@@ -35,17 +35,18 @@ public final class SpoolProbe implements SourceProbe {
 
   private Health loadHealth() throws IOException {
     return new Health(
-        measureDirectory("capture"),
-        LinkStatus.read(storage, clock.millis()),
-        List.of(),
-        List.of());
+        measureBatches(), LinkStatus.read(storage, clock.millis()), List.of(), List.of());
   }
 
-  private long measureDirectory(String directory) throws IOException {
+  private long measureBatches() throws IOException {
     long byteCount = 0;
-    for (ObjectStore.Entry entry : storage.objects().list(directory)) {
-      byteCount +=
-          entry.directory() ? measureDirectory(directory + "/" + entry.name()) : entry.size();
+    for (ObjectStore.Entry shard : storage.objects().list("capture")) {
+      if (shard.directory()) {
+        byteCount +=
+            storage.objects().list("capture/" + shard.name() + "/batches").stream()
+                .mapToLong(ObjectStore.Entry::size)
+                .sum();
+      }
     }
     return byteCount;
   }
