@@ -153,6 +153,7 @@ final class ChunkReceiver {
             case CELLS ->
                 comparison.applyCells(
                     decodePayload().getCells(), table.snapshot().schema(), table.logFrom());
+            case PROBES -> comparison.checkProbes(payload);
             case SYMBOLS ->
                 comparison.addSymbols(request.symbolIndex(), RowSketch.unpackSymbols(payload));
             case ROWS -> comparison.addRows(decodePayload().getCells());

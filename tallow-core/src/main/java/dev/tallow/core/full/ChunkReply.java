@@ -8,9 +8,9 @@ import java.util.List;
  *
  * @param rowCount of the candidate
  * @param holes ranges of timestamps in which the candidate has no cell
- * @param rowIds the rows to send, as {@link RowSketch#packIds} encodes them
+ * @param missing what the candidate lacks: a bit per probe, or the packed ids of rows
  */
-public record ChunkReply(Outcome outcome, int rowCount, List<Hole> holes, byte[] rowIds) {
+public record ChunkReply(Outcome outcome, int rowCount, List<Hole> holes, byte[] missing) {
   /** What the sender does next. */
   public enum Outcome {
     /** The chunk, or the run, is durable. */

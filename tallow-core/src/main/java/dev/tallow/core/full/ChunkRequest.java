@@ -37,6 +37,8 @@ public record ChunkRequest(
     COMPARE,
     /** Carries cells that the candidate lacks; they supersede and mask as log does. */
     CELLS,
+    /** Carries {@link SequenceProbes}, which may lead to more {@code CELLS}. */
+    PROBES,
     /** Carries symbols of the chunk's {@link RowSketch}. */
     SYMBOLS,
     /** Carries the rows that the server asked for. */

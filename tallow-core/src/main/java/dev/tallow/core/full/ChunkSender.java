@@ -82,13 +82,23 @@ final class ChunkSender {
         reply = sendRun(Step.CELLS, encode(newCells));
       }
       if (reply.outcome() == Outcome.DIFFERS) {
+        reply = sendProbedCells();
+      }
+      if (reply.outcome() == Outcome.DIFFERS) {
         reply = sendSketch(Math.abs(reply.rowCount() - rows.getRowCount()));
       }
       if (reply.outcome() == Outcome.NEEDS_ROWS) {
-        Set<Long> ids = RowSketch.unpackIds(reply.rowIds());
+        Set<Long> ids = RowSketch.unpackIds(reply.missing());
         reply = sendRun(Step.ROWS, encode(rows.selectRows(ids::contains)));
       }
       return reply.outcome() == Outcome.STORED;
+    }
+
+    private ChunkReply sendProbedCells() throws IOException, InterruptedException {
+      SequenceProbes probes = new SequenceProbes(rows.getCells());
+      ChunkReply reply = call(Step.PROBES, 0, List.of(), probes.pack());
+      List<Cell> missing = probes.selectMissingCells(reply.missing());
+      return missing.isEmpty() ? reply : sendRun(Step.CELLS, encode(missing));
     }
 
     private ChunkReply sendSketch(int minDifferenceCount) throws IOException, InterruptedException {

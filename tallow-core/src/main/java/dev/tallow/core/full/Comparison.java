@@ -58,8 +58,14 @@ final class Comparison {
   /** Applies cells as a restore applies log. */
   synchronized ChunkReply applyCells(List<Cell> cells, TableSchema schema, long ttlTime)
       throws IOException {
-    setRows(Rows.read(CellResolver.resolve(mergeCells(cells), schema, ttlTime), Long.MAX_VALUE));
+    List<Cell> later = cells.stream().map(cell -> cell.withPosition(1, cell.sequenceId())).toList();
+    setRows(Rows.read(CellResolver.resolve(mergeCells(later), schema, ttlTime), Long.MAX_VALUE));
     return new ChunkReply(Outcome.DIFFERS, rows.getRowCount(), List.of(), Cell.EMPTY);
+  }
+
+  synchronized ChunkReply checkProbes(byte[] probes) {
+    byte[] missing = SequenceProbes.findMissingProbes(probes, rows.getCells());
+    return new ChunkReply(Outcome.DIFFERS, rows.getRowCount(), List.of(), missing);
   }
 
   /** Adds the agent's symbols. Once they decode, removes the rows that the agent does not have. */

@@ -3,6 +3,7 @@ package dev.tallow.core.full;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.hash.Hasher;
+import dev.tallow.core.image.CellResolver;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
@@ -29,19 +30,27 @@ final class Rows {
     HashStream64 stream = Hashing.xxh3_64().hashStream();
     for (int i = 0; i < cells.size(); i++) {
       Cell cell = cells.get(i);
-      stream
-          .putByteArray(cell.family())
-          .putByteArray(cell.qualifier())
-          .putLong(cell.timestamp())
-          .putByte((byte) cell.type().ordinal())
-          .putByteArray(cell.value())
-          .putByteArray(cell.tags());
+      putColumn(stream, cell);
       if (i + 1 == cells.size() || !Arrays.equals(cell.row(), cells.get(i + 1).row())) {
         hashes[rowCount] = stream.putByteArray(cell.row()).getAsLong();
         ends[rowCount++] = i + 1;
         stream.reset();
       }
     }
+  }
+
+  static int hashCell(Cell cell) {
+    return putColumn(Hashing.xxh3_64().hashStream(), cell).putByteArray(cell.row()).getAsInt();
+  }
+
+  private static HashStream64 putColumn(HashStream64 stream, Cell cell) {
+    return stream
+        .putByteArray(cell.family())
+        .putByteArray(cell.qualifier())
+        .putLong(cell.timestamp())
+        .putByte((byte) cell.type().ordinal())
+        .putByteArray(cell.value())
+        .putByteArray(cell.tags());
   }
 
   /** Reads and closes {@code cursor}, stopping at the first cell beyond {@code maxRawBytes}. */
@@ -62,7 +71,7 @@ final class Rows {
 
   static RunFormat.Encoded encode(RunFormat format, String table, List<Cell> cells) {
     RunFormat.Writer writer = format.newWriter(RunFormat.Effort.LINK);
-    cells.forEach(cell -> writer.append(table, cell));
+    cells.forEach(cell -> writer.append(table, CellResolver.clearPosition(cell)));
     return writer.finish();
   }
 

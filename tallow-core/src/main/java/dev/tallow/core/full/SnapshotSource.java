@@ -31,7 +31,8 @@ public interface SnapshotSource {
       throws IOException, InterruptedException;
 
   /**
-   * Returns the canonical cells of {@code keys}, which lie inside one region.
+   * Returns the canonical cells of {@code keys}, which lie inside one region, with their sequence
+   * ids.
    *
    * @throws FileNotFoundException here or from the cursor, if the snapshot or a file is missing
    */

@@ -61,6 +61,12 @@ public final class CellResolver implements CellCursor {
     return new CellResolver(raw, new Rules(schema, purges, ttlTime, Long.MAX_VALUE));
   }
 
+  /** As {@link #resolve(CellCursor, TableSchema, long)}, but puts keep their sequence ids. */
+  public static CellCursor resolveKeepingPositions(
+      CellCursor raw, TableSchema schema, long ttlTime) {
+    return new CellResolver(raw, new Rules(schema, List.of(), ttlTime, Long.MAX_VALUE - 1));
+  }
+
   @Override
   public @Nullable Cell next() throws IOException {
     for (Cell cell = input.next(); cell != null; cell = input.next()) {
@@ -74,7 +80,8 @@ public final class CellResolver implements CellCursor {
     return null;
   }
 
-  private static Cell clearPosition(Cell cell) {
+  /** Returns the canonical form of a cell that {@link #resolveKeepingPositions} returned. */
+  public static Cell clearPosition(Cell cell) {
     long sequenceId = cell.type() == CellType.PUT ? 0 : cell.sequenceId();
     return cell.commitTime() == 0 && cell.sequenceId() == sequenceId
         ? cell

@@ -137,7 +137,9 @@ public final class HBaseSnapshotSource implements SnapshotSource {
     SnapshotFiles files = getFiles(snapshotName);
     // MOB values are read last, because the files of superseded and expired ones may be gone.
     return new MobCursor(
-        CellResolver.resolve(RegionCursor.open(files, keys), files.getSchema(), ttlTime), files);
+        CellResolver.resolveKeepingPositions(
+            RegionCursor.open(files, keys), files.getSchema(), ttlTime),
+        files);
   }
 
   @Override

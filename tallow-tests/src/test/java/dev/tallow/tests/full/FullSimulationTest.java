@@ -6,6 +6,7 @@ import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.full.FullProgress;
 import dev.tallow.core.full.FullProgressReader;
+import dev.tallow.core.image.CellResolver;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellType;
 import dev.tallow.core.model.Event;
@@ -35,6 +36,7 @@ class FullSimulationTest {
   private FullSimulation simulation;
   private TenantCatalog catalog;
   private TreeSet<Cell> table;
+  private long sequenceId;
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
@@ -54,7 +56,9 @@ class FullSimulationTest {
     assertThat(listEventTypes()).doesNotContain("chain_mismatch");
   }
 
-  /** T7. Each update changes one of a row's cells; the encoded changes are what log would cost. */
+  /**
+   * T7. Each update changes one of a row's cells; the changes are encoded without commit positions.
+   */
   @ParameterizedTest
   @CsvSource({
     "0, 0, true, 4, 100",
@@ -64,6 +68,8 @@ class FullSimulationTest {
     "0, 0.1, true, 4, 100",
     "0.05, 0.01, true, 1, 20",
     "0.05, 0.01, false, 1, 100",
+    "0.1, 0, false, 4, 100",
+    "0.05, 0.01, false, 1, 20",
   })
   void linkBytesFollowTheChanges(
       double updated, double purged, boolean writeTimestamps, int columnCount, int valueLength)
@@ -236,14 +242,16 @@ class FullSimulationTest {
         draw = simulation.random.nextDouble();
         if (draw < purged) {
           changes.append(
-              TABLE, createCell(row, Cell.EMPTY, time, CellType.DELETE_FAMILY, Cell.EMPTY));
+              TABLE,
+              createCell(row, Cell.EMPTY, time, CellType.DELETE_FAMILY, Cell.EMPTY)
+                  .withPosition(0, 0));
         } else if (draw < purged + updated) {
           long timestamp = writeTimestamps ? time : cell.timestamp();
           byte[] value = createBytes(cell.value().length);
           Cell update = createCell(row, cell.qualifier(), timestamp, CellType.PUT, value);
           table.remove(cell);
           table.add(update);
-          changes.append(TABLE, update);
+          changes.append(TABLE, CellResolver.clearPosition(update));
         }
       }
       if (draw < purged) {
@@ -254,10 +262,18 @@ class FullSimulationTest {
     return changes.getRawBytes() == 0 ? 0 : changes.finish().object().size();
   }
 
-  private static Cell createCell(
+  private Cell createCell(
       byte[] row, byte[] qualifier, long timestamp, CellType type, byte[] value) {
     return new Cell(
-        row, SimulatedSource.FAMILY, qualifier, timestamp, type, value, Cell.EMPTY, 0, 0);
+        row,
+        SimulatedSource.FAMILY,
+        qualifier,
+        timestamp,
+        type,
+        value,
+        Cell.EMPTY,
+        0,
+        ++sequenceId);
   }
 
   private byte[] createBytes(int length) {
@@ -270,7 +286,7 @@ class FullSimulationTest {
     assertThat(full.state()).isEqualTo(Backup.State.COMPLETE);
     List<Cell> restored = simulation.restoreTable(catalog, full, TABLE);
     assertThat(restored).hasSameSizeAs(table);
-    assertThat(restored.equals(List.copyOf(table)))
+    assertThat(restored.equals(table.stream().map(CellResolver::clearPosition).toList()))
         .as("the restored cells are the source's")
         .isTrue();
   }
