@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * Limits the bytes between a grant and the report of their delivery to the measured delivery rate
  * times a fixed horizon. On a link that is slower than configured, the queue in socket buffers and
- * routers therefore stays near 150 ms, and the rest waits in Tallow, where priorities apply. On a
+ * routers therefore stays near 200 ms, and the rest waits in Tallow, where priorities apply. On a
  * link with spare capacity the horizon exceeds the feedback delay, so the window grows.
  */
 final class DeliveryWindow {
@@ -18,6 +18,7 @@ final class DeliveryWindow {
   private static final long MAX_ROUND_TRIP_MILLIS = 1000;
   private static final long SAMPLE_MILLIS = 250;
   private static final int SAMPLE_COUNT = 8;
+  private static final int BACKOFF_DIVISOR = 8;
 
   private final Deque<Long> rateSamples = new ArrayDeque<>(List.of(INITIAL_RATE));
   private long rate = INITIAL_RATE;
@@ -25,6 +26,7 @@ final class DeliveryWindow {
   private long sampleStart;
   private long sampleBytes;
   private boolean sampleSaturated;
+  private boolean queueing;
 
   void recordDelivery(long byteCount, long roundTripMillis) {
     sampleBytes += byteCount;
@@ -33,6 +35,9 @@ final class DeliveryWindow {
         || roundTripMillis < baseRoundTripMillis
         || getBytes() < 2 * MIN_WINDOW_BYTES) {
       baseRoundTripMillis = Math.min(roundTripMillis, MAX_ROUND_TRIP_MILLIS);
+    }
+    if (byteCount > 0) {
+      queueing = roundTripMillis > baseRoundTripMillis + SLACK_MILLIS / 8;
     }
   }
 
@@ -47,16 +52,40 @@ final class DeliveryWindow {
       return;
     }
     long sample = sampleBytes * 1000 / elapsedMillis;
-    if (sample > rate || (sampleSaturated && sample > 0)) {
+    if (sample > rate || (sampleSaturated && (sample > 0 || queueing))) {
       rateSamples.addLast(sample);
       if (rateSamples.size() > SAMPLE_COUNT) {
         rateSamples.removeFirst();
       }
-      rate = Collections.max(rateSamples);
+      // Behind a queue, reports arrive in bursts, and the maximum would overestimate the rate.
+      rate =
+          queueing
+              ? rateSamples.stream().mapToLong(Long::longValue).sum() / rateSamples.size()
+              : Collections.max(rateSamples);
     }
     sampleStart = now;
     sampleBytes = 0;
     sampleSaturated = true;
+  }
+
+  /**
+   * Handles an agent that fell silent with {@code outstandingBytes}. If they were much of the
+   * window, its reports may be queued behind them on a link that slowed sharply.
+   */
+  void recordSilence(long outstandingBytes) {
+    if (outstandingBytes > getBytes() / BACKOFF_DIVISOR) {
+      rate /= BACKOFF_DIVISOR;
+      rateSamples.clear();
+      rateSamples.add(rate);
+    }
+  }
+
+  /**
+   * Returns the rate at which to grant. A window that is granted at once holds the reports back
+   * behind its data, and the link then idles for a round trip.
+   */
+  long getPacingRate() {
+    return Math.max(MIN_WINDOW_BYTES, queueing ? rate * 5 / 4 : rate * 3);
   }
 
   long getRate() {

@@ -16,7 +16,7 @@ public final class LinkArbiter {
   private static final int FULL_SHARE_DIVISOR = 50;
 
   private static final long REPORT_LIFETIME_MILLIS = 2000;
-  private static final long BURST_MILLIS = 150;
+  private static final long BURST_MILLIS = 100;
   private static final long MIN_GRANT_BYTES = 8 << 10;
   private static final int GRANTS_PER_SECOND = 200;
 
@@ -50,6 +50,10 @@ public final class LinkArbiter {
 
     private long getUnspentBytes(Lane lane) {
       return Math.max(0, grantedBytes[lane.ordinal()] - report.getLane(lane).consumedBytes());
+    }
+
+    private long getOutstandingBytes() {
+      return report.inFlightBytes() + getUnspentBytes(Lane.LOG) + getUnspentBytes(Lane.FULL);
     }
 
     /** Returns the best demand that the unspent credit does not cover. */
@@ -98,17 +102,21 @@ public final class LinkArbiter {
   /** Grants as much as the budget and the window allow. Call it about every 10 ms. */
   public synchronized void runOnce() {
     long now = clock.millis();
-    senders.removeIf(sender -> Math.abs(now - sender.reportTime) > REPORT_LIFETIME_MILLIS);
+    for (Sender sender : List.copyOf(senders)) {
+      if (Math.abs(now - sender.reportTime) > REPORT_LIFETIME_MILLIS) {
+        senders.remove(sender);
+        window.recordSilence(sender.getOutstandingBytes());
+      }
+    }
     if (senders.isEmpty()) {
       window.advance(now, false);
       return;
     }
-    long bandwidth = Long.MAX_VALUE;
+    long bandwidth = window.getPacingRate();
     long freeBytes = window.getBytes();
     for (Sender sender : senders) {
       bandwidth = Math.min(bandwidth, sender.report.bandwidth());
-      freeBytes -= sender.report.inFlightBytes();
-      freeBytes -= sender.getUnspentBytes(Lane.LOG) + sender.getUnspentBytes(Lane.FULL);
+      freeBytes -= sender.getOutstandingBytes();
     }
     tokens += (double) bandwidth * Math.max(0, now - refillTime) / 1000;
     tokens = Math.min(tokens, (double) bandwidth * BURST_MILLIS / 1000);

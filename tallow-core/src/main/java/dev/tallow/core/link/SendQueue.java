@@ -32,7 +32,7 @@ public final class SendQueue {
   public interface Transfer {
     String getTenant();
 
-    /** Never CONTROL. Log is classified again whenever a slice is sent. */
+    /** Log is classified again whenever a slice is sent. */
     TrafficClass getTrafficClass();
 
     /** Returns the unsent bytes, or zero while the destination cannot take any. */
@@ -64,12 +64,13 @@ public final class SendQueue {
       if (byteCount > 0) {
         transfer.sendSlice(byteCount);
         remainingBytes -= byteCount;
-        priorities.recordSent(transfer.getTenant(), lane, byteCount);
-        recordSent(
-            lane == Lane.LOG
-                ? priorities.classifyLog(transfer.getTenant())
-                : transfer.getTrafficClass(),
-            byteCount);
+        TrafficClass trafficClass = transfer.getTrafficClass();
+        if (trafficClass != TrafficClass.CONTROL) {
+          priorities.recordSent(transfer.getTenant(), lane, byteCount);
+          trafficClass =
+              lane == Lane.LOG ? priorities.classifyLog(transfer.getTenant()) : trafficClass;
+        }
+        recordSent(trafficClass, byteCount);
       }
     }
   }
@@ -115,12 +116,14 @@ public final class SendQueue {
     for (Transfer transfer : transfers) {
       if (transfer.getTrafficClass().getLane() == lane && transfer.getSendableBytes() > 0) {
         long rank =
-            ranks.computeIfAbsent(
-                transfer.getTenant(),
-                tenant ->
-                    lane == Lane.LOG
-                        ? priorities.getLogRank(tenant)
-                        : priorities.getFullRank(tenant, transfer.getTrafficClass()));
+            transfer.getTrafficClass() == TrafficClass.CONTROL
+                ? 0
+                : ranks.computeIfAbsent(
+                    transfer.getTenant(),
+                    tenant ->
+                        lane == Lane.LOG
+                            ? priorities.getLogRank(tenant)
+                            : priorities.getFullRank(tenant, transfer.getTrafficClass()));
         sendable.add(new Ranked(transfer, rank));
       }
     }

@@ -13,8 +13,7 @@ public enum TrafficClass {
   /** Any other full. */
   FULL;
 
-  /** Returns the lane of a class other than CONTROL. */
   public Lane getLane() {
-    return this == LIVE_LOG || this == BACKLOG ? Lane.LOG : Lane.FULL;
+    return this == BASELINE || this == FULL ? Lane.FULL : Lane.LOG;
   }
 }

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -38,6 +39,9 @@ public final class LinkSender implements Closeable {
   private static final long TICK_MILLIS = 10;
   private static final long REPORT_MILLIS = 50;
   private static final int MAX_INTERRUPTED_COUNT = 10_000;
+
+  /** A larger control request waits for credit, ahead of everything else. */
+  private static final int MAX_UNSCHEDULED_BYTES = 16 << 10;
 
   /** Without demand, outstanding bytes below this are not worth a report. */
   private static final long MIN_REPORTED_BYTES = 8 << 10;
@@ -77,7 +81,7 @@ public final class LinkSender implements Closeable {
     this.settings = settings;
     this.clock = clock;
     this.queue = new SendQueue(priorities, clock);
-    this.servers = new ServerSet(settings, clock, loop, new ConnectionEvents());
+    this.servers = new ServerSet(settings, clock, this::runCallback, new ConnectionEvents());
     loop.scheduleWithFixedDelay(this::runTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
@@ -128,9 +132,19 @@ public final class LinkSender implements Closeable {
         .join();
   }
 
+  /** gRPC reports the end of a stream after {@link #close}, when nothing waits for it. */
+  private void runCallback(Runnable callback) {
+    try {
+      loop.execute(callback);
+    } catch (RejectedExecutionException e) {
+      LOG.debug("dropping a callback of the closed link", e);
+    }
+  }
+
   private void startCall(OutboundCall call, ServerConnection connection) {
     call.attach(connection, interruptedKeys.remove(call.getResumeKey()) != null);
-    if (call.getTrafficClass() == TrafficClass.CONTROL) {
+    if (call.getTrafficClass() == TrafficClass.CONTROL
+        && call.getLength() <= MAX_UNSCHEDULED_BYTES) {
       call.sendSlice(call.getLength());
       queue.recordSent(TrafficClass.CONTROL, call.getLength());
     } else {

@@ -106,6 +106,12 @@ final class ServerConnection extends ClientCall.Listener<byte[]> {
     return clock.millis() - sendTime;
   }
 
+  /** Whether much data has been queued for longer than {@code timeoutMillis}. */
+  boolean isCongested(long timeoutMillis) {
+    return inFlightBytes > LinkProtocol.MAX_MESSAGE_BYTES
+        && clock.millis() - unacknowledged.getFirst().time() > timeoutMillis;
+  }
+
   long getInFlightBytes() {
     return inFlightBytes;
   }

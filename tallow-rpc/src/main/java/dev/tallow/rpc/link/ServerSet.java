@@ -8,6 +8,7 @@ import dev.tallow.core.config.SiteSettings;
 import dev.tallow.core.link.LinkDownException;
 import dev.tallow.core.work.Ownership;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import java.time.InstantSource;
 import java.util.Collection;
 import java.util.HashMap;
@@ -61,6 +62,9 @@ final class ServerSet {
         connection.close("it was removed from " + LinkSettings.SERVERS.key());
       } else if (connection.getSilenceMillis() > timeoutMillis) {
         connection.close("it was silent for " + timeoutMillis + " ms");
+      } else if (connection.isCongested(timeoutMillis)) {
+        // The link slowed sharply. Only a reset takes the queued bytes back from the socket.
+        connection.close("sent data was not acknowledged in " + timeoutMillis + " ms");
       } else if (connection.isUp() && connection.getIdleMillis() >= KEEPALIVE_MILLIS) {
         connection.getWriter().sendMessage();
       }
@@ -89,6 +93,7 @@ final class ServerSet {
                   target.getHost(), target.getPort(), LinkTls.loadAgentCredentials(settings.get()))
               .overrideAuthority(Certificates.SERVER_NAME)
               .executor(executor)
+              .withOption(ChannelOption.SO_LINGER, 0)
               .disableRetry()
               .disableServiceConfigLookUp()
               .flowControlWindow(LinkProtocol.FLOW_CONTROL_BYTES)

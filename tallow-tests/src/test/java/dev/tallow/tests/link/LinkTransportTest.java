@@ -175,6 +175,29 @@ class LinkTransportTest {
     assertThat(handledTexts).containsExactly("log", "full");
   }
 
+  @Test
+  void logDoesNotWaitForTheWindowOfALinkThatCollapsed() throws Exception {
+    rig.setSetting("link.bandwidth", "800Mbps");
+    rig.setConditions(400, 80);
+    LinkClient client = connectAgents(1);
+    byte[] payload = new byte[120_000_000];
+    String tenant = "acme";
+    callers.submit(() -> retryEcho(client, tenant, payload));
+    await().atMost(TIMEOUT).until(() -> rig.toRemote.getDeliveredBytes() > 60_000_000);
+    rig.setConditions(2, 80);
+    long startBytes = rig.toRemote.getDeliveredBytes();
+    await().atMost(TIMEOUT).until(() -> rig.toRemote.getDeliveredBytes() > startBytes + 200_000);
+    Query query = new Query("log", 0);
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .until(
+            () ->
+                client.call(ECHO, tenant, TrafficClass.LIVE_LOG, query, new byte[50_000]) != null);
+    // The window held up to 25 MB when the link slowed.
+    assertThat(rig.toRemote.getDeliveredBytes() - startBytes).isLessThan(8_000_000);
+  }
+
   private long getFullBytes() {
     return rig.agents.get(0).sender().getTotals().sentBytes().get(TrafficClass.FULL);
   }
