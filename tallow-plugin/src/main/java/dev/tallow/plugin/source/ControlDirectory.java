@@ -57,21 +57,21 @@ public final class ControlDirectory {
 
   /** Sets how many bytes of files the cleaners may hold. */
   public void publishBudget(long heldFileBytes) throws IOException {
-    NavigableSet<String> previous = records.listNames("budget");
-    if (!previous.isEmpty() && parseField(previous.last(), 1) == heldFileBytes) {
-      return;
-    }
-    long version = previous.isEmpty() ? 0 : parseField(previous.last(), 0) + 1;
-    records.createMarker("budget/%019d.%d".formatted(version, heldFileBytes));
-    for (String name : previous) {
-      records.delete("budget/" + name);
-    }
+    records.writeNumber("budget", heldFileBytes);
   }
 
   /** Returns zero until a budget is published. */
   public long readBudget() throws IOException {
-    NavigableSet<String> names = records.listNames("budget");
-    return names.isEmpty() ? 0 : parseField(names.last(), 1);
+    return records.readNumber("budget");
+  }
+
+  void publishHeldBytes(long heldBytes) throws IOException {
+    records.writeNumber("held", heldBytes);
+  }
+
+  /** Returns the bytes that the cleaners held after their last pass. */
+  public long readHeldBytes() throws IOException {
+    return records.readNumber("held");
   }
 
   /**
@@ -139,9 +139,5 @@ public final class ControlDirectory {
         }
       }
     }
-  }
-
-  private static long parseField(String name, int index) {
-    return Long.parseLong(name.split("\\.", -1)[index]);
   }
 }

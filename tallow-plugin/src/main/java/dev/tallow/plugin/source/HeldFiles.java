@@ -76,6 +76,14 @@ final class HeldFiles {
     }
   }
 
+  synchronized void publishHeldBytes(Configuration configuration) {
+    try {
+      ControlDirectory.open(configuration).publishHeldBytes(heldBytes);
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("Tallow cannot publish that it holds {} bytes: {}", heldBytes, e.toString());
+    }
+  }
+
   /** Returns the files that HBase may delete. */
   List<FileStatus> selectDeletable(
       Iterable<FileStatus> candidates, Policy policy, Configuration configuration) {

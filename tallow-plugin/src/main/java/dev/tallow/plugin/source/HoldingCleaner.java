@@ -10,6 +10,11 @@ interface HoldingCleaner extends FileCleanerDelegate, HeldFiles.Policy {
   }
 
   @Override
+  default void postClean() {
+    HeldFiles.SHARED.publishHeldBytes(getConf());
+  }
+
+  @Override
   default void stop(String reason) {}
 
   /** A stopped cleaner would block every deletion, and this one has nothing to stop. */

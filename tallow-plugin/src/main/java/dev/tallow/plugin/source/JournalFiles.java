@@ -2,7 +2,6 @@ package dev.tallow.plugin.source;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.hadoop.hbase.TableName;
@@ -60,17 +59,11 @@ public final class JournalFiles {
 
   /** Returns zero for a table that has none. */
   long readGeneration(TableName table) throws IOException {
-    NavigableSet<String> names = records.listNames(getGenerationDirectory(table));
-    return names.isEmpty() ? 0 : Long.parseLong(names.last());
+    return records.readNumber(getGenerationDirectory(table));
   }
 
   void writeGeneration(TableName table, long generation) throws IOException {
-    String directory = getGenerationDirectory(table) + "/";
-    String name = "%019d".formatted(generation);
-    records.createMarker(directory + name);
-    for (String older : records.listNames(directory).headSet(name)) {
-      records.delete(directory + older);
-    }
+    records.writeNumber(getGenerationDirectory(table), generation);
   }
 
   /** Lists the namespaces that the journal defined and has not dropped. */

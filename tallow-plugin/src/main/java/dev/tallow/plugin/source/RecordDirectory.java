@@ -95,6 +95,29 @@ final class RecordDirectory {
     }
   }
 
+  /** Replaces the number that {@code directory} holds as a marker named VERSION.VALUE. */
+  void writeNumber(String directory, long value) throws IOException {
+    NavigableSet<String> previous = listNames(directory);
+    if (!previous.isEmpty() && parseField(previous.last(), 1) == value) {
+      return;
+    }
+    long version = previous.isEmpty() ? 0 : parseField(previous.last(), 0) + 1;
+    createMarker("%s/%019d.%d".formatted(directory, version, value));
+    for (String name : previous) {
+      delete(directory + "/" + name);
+    }
+  }
+
+  /** Returns zero if no number was written. */
+  long readNumber(String directory) throws IOException {
+    NavigableSet<String> names = listNames(directory);
+    return names.isEmpty() ? 0 : parseField(names.last(), 1);
+  }
+
+  private static long parseField(String name, int index) {
+    return Long.parseLong(name.split("\\.", -1)[index]);
+  }
+
   void delete(String name) throws IOException {
     fileSystem.delete(resolve(name), true);
   }

@@ -11,6 +11,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.KeepDeletedCells;
 import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
@@ -125,8 +126,7 @@ final class RegionHooks implements RegionObserver {
     runIfEnabled(
         () -> {
           if (request != null && mayHavePurgedTombstones(store, request, output)) {
-            long maxSequenceId =
-                request.getFiles().stream().mapToLong(StoreFile::getMaxSequenceId).max().orElse(0);
+            long maxSequenceId = getPurgeLimit(store, request);
             new PurgeMarker(store.getColumnFamilyDescriptor().getName(), maxSequenceId)
                 .appendTo(region);
           }
@@ -209,6 +209,29 @@ final class RegionHooks implements RegionObserver {
         && family.getKeepDeletedCells() == KeepDeletedCells.FALSE
         && request.getFiles().stream().mapToLong(RegionHooks::countCells).sum()
             != countCells(output);
+  }
+
+  /**
+   * Returns a sequence id that covers the compaction's input and nothing else in the store. Loaded
+   * cells are logged under their marker's id, which exceeds the id of their file.
+   */
+  private long getPurgeLimit(Store store, CompactionRequest request) {
+    long inputLimit =
+        request.getFiles().stream().mapToLong(StoreFile::getMaxSequenceId).max().orElse(0);
+    // Cells move from the memstore to files, so the memstore is examined first.
+    long limit = region.getMVCC().getReadPoint();
+    long firstUnflushed =
+        region
+            .getWAL()
+            .getEarliestMemStoreSeqNum(
+                region.getRegionInfo().getEncodedNameAsBytes(),
+                store.getColumnFamilyDescriptor().getName());
+    if (firstUnflushed != HConstants.NO_SEQNUM) {
+      limit = Math.min(limit, firstUnflushed - 1);
+    }
+    return request.getFiles().containsAll(store.getStorefiles())
+        ? Math.max(inputLimit, limit)
+        : inputLimit;
   }
 
   private static long countCells(StoreFile file) {

@@ -1,0 +1,72 @@
+package dev.tallow.hbase.wal;
+
+import dev.tallow.plugin.PluginSettings;
+import dev.tallow.plugin.source.LossRecord;
+import dev.tallow.plugin.source.ServerSample;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.apache.hadoop.conf.Configuration;
+
+/** Reports the source plugin's state and sets its kill switch. It needs no running agent. */
+public final class PluginMonitor {
+  private final SourceCluster cluster;
+
+  public PluginMonitor(Configuration configuration, URI spool) throws IOException {
+    this.cluster = SourceCluster.open(configuration, spool);
+  }
+
+  /** Lists the losses that the cleaners and RegionServers recorded, oldest first. */
+  public List<LossRecord> listLosses() throws IOException {
+    return cluster.control().listLosses("").stream()
+        .sorted(Comparator.comparingLong(LossRecord::time))
+        .toList();
+  }
+
+  /** Returns the bytes of WALs and bulk-loaded files whose deletion the plugin vetoes. */
+  public long getHeldBytes() throws IOException {
+    return cluster.control().readHeldBytes();
+  }
+
+  /** Sets or clears the kill switch. Every tenant is re-baselined after it was set. */
+  public void setDisabled(boolean disabled) throws IOException {
+    cluster.flags().setDisabled(disabled);
+  }
+
+  /** Asks the master and every live RegionServer. Returns no faults if all are covered. */
+  public List<String> checkCoverage() throws IOException {
+    if (cluster.flags().isDisabled()) {
+      return List.of("the plugin's kill switch is set");
+    }
+    List<String> faults = new ArrayList<>();
+    try (SampleClient client = new SampleClient(cluster.configuration())) {
+      faults.addAll(listFaults("the master", client::sampleMaster));
+      for (String server : cluster.wals().listServers()) {
+        if (cluster.wals().isLive(server)) {
+          faults.addAll(listFaults(server, () -> sampleRegionServer(client, server)));
+        }
+      }
+    }
+    return faults;
+  }
+
+  private ServerSample sampleRegionServer(SampleClient client, String server) throws IOException {
+    ServerSample sample = client.sampleRegionServer(server);
+    if (!cluster.control().getServer(server).isCovered()) {
+      throw new IOException(PluginSettings.SPOOL_KEY + " differs from the agents' spool");
+    }
+    return sample;
+  }
+
+  private static List<String> listFaults(String server, Callable<ServerSample> sampler) {
+    try {
+      return sampler.call().faults().stream().map(fault -> server + ": " + fault).toList();
+    } catch (Exception e) {
+      String cause = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
+      return List.of(server + ": the plugin does not answer: " + cause);
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package dev.tallow.tests.plugin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.tallow.core.capture.WalPosition;
+import dev.tallow.core.model.Gap;
+import dev.tallow.core.model.Operation;
+import dev.tallow.core.spool.CapBudget;
+import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.hbase.wal.HBaseWalSource;
+import dev.tallow.plugin.source.LossRecord;
+import dev.tallow.tests.harness.ClusterFixture;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The plugin through crashes, a full spool and a breach of its budget, with no agent running. */
+class PluginFaultIT {
+  private static final String REGION_SERVER = "source-regionserver-1";
+
+  @RegisterExtension
+  static final ClusterFixture FIXTURE =
+      new ClusterFixture(new ClusterSpec().withAgents(0).withServers(0));
+
+  private static SourceRig rig;
+
+  @BeforeAll
+  static void openRig() throws IOException {
+    rig = new SourceRig(FIXTURE.getCluster());
+  }
+
+  @AfterAll
+  static void closeRig() throws IOException {
+    rig.close();
+  }
+
+  @Test
+  void holdsAndReadsTheWalsOfADeadServer() throws Exception {
+    TableName table = rig.createTenant("crash", 1);
+    String server = rig.findServer(table).getServerName();
+    rig.putValue(table, "archived");
+    rig.archiveWals();
+    rig.putValue(table, "unflushed");
+    restartNode(REGION_SERVER);
+    await()
+        .atMost(CaptureProbe.TIMEOUT)
+        .ignoreExceptions()
+        .until(() -> rig.source.sample(server).finished() && rig.monitor.getHeldBytes() > 0);
+    rig.putValue(table, "recovered");
+    assertThat(rig.source.listTenantsOn(server)).contains("crash").doesNotContain("default");
+
+    rig.probe.catchUp();
+    assertThat(rig.listValues("crash"))
+        .containsExactlyInAnyOrder("archived", "unflushed", "recovered");
+    assertThat(rig.probe.listGaps("crash")).isEmpty();
+    assertThat(rig.source.listServers()).doesNotContain(server);
+    await().atMost(CaptureProbe.TIMEOUT).until(() -> rig.monitor.getHeldBytes() == 0);
+  }
+
+  @Test
+  void p3RecordsABreachAndReleasesAWalBeyondTheBudget() throws IOException {
+    TableName table = rig.createTenant("breach", 1);
+    CapBudget budget = new CapBudget(1 << 20);
+    rig.source.publishBudget(budget);
+    try {
+      rig.putValue(table, "x".repeat(1 << 20));
+      rig.archiveWals();
+      await()
+          .atMost(CaptureProbe.TIMEOUT)
+          .until(
+              () ->
+                  rig.monitor.listLosses().stream()
+                      .anyMatch(loss -> loss.capBreach() && loss.tenants().contains("breach")));
+      String file =
+          rig.monitor.listLosses().stream()
+              .filter(LossRecord::capBreach)
+              .findAny()
+              .orElseThrow()
+              .id();
+      Path archived =
+          new Path(CommonFSUtils.getWALRootDir(rig.site.getConfiguration()), "oldWALs/" + file);
+      await().atMost(CaptureProbe.TIMEOUT).until(() -> !getFileSystem().exists(archived));
+      assertThat(rig.monitor.getHeldBytes()).isLessThanOrEqualTo(budget.getHeldFileBytes());
+    } finally {
+      rig.source.publishBudget(SourceRig.LARGE_BUDGET);
+    }
+    rig.putValue(table, "later");
+    rig.probe.catchUp();
+    assertThat(rig.probe.listGaps("breach"))
+        .extracting(Gap::cause)
+        .containsExactly(Gap.Cause.CAP_BREACH);
+    assertThat(rig.listValues("breach")).containsExactly("later");
+  }
+
+  @Test
+  void h10ReportsAWalThatIsShorterThanTheCursor() throws IOException {
+    TableName table = rig.createTenant("shortened", 1);
+    rig.putValue(table, "value");
+    String server = rig.findServer(table).getServerName();
+    Map.Entry<String, WalPosition> old =
+        rig.source.sample(server).ends().entrySet().iterator().next();
+    rig.archiveWals();
+    WalPosition beyond =
+        new WalPosition(old.getValue().file(), old.getValue().offset() + (1 << 20));
+    await()
+        .atMost(CaptureProbe.TIMEOUT)
+        .until(
+            () -> !rig.source.sample(server).ends().get(old.getKey()).file().equals(beyond.file()));
+    WalPosition end = rig.source.sample(server).ends().get(old.getKey());
+    assertThat(rig.source.read(server, old.getKey(), beyond, end, Long.MAX_VALUE).losses())
+        .singleElement()
+        .matches(loss -> loss.tenants().contains("shortened"));
+  }
+
+  @Test
+  void h7TenantsWorkWhileTheSpoolIsFull() throws IOException {
+    Path spool = new Path(FIXTURE.getCluster().getSpoolUri());
+    getFileSystem().setQuota(spool, 1, HdfsConstants.QUOTA_DONT_SET);
+    try {
+      rig.putValue(rig.createTenant("full", 1), "value");
+      assertThatThrownBy(() -> rig.source.sample(HBaseWalSource.JOURNAL_SERVER))
+          .hasMessageContaining("cannot write to the spool");
+    } finally {
+      getFileSystem().setQuota(spool, HdfsConstants.QUOTA_RESET, HdfsConstants.QUOTA_DONT_SET);
+    }
+    rig.probe.catchUp();
+    assertThat(rig.probe.listGaps("full")).isNotEmpty();
+    assertThat(rig.probe.listOperations("full"))
+        .hasAtLeastOneElementOfType(Operation.CreateTable.class);
+  }
+
+  @Test
+  void h7KillSwitchStopsSamplesAndLeavesAGap() throws IOException {
+    TableName table = rig.createTenant("switched", 1);
+    String server = rig.findServer(table).getServerName();
+    rig.monitor.setDisabled(true);
+    try {
+      for (String sampled : List.of(server, HBaseWalSource.JOURNAL_SERVER)) {
+        await()
+            .atMost(CaptureProbe.TIMEOUT)
+            .untilAsserted(
+                () ->
+                    assertThatThrownBy(() -> rig.source.sample(sampled))
+                        .hasMessageContaining("kill switch"));
+      }
+      rig.putValue(table, "value");
+      assertThat(rig.monitor.checkCoverage()).isNotEmpty();
+    } finally {
+      rig.monitor.setDisabled(false);
+    }
+    rig.probe.catchUp();
+    assertThat(rig.probe.listGaps("switched"))
+        .extracting(Gap::message)
+        .contains("the plugin's kill switch was set");
+  }
+
+  @Test
+  void h8AServerWithoutThePluginNeverLooksProtected() throws Exception {
+    TableName table = rig.createTenant("uncovered", 1);
+    java.nio.file.Path file =
+        FIXTURE.getCluster().getDirectory().resolve("conf/source/hbase-site.xml");
+    String properties = Files.readString(file);
+    try {
+      Files.writeString(file, properties.replace("hbase.coprocessor.region", "unused.region"));
+      restartNode(REGION_SERVER);
+      rig.putValue(table, "value");
+      String server = rig.findServer(table).getServerName();
+      assertThat(rig.monitor.checkCoverage()).singleElement().asString().startsWith(server);
+      assertThatThrownBy(() -> rig.source.sample(server)).isInstanceOf(IOException.class);
+      assertThat(rig.source.listTenantsOn(server)).contains("uncovered");
+    } finally {
+      Files.writeString(file, properties);
+      restartNode(REGION_SERVER);
+    }
+    rig.putValue(table, "covered");
+    rig.probe.catchUp();
+    assertThat(rig.probe.listGaps("uncovered")).isNotEmpty();
+    assertThat(rig.listValues("uncovered")).containsExactly("covered");
+  }
+
+  @Test
+  void continuesTheJournalAfterAMasterCrash() throws Exception {
+    TableName table = rig.createTenant("failover", 1);
+    rig.probe.catchUp();
+    restartNode("source-master-1");
+    rig.probe.catchUp();
+    rig.admin.disableTable(table);
+    rig.probe.catchUp();
+    assertThat(rig.probe.listOperations("failover"))
+        .containsOnlyOnce(new Operation.SetTableEnabled("t", false));
+    assertThat(rig.probe.listGaps("failover")).isEmpty();
+  }
+
+  private static void restartNode(String name) throws IOException, InterruptedException {
+    FIXTURE.getCluster().killNode(name);
+    FIXTURE.getCluster().startNode(name);
+  }
+
+  private static DistributedFileSystem getFileSystem() throws IOException {
+    return (DistributedFileSystem) CommonFSUtils.getRootDirFileSystem(rig.site.getConfiguration());
+  }
+}

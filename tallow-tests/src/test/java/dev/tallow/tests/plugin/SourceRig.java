@@ -1,0 +1,108 @@
+package dev.tallow.tests.plugin;
+
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.config.SiteSettings;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.spool.CapBudget;
+import dev.tallow.devcluster.DevCluster;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.wal.HBaseWalSource;
+import dev.tallow.hbase.wal.PluginMonitor;
+import dev.tallow.storage.config.SettingsFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.ServerName;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.util.Bytes;
+
+/** A source cluster without agents, its {@link HBaseWalSource} and a client. */
+final class SourceRig implements Closeable {
+  static final byte[] FAMILY = Bytes.toBytes("f");
+  static final byte[] QUALIFIER = Bytes.toBytes("q");
+  static final CapBudget LARGE_BUDGET = new CapBudget(10L << 30);
+
+  final HBaseSite site;
+  final HBaseWalSource source;
+  final PluginMonitor monitor;
+  final CaptureProbe probe;
+  final Admin admin;
+
+  SourceRig(DevCluster cluster) throws IOException {
+    Settings settings = new SettingsFile(cluster.getConfigFile(), Map.of()).get();
+    site = HBaseSite.load(settings, SiteSettings.SOURCE_HBASE_CONFIG);
+    source = new HBaseWalSource(site, cluster.getSpoolUri());
+    monitor = new PluginMonitor(site.getConfiguration(), cluster.getSpoolUri());
+    probe = new CaptureProbe(source);
+    admin = site.getConnection().getAdmin();
+    source.publishBudget(LARGE_BUDGET);
+    probe.catchUp();
+  }
+
+  /** Creates a namespace with one table. */
+  TableName createTenant(String tenant, int maxVersions) throws IOException {
+    TableName table = TableName.valueOf(tenant, "t");
+    admin.createNamespace(NamespaceDescriptor.create(tenant).build());
+    admin.createTable(
+        TableDescriptorBuilder.newBuilder(table)
+            .setColumnFamily(
+                ColumnFamilyDescriptorBuilder.newBuilder(FAMILY)
+                    .setMaxVersions(maxVersions)
+                    .build())
+            .build());
+    return table;
+  }
+
+  Table openTable(TableName table) throws IOException {
+    return site.getConnection().getTable(table);
+  }
+
+  static Put createPut(String row, long timestamp, String value) {
+    return new Put(Bytes.toBytes(row))
+        .addColumn(FAMILY, QUALIFIER, timestamp, Bytes.toBytes(value));
+  }
+
+  void putValue(TableName table, String value) throws IOException {
+    try (Table client = openTable(table)) {
+      client.put(createPut("row", 1, value));
+    }
+  }
+
+  List<String> listValues(String tenant) {
+    return probe.listCells(tenant).stream().map(cell -> Bytes.toString(cell.value())).toList();
+  }
+
+  ServerName findServer(TableName table) throws IOException {
+    try (org.apache.hadoop.hbase.client.RegionLocator locator =
+        site.getConnection().getRegionLocator(table)) {
+      return locator.getRegionLocation(Cell.EMPTY, true).getServerName();
+    }
+  }
+
+  /** Flushes every table and rolls every WAL, so that HBase archives the current files. */
+  void archiveWals() throws IOException {
+    for (TableName table : admin.listTableNames((Pattern) null, true)) {
+      if (admin.isTableEnabled(table)) {
+        admin.flush(table);
+      }
+    }
+    for (ServerName server : admin.getRegionServers()) {
+      admin.rollWALWriter(server);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    admin.close();
+    source.close();
+    site.close();
+  }
+}

@@ -1,0 +1,239 @@
+package dev.tallow.tests.plugin;
+
+import static dev.tallow.tests.plugin.SourceRig.FAMILY;
+import static dev.tallow.tests.plugin.SourceRig.QUALIFIER;
+import static dev.tallow.tests.plugin.SourceRig.createPut;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.tallow.core.capture.RegionEpoch;
+import dev.tallow.core.capture.WalEntry;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.CellType;
+import dev.tallow.core.model.Operation;
+import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.devcluster.Site;
+import dev.tallow.hbase.CellConverter;
+import dev.tallow.hbase.restore.TableLoader;
+import dev.tallow.tests.harness.ClusterFixture;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.TableExistsException;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Append;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Delete;
+import org.apache.hadoop.hbase.client.Durability;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** What the plugin logs for each kind of change, with compressed WALs and multiwal. */
+class WalSourceIT {
+  private static final Comparator<RegionEpoch> EPOCH_ORDER =
+      Comparator.comparingLong(RegionEpoch::regionId)
+          .thenComparingLong(RegionEpoch::openSequenceId);
+
+  @RegisterExtension
+  static final ClusterFixture FIXTURE =
+      new ClusterFixture(
+          new ClusterSpec()
+              .withAgents(0)
+              .withServers(0)
+              .withSiteProperty(Site.SOURCE, "hbase.regionserver.wal.enablecompression", "true")
+              .withSiteProperty(Site.SOURCE, "hbase.wal.provider", "multiwal"));
+
+  private static SourceRig rig;
+
+  @BeforeAll
+  static void openRig() throws IOException {
+    rig = new SourceRig(FIXTURE.getCluster());
+  }
+
+  @AfterAll
+  static void closeRig() throws IOException {
+    rig.close();
+  }
+
+  @Test
+  void capturesEveryDurabilityAcrossRolls() throws IOException {
+    TableName table = rig.createTenant("durable", 1);
+    List<String> expected = new ArrayList<>();
+    try (Table client = rig.openTable(table)) {
+      for (Durability durability : Durability.values()) {
+        client.put(createPut("row", 1, durability.name()).setDurability(durability));
+        expected.add(durability.name());
+        rig.probe.catchUp();
+        assertThat(rig.listValues("durable")).isEqualTo(expected);
+        if (durability == Durability.ASYNC_WAL) {
+          rig.archiveWals();
+        }
+      }
+      client.put(List.of(createPut("row", 1, "first"), createPut("row", 1, "last")));
+      client.append(
+          new Append(Bytes.toBytes("row"))
+              .addColumn(FAMILY, QUALIFIER, Bytes.toBytes("!"))
+              .setDurability(Durability.SKIP_WAL));
+    }
+    rig.probe.catchUp();
+    expected.addAll(List.of("last", "last!"));
+    assertThat(rig.listValues("durable")).isEqualTo(expected);
+    assertThat(rig.probe.listGaps("durable")).isEmpty();
+    assertThat(rig.monitor.checkCoverage()).isEmpty();
+  }
+
+  @Test
+  void journalsDdlAndIgnoresRefusedDdl() throws IOException {
+    TableName table = rig.createTenant("ddl", 3);
+    assertThatThrownBy(() -> rig.admin.createTable(rig.admin.getDescriptor(table)))
+        .isInstanceOf(TableExistsException.class);
+    assertThatThrownBy(() -> rig.admin.deleteTable(table)).isInstanceOf(IOException.class);
+    rig.admin.modifyColumnFamily(table, ColumnFamilyDescriptorBuilder.of(FAMILY));
+    rig.admin.disableTable(table);
+    rig.admin.truncateTable(table, true);
+    rig.admin.disableTable(table);
+    rig.admin.deleteTable(table);
+    rig.admin.deleteNamespace("ddl");
+    rig.probe.catchUp();
+    assertThat(rig.probe.listOperations("ddl"))
+        .extracting(operation -> operation.getClass().getSimpleName())
+        .containsExactly(
+            "DefineNamespace",
+            "CreateTable",
+            "AlterTable",
+            "SetTableEnabled",
+            "TruncateTable",
+            "CreateTable",
+            "SetTableEnabled",
+            "SetTableEnabled",
+            "DropTable",
+            "DropNamespace");
+    assertThat(rig.probe.listGaps("ddl")).isEmpty();
+  }
+
+  @Test
+  void h4EpochsIncreaseAlthoughHBaseReusesIds() throws IOException {
+    TableName table = rig.createTenant("epochs", 1);
+    rig.putValue(table, "0");
+    rig.admin.snapshot("epochs", table);
+    rig.admin.disableTable(table);
+    rig.admin.truncateTable(table, true);
+    rig.putValue(table, "1");
+    rig.admin.truncateRegion(rig.admin.getRegions(table).get(0).getRegionName());
+    rig.putValue(table, "2");
+    rig.admin.disableTable(table);
+    rig.admin.restoreSnapshot("epochs", false);
+    rig.admin.enableTable(table);
+    rig.putValue(table, "3");
+    rig.admin.modifyColumnFamily(
+        table, ColumnFamilyDescriptorBuilder.newBuilder(FAMILY).setMaxVersions(5).build());
+    rig.putValue(table, "4");
+    rig.admin.cloneSnapshot("epochs", TableName.valueOf("epochs:clone"));
+    rig.admin.deleteSnapshot("epochs");
+    rig.probe.catchUp();
+
+    List<WalEntry> puts = new ArrayList<>(rig.probe.listEntries("epochs", WalEntry.Cells.class));
+    puts.sort(
+        Comparator.comparing(put -> ((WalEntry.Cells) put.payload()).cells().get(0).value()[0]));
+    assertThat(puts).hasSize(5);
+    for (int index = 1; index < puts.size(); index++) {
+      assertThat(EPOCH_ORDER.compare(puts.get(index - 1).epoch(), puts.get(index).epoch()))
+          .as("epoch of put %d", index)
+          .isNegative();
+    }
+    assertThat(rig.probe.listOperations("epochs"))
+        .filteredOn(Operation.InvalidateTable.class::isInstance)
+        .extracting(operation -> ((Operation.InvalidateTable) operation).table())
+        .containsExactly("t", "t", "t", "clone");
+    assertThat(rig.probe.listGaps("epochs")).isEmpty();
+  }
+
+  @Test
+  void h6VersionDeleteLogsTheVersionsThatSurvive() throws IOException {
+    TableName table = rig.createTenant("versions", 2);
+    try (Table client = rig.openTable(table)) {
+      for (int timestamp = 1; timestamp <= 3; timestamp++) {
+        client.put(createPut("flushed", timestamp, "v" + timestamp));
+      }
+      rig.admin.flush(table);
+      for (int timestamp = 1; timestamp <= 3; timestamp++) {
+        client.put(createPut("unflushed", timestamp, "v" + timestamp));
+      }
+      client.delete(new Delete(Bytes.toBytes("flushed")).addColumn(FAMILY, QUALIFIER));
+      client.delete(new Delete(Bytes.toBytes("unflushed")).addFamilyVersion(FAMILY, 3));
+    }
+    rig.probe.catchUp();
+    assertThat(rig.probe.listCells("versions").stream().skip(6))
+        .extracting(
+            cell -> cell.type() == CellType.PUT ? Bytes.toString(cell.value()) : cell.type().name())
+        .containsExactly(
+            "COLUMN_RESET",
+            "DELETE_VERSION",
+            "v3",
+            "v2",
+            "DELETE_FAMILY_VERSION",
+            "COLUMN_RESET",
+            "v3",
+            "v2",
+            "v1");
+  }
+
+  @Test
+  void h6CompactionLogsAPurgeThatCoversALoadedFile() throws IOException {
+    TableName table = rig.createTenant("loads", 1);
+    try (Table client = rig.openTable(table)) {
+      client.delete(new Delete(Bytes.toBytes("row")).addColumns(FAMILY, QUALIFIER, 100));
+    }
+    Cell loaded =
+        CellConverter.fromHBase(createPut("row", 50, "loaded").get(FAMILY, QUALIFIER).get(0), 0);
+    Iterator<Cell> cells = List.of(loaded).iterator();
+    new TableLoader(rig.site)
+        .load(
+            table,
+            new CellCursor() {
+              @Override
+              public Cell next() {
+                return cells.hasNext() ? cells.next() : null;
+              }
+
+              @Override
+              public void close() {}
+            });
+    rig.admin.majorCompact(table);
+    await()
+        .atMost(CaptureProbe.TIMEOUT)
+        .until(() -> rig.monitor.getHeldBytes() > 0 && isLoadedFileArchived());
+    rig.probe.catchUp();
+
+    WalEntry load = rig.probe.listEntries("loads", WalEntry.BulkLoad.class).get(0);
+    String reference = ((WalEntry.BulkLoad) load.payload()).reference();
+    try (CellCursor cursor = rig.source.readBulkLoad(reference)) {
+      assertThat(cursor.next()).isEqualTo(loaded.withPosition(0, load.sequenceId()));
+      assertThat(cursor.next()).isNull();
+    }
+    assertThat(rig.probe.listOperations("loads"))
+        .filteredOn(Operation.PurgeTombstones.class::isInstance)
+        .extracting(operation -> ((Operation.PurgeTombstones) operation).maxSequenceId())
+        .anyMatch(maxSequenceId -> maxSequenceId >= load.sequenceId());
+    rig.source.releaseBulkLoad(reference);
+    await().atMost(CaptureProbe.TIMEOUT).until(() -> !isLoadedFileArchived());
+  }
+
+  private static boolean isLoadedFileArchived() throws IOException {
+    Configuration configuration = rig.site.getConfiguration();
+    Path pattern =
+        new Path(CommonFSUtils.getRootDir(configuration), "archive/data/loads/t/*/f/*_SeqId_*");
+    return pattern.getFileSystem(configuration).globStatus(pattern).length > 0;
+  }
+}
