@@ -76,12 +76,18 @@ final class IntactChains extends Invariant {
   }
 
   private void countOverlaps(Backup full, CatalogState state) {
-    if (full.completed() - full.started() >= Duration.ofHours(28).toMillis()) {
+    long overlapCount =
+        state.backups().stream()
+            .filter(backup -> !backup.isFull() && backup.started() > full.started())
+            .filter(
+                backup -> !backup.anchor().equals(full.id()) && backup.started() < full.completed())
+            .count();
+    if (overlapCount > 0) {
+      scheduler.count("incremental within a full");
+    }
+    if (overlapCount >= 80
+        && full.completed() - full.started() >= Duration.ofHours(28).toMillis()) {
       scheduler.count("28 h full");
     }
-    state.backups().stream()
-        .filter(backup -> !backup.isFull() && backup.started() > full.started())
-        .filter(backup -> !backup.anchor().equals(full.id()) && backup.started() < full.completed())
-        .forEach(backup -> scheduler.count("incremental within a full"));
   }
 }

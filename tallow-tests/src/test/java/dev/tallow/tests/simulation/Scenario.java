@@ -105,6 +105,38 @@ record Scenario(
         PlantedBug.NONE);
   }
 
+  /** No random faults, and a cap whose shards each hold about twenty seconds of the whole log. */
+  static Scenario createCalm(long seed, long skewMillis, boolean tightCap) {
+    Map<String, String> settings =
+        Map.of(
+            "log.cap",
+            "1MB",
+            "capture.shards",
+            "2",
+            "log.seal-interval",
+            "2s",
+            "capture.stall-timeout",
+            "20s",
+            "link.bandwidth",
+            "1Mbps");
+    return new Scenario(
+        seed,
+        4,
+        1000,
+        0,
+        300,
+        0,
+        8,
+        skewMillis,
+        tightCap,
+        false,
+        0,
+        0,
+        0,
+        settings,
+        PlantedBug.NONE);
+  }
+
   /** How far a commit time may lie outside the interval between a write's start and its ack. */
   long getUncertaintyMillis() {
     // Each change of epoch or operation that is raised above its predecessor adds a millisecond.

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Both sites on one thread, with faults drawn from a seed and the promises checked throughout. */
 final class Simulation {
@@ -55,14 +56,22 @@ final class Simulation {
 
   /** Returns what the run exercised, or throws an {@link AssertionError} that names the seed. */
   static Map<String, Long> run(Scenario scenario) {
+    return run(scenario, simulation -> {});
+  }
+
+  /** As {@link #run(Scenario)}; {@code script} schedules further faults and checks. */
+  static Map<String, Long> run(Scenario scenario, Consumer<Simulation> script) {
     Simulation simulation = new Simulation(scenario);
+    script.accept(simulation);
     Scheduler scheduler = simulation.scheduler;
     simulation.startProcesses();
     scheduler.repeat(2, () -> true, simulation::startProcesses);
     scheduler.repeat(5, scheduler::injectsFaults, simulation::injectFault);
     scheduler.repeat(simulation.getMaintenanceTicks(), () -> true, simulation::checkInvariants);
     scheduler.repeat(simulation.getMaintenanceTicks() * 3, () -> true, simulation::expireAnyBackup);
-    scheduler.schedule(scenario.faultTicks() * scenario.tickMillis(), simulation::raiseCap);
+    if (scenario.faultTicks() > 0) {
+      scheduler.schedule(scenario.faultTicks() * scenario.tickMillis(), simulation::raiseCap);
+    }
     long end = scheduler.getTimeOfTick(scenario.totalTicks());
     scheduler.schedule(end - scheduler.getTime(), simulation::checkInvariants);
     scheduler.runUntil(end);
@@ -89,6 +98,11 @@ final class Simulation {
     return repository.open(tenant).refresh();
   }
 
+  void stopAgents(long millis) {
+    List.copyOf(agentProcesses).forEach(SimulatedProcess::crash);
+    agentsDownUntil = scheduler.getTime() + millis;
+  }
+
   private void startProcesses() {
     while (agentProcesses.size() < PROCESS_COUNT && scheduler.getTime() >= agentsDownUntil) {
       SimulatedAgent.start(
@@ -106,10 +120,13 @@ final class Simulation {
         scheduler.drawBoolean(0.6) ? agentProcesses : serverProcesses;
     int kind = scheduler.random.nextInt(6);
     if (kind == 0) {
-      List.copyOf(processes).forEach(SimulatedProcess::crash);
-      boolean source = processes == agentProcesses;
-      (source ? spoolDisk : repositoryDisk).losePower();
-      agentsDownUntil = source ? scheduler.getTime() + scheduler.drawMillis(8) : agentsDownUntil;
+      if (processes == agentProcesses) {
+        stopAgents(scheduler.drawMillis(8));
+        spoolDisk.losePower();
+      } else {
+        List.copyOf(processes).forEach(SimulatedProcess::crash);
+        repositoryDisk.losePower();
+      }
       scheduler.count("power loss");
     } else if (kind == 1 && !processes.isEmpty()) {
       scheduler.drawElement(processes).crash();

@@ -1,0 +1,81 @@
+package dev.tallow.tests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.catalog.Chains;
+import dev.tallow.core.catalog.Window;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Scripted histories of capture. The invariants are checked throughout each of them. */
+class CaptureScenarioTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void aBacklogLargerThanTheShardsIsSealedWithoutAGapWhileRegionsMove(long seed) {
+    Simulation.run(
+        Scenario.createCalm(seed, 0, false),
+        simulation -> {
+          simulation.scheduler.schedule(20_000, () -> simulation.stopAgents(150_000));
+          simulation.scheduler.schedule(
+              299_000,
+              () ->
+                  List.of("n0", "n1", "n2", "n3").forEach(name -> assertCurrent(simulation, name)));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void aStuckServerDelaysAndBreachesOnlyItsOwnTenant(long seed) {
+    Simulation.run(
+        Scenario.createCalm(seed, 0, true),
+        simulation -> {
+          Scheduler scheduler = simulation.scheduler;
+          SimulatedRegionServer stuck = new SimulatedRegionServer(scheduler, "stuck");
+          stuck.hostedTenants.add("n0");
+          simulation.cluster.unretiredServers.put(stuck.name, stuck);
+          scheduler.schedule(20_000, () -> stuck.partition(200_000));
+          for (long time = 30_000; time < 300_000; time += 10_000) {
+            scheduler.schedule(
+                time,
+                () -> List.of("n1", "n2", "n3").forEach(name -> assertCurrent(simulation, name)));
+          }
+          scheduler.schedule(
+              210_000,
+              () ->
+                  assertThat(getCatalog(simulation, "n0").events())
+                      .filteredOn(event -> event.type().equals("cap_breach"))
+                      .singleElement()
+                      .satisfies(
+                          event -> assertThat(event.message()).contains("because of stuck")));
+          scheduler.schedule(299_000, () -> assertCurrent(simulation, "n0"));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void clocksThatAreAnHourWrongNeitherReorderNorStallTheLog(long seed) {
+    Map<String, Long> counts = Simulation.run(Scenario.createCalm(seed, 3_600_000, false));
+
+    assertThat(counts.get("synced write")).isGreaterThan(2200);
+  }
+
+  private static void assertCurrent(Simulation simulation, String name) {
+    assertThat(Chains.findNewestWindow(getCatalog(simulation, name)).map(Window::to))
+        .as("recovery point of %s", name)
+        .hasValueSatisfying(
+            time -> assertThat(simulation.scheduler.getTime() - time).isLessThan(15_000));
+  }
+
+  private static CatalogState getCatalog(Simulation simulation, String name) {
+    try {
+      return simulation.peekCatalog(simulation.repository.findTenant(name).orElseThrow());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
