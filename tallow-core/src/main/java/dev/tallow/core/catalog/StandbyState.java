@@ -44,9 +44,19 @@ public record StandbyState(
    *
    * @param fencedEpoch the epoch that last wrote; a standby that reports a lower one has lost data
    * @param tables whether each table is enabled
+   * @param repairing whether the pending step may have removed tombstones from the standby
    */
-  public record Replica(long fencedEpoch, Map<String, Boolean> tables, Tombstones tombstones) {
-    public static final Replica NONE = new Replica(0, Map.of(), Tombstones.NONE);
+  public record Replica(
+      long fencedEpoch, Map<String, Boolean> tables, Tombstones tombstones, boolean repairing) {
+    public static final Replica NONE = new Replica(0, Map.of(), Tombstones.NONE, false);
+
+    public Replica withFencedEpoch(long epoch) {
+      return new Replica(epoch, tables, tombstones, repairing);
+    }
+
+    public Replica withRepairing() {
+      return new Replica(fencedEpoch, tables, tombstones, true);
+    }
   }
 
   /**

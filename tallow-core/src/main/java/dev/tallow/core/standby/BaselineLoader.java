@@ -48,7 +48,8 @@ final class BaselineLoader {
         epoch,
         tables,
         new StandbyState.Tombstones(
-            maxTombstoneTimestamp.get(), StandbyState.Tombstones.NONE.maxStaleTimestamp()));
+            maxTombstoneTimestamp.get(), StandbyState.Tombstones.NONE.maxStaleTimestamp()),
+        false);
   }
 
   /** Queues only a few ranges at a time, so that a large table does not delay other baselines. */

@@ -137,13 +137,11 @@ public final class StandbyApplier implements Closeable {
       CatalogState claimed = catalog.refresh();
       return claimed.standby().epoch() == epoch && advance(claimed);
     }
-    StandbyState.Replica before = state.standby().replica();
-    commitProgress(
-        Phase.FOLLOWING,
-        step.from(),
-        step.to(),
-        new StandbyState.Replica(epoch, before.tables(), before.tombstones()));
-    try (StepApplier applier = new StepApplier(context, replica, epoch, state, step)) {
+    StandbyState.Replica before = state.standby().replica().withFencedEpoch(epoch);
+    commitProgress(Phase.FOLLOWING, step.from(), step.to(), before);
+    StepApplier.RepairListener listener =
+        () -> commitProgress(Phase.FOLLOWING, step.from(), step.to(), before.withRepairing());
+    try (StepApplier applier = new StepApplier(context, replica, epoch, state, step, listener)) {
       commitProgress(Phase.FOLLOWING, step.to(), step.to(), applier.applyStep());
     } catch (PinnedImage.UnavailableException e) {
       requireBaseline(catalog.refresh(), String.valueOf(e.getMessage()));

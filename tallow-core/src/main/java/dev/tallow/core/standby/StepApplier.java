@@ -22,13 +22,26 @@ final class StepApplier implements Closeable {
   private final CatalogState state;
   private final Step step;
   private final long epoch;
+  private final RepairListener repairListener;
   private final Map<String, Boolean> tables;
   private StandbyState.Tombstones tombstones;
   private @Nullable PinnedImage image;
 
+  /** Durably records that the step is about to repair rows. */
+  @FunctionalInterface
+  interface RepairListener {
+    void recordRepair() throws IOException;
+  }
+
   /** {@code state} is the catalog before this attempt committed the step's target. */
   StepApplier(
-      StandbyContext context, StandbyReplica replica, long epoch, CatalogState state, Step step) {
+      StandbyContext context,
+      StandbyReplica replica,
+      long epoch,
+      CatalogState state,
+      Step step,
+      RepairListener repairListener) {
+    this.repairListener = repairListener;
     this.context = context;
     this.replica = replica;
     this.epoch = epoch;
@@ -55,7 +68,7 @@ final class StepApplier implements Closeable {
       long maxTimestamp = Math.max(tombstones.maxTimestamp(), tombstones.maxStaleTimestamp());
       tombstones = new StandbyState.Tombstones(maxTimestamp, maxTimestamp);
     }
-    return new StandbyState.Replica(epoch, tables, tombstones);
+    return new StandbyState.Replica(epoch, tables, tombstones, false);
   }
 
   private void applyOperation(Operation operation) throws IOException {
@@ -93,7 +106,10 @@ final class StepApplier implements Closeable {
     TableWriter writer = new TableWriter(replica, schema, tombstones);
     TableStep.Options options =
         new TableStep.Options(
-            state.standby().hasPendingStep(), step.purgesTombstones(table), () -> openImage(table));
+            state.standby().hasPendingStep(),
+            state.standby().replica().repairing(),
+            step.purgesTombstones(table),
+            () -> openImage(table));
     try (CellCursor cells = log.read(table)) {
       TableStep tableStep = new TableStep(writer, cells, options);
       if (log.getRawBytes(table)
@@ -111,6 +127,7 @@ final class StepApplier implements Closeable {
 
   private TenantImage.TableImage openImage(String table) throws IOException {
     if (image == null) {
+      repairListener.recordRepair();
       image = new PinnedImage(context, epoch, step.to());
     }
     image.renewPin();

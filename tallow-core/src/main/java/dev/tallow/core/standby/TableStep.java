@@ -1,5 +1,6 @@
 package dev.tallow.core.standby;
 
+import dev.tallow.core.catalog.StandbyState;
 import dev.tallow.core.image.CellResolver;
 import dev.tallow.core.image.TenantImage;
 import dev.tallow.core.model.Cell;
@@ -37,6 +38,10 @@ final class TableStep {
   private final CellCursor log;
   private final Options options;
   private final long maxStaleTimestamp;
+
+  /** Bounds the tombstones that an interrupted repair may have removed; negative if none. */
+  private final long maxRemovedTimestamp;
+
   private final List<RowChange> undecided = new ArrayList<>();
   private long undecidedBytes;
   private @Nullable Cell nextCell;
@@ -51,9 +56,10 @@ final class TableStep {
    * The circumstances of a step.
    *
    * @param replay whether an earlier attempt may have applied part of it
+   * @param repairing whether that attempt may have removed tombstones
    * @param purge whether the source purged tombstones of this table during it
    */
-  record Options(boolean replay, boolean purge, ImageSource image) {}
+  record Options(boolean replay, boolean repairing, boolean purge, ImageSource image) {}
 
   TableStep(TableWriter writer, CellCursor log, Options options) throws IOException {
     this.writer = writer;
@@ -62,6 +68,9 @@ final class TableStep {
     this.options = options;
     this.maxStaleTimestamp =
         options.purge() ? Long.MAX_VALUE : writer.getTombstones().maxStaleTimestamp();
+    StandbyState.Tombstones stored = writer.getTombstones();
+    this.maxRemovedTimestamp =
+        options.repairing() ? Math.max(stored.maxTimestamp(), stored.maxStaleTimestamp()) : -1;
     this.nextCell = this.log.next();
   }
 
@@ -164,6 +173,9 @@ final class TableStep {
     for (Cell put : change.getUnorderedCells()) {
       if (!isBackdatedPut(put)) {
         continue;
+      }
+      if (put.timestamp() <= maxRemovedTimestamp) {
+        return true;
       }
       List<Cell> logged = change.getTombstones().listMasking(put);
       List<Cell> older = storedTombstones.listMasking(put);

@@ -150,6 +150,22 @@ class StandbyApplierIT {
   }
 
   @Test
+  void h6ReplayAfterInterruptedRepairKeepsMaskedPutHidden() throws Exception {
+    ScriptedTenant tenant = createTenant("interrupted");
+    tenant.logCell(DELETE_FAMILY, "r1", "d:", 100);
+    tenant.applyAndCompare();
+    tenant.logCell(PUT, "r1", "d:masked", 50);
+    tenant.logPurge();
+    Cell visible = tenant.logCell(PUT, "r1", "d:visible", 50);
+    tenant.sealSegment();
+    // The empty batch of decided rows succeeds, and the response to the purge is lost.
+    cluster.failAfter(1);
+    assertThatThrownBy(tenant::runApplier).hasMessageContaining(FailingCluster.MESSAGE);
+    tenant.applyAndCompare();
+    assertThat(tenant.scanStandby()).containsExactly(formatCell(visible));
+  }
+
+  @Test
   void h6ColumnResetRemovesVersionThatCanBeWrittenAgain() throws Exception {
     ScriptedTenant tenant = createTenant("reset");
     tenant.logCell(PUT, "r3", "d:a", 1);
