@@ -72,8 +72,8 @@ public final class Agent implements Closeable {
         () -> walSource.publishBudget(new CapBudget(file.get().get(SpoolSettings.CAP))));
     CaptureService capture = CaptureService.start(context, walSource);
     LinkService link = resources.register(LinkService.start(context));
-    FullService.start(context, link.getClient(), capture);
-    resources.register(AgentApi.start(context));
+    FullService fulls = FullService.start(context, link.getClient(), capture);
+    resources.register(AgentApi.start(context, capture, fulls));
   }
 
   @Override

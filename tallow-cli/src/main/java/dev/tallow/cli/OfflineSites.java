@@ -16,8 +16,10 @@ import dev.tallow.core.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.store.ObjectStores;
 import dev.tallow.hbase.store.RepositoryStore;
+import dev.tallow.hbase.wal.PluginMonitor;
 import dev.tallow.storage.Storages;
 import java.io.IOException;
+import java.net.URI;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
 import org.apache.hadoop.conf.Configuration;
@@ -30,15 +32,13 @@ final class OfflineSites {
 
   static SiteReader<SourceReport> openSource(Settings settings) throws IOException {
     InstantSource clock = InstantSource.system();
-    Storage storage =
-        Storages.open(
-            ObjectStores.open(
-                settings.get(SiteSettings.SPOOL),
-                loadConfiguration(settings, SiteSettings.SOURCE_HBASE_CONFIG)));
+    Configuration configuration = loadConfiguration(settings, SiteSettings.SOURCE_HBASE_CONFIG);
+    URI spoolUri = settings.get(SiteSettings.SPOOL);
+    Storage storage = Storages.open(ObjectStores.open(spoolUri, configuration));
     return new SourceReporter(
         storage,
         new CappedSpool(storage, () -> settings, clock),
-        new SpoolProbe(storage, clock),
+        new SpoolProbe(storage, new PluginMonitor(configuration, spoolUri), clock),
         () -> settings,
         clock,
         newExecutor());

@@ -74,6 +74,10 @@ final class StatusCommand extends Subcommand {
       text.append(
           " The cap is reached in " + TextTable.formatSeconds(status.secondsUntilCap()) + ".");
     }
+    if (status.snapshotBytes() != null && status.snapshotBytes() > 0) {
+      text.append(
+          " Snapshots of running fulls keep " + TextTable.formatSize(status.snapshotBytes()) + ".");
+    }
     status.problems().forEach(problem -> text.append("\nProblem: ").append(problem));
     return text + "\n";
   }

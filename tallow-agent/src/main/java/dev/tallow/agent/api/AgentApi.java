@@ -1,6 +1,8 @@
 package dev.tallow.agent.api;
 
 import dev.tallow.agent.AgentContext;
+import dev.tallow.agent.capture.CaptureService;
+import dev.tallow.agent.full.FullService;
 import dev.tallow.core.config.ApiSettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.model.Gap;
@@ -34,8 +36,9 @@ public final class AgentApi {
   }
 
   /** Starts publishing reports and serving on {@code api.listen}. */
-  public static ApiServer start(AgentContext context) throws IOException {
-    SourceProbe probe = new SpoolProbe(context.storage(), context.clock());
+  public static ApiServer start(AgentContext context, CaptureService capture, FullService fulls)
+      throws IOException {
+    SourceProbe probe = AgentProbe.start(context, capture, fulls);
     Supplier<Settings> settings = context.settings();
     SourceReporter reporter =
         new SourceReporter(

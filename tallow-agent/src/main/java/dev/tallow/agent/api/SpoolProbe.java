@@ -1,30 +1,36 @@
 package dev.tallow.agent.api;
 
 import dev.tallow.core.link.LinkStatus;
+import dev.tallow.core.model.Event;
 import dev.tallow.core.status.SourceProbe;
 import dev.tallow.core.store.CachedValue;
 import dev.tallow.core.store.ObjectStore;
 import dev.tallow.core.store.Storage;
+import dev.tallow.hbase.wal.PluginMonitor;
+import dev.tallow.plugin.source.LossRecord;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Reads the source's health from the spool directory alone, so it works with every agent down. */
 public final class SpoolProbe implements SourceProbe {
   private final Storage storage;
+  private final PluginMonitor plugin;
   private final InstantSource clock;
   private final CachedValue<Health> health;
 
-  public SpoolProbe(Storage storage, InstantSource clock) {
+  public SpoolProbe(Storage storage, PluginMonitor plugin, InstantSource clock) {
     this.storage = storage;
+    this.plugin = plugin;
     this.clock = clock;
-    this.health = new CachedValue<>(clock, Duration.ofMillis(500), this::loadHealth);
+    this.health = new CachedValue<>(clock, Duration.ofSeconds(1), this::loadHealth);
   }
 
   @Override
-  public Health readHealth() throws IOException {
+  public synchronized Health readHealth() throws IOException {
     return health.get();
   }
 
@@ -35,7 +41,22 @@ public final class SpoolProbe implements SourceProbe {
 
   private Health loadHealth() throws IOException {
     return new Health(
-        measureBatches(), LinkStatus.read(storage, clock.millis()), List.of(), List.of());
+        measureBatches() + plugin.getHeldBytes(),
+        null,
+        LinkStatus.read(storage, clock.millis()),
+        List.of(),
+        plugin.listLosses().stream().flatMap(SpoolProbe::convertLoss).toList());
+  }
+
+  /** A loss whose tenants are unknown becomes one event without a tenant. */
+  private static Stream<Event> convertLoss(LossRecord loss) {
+    String type = loss.capBreach() ? "cap_breach" : "capture_loss";
+    Stream<String> tenants =
+        loss.tenants().isEmpty() ? Stream.of((String) null) : loss.tenants().stream();
+    return tenants.map(
+        tenant ->
+            new Event(
+                loss.time(), type, tenant, "backup", loss.fromTime(), loss.time(), loss.message()));
   }
 
   private long measureBatches() throws IOException {

@@ -13,9 +13,15 @@ public interface SourceProbe {
    * The state of the plugin, of capture and of the link.
    *
    * @param retainedBytes of capture batches and of the files that the plugin holds
-   * @param events those that no tenant's queue holds yet
+   * @param snapshotBytes of the archived files that running fulls keep; null outside an agent
+   * @param events the losses that the plugin recorded
    */
-  record Health(long retainedBytes, LinkStatus link, List<String> problems, List<Event> events) {}
+  record Health(
+      long retainedBytes,
+      @Nullable Long snapshotBytes,
+      LinkStatus link,
+      List<String> problems,
+      List<Event> events) {}
 
   /** How far a tenant is captured, and the RegionServer whose WAL holds it back. */
   record CaptureProgress(long time, @Nullable String blockingServer) {}

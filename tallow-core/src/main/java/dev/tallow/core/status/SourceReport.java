@@ -3,6 +3,7 @@ package dev.tallow.core.status;
 import dev.tallow.core.link.LinkStatus;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The source site's half of the status.
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
  */
 public record SourceReport(
     long retainedBytes,
+    @Nullable Long snapshotBytes,
     long capBytes,
     double growthBytesPerSecond,
     long headroomBytes,
@@ -21,6 +23,7 @@ public record SourceReport(
   public SourceReport withProblem(String problem) {
     return new SourceReport(
         retainedBytes,
+        snapshotBytes,
         capBytes,
         growthBytesPerSecond,
         headroomBytes,

@@ -54,6 +54,7 @@ public final class SourceReporter implements SiteReader<SourceReport> {
     long segmentBytes = all.reports().stream().mapToLong(SourceTenant::retainedBytes).sum();
     return new SourceReport(
         segmentBytes + health.retainedBytes(),
+        health.snapshotBytes(),
         budget.capBytes(),
         all.reports().stream().mapToDouble(SourceTenant::growthBytesPerSecond).sum(),
         Math.max(0, budget.getQuotaBytes() - segmentBytes),
@@ -108,12 +109,16 @@ public final class SourceReporter implements SiteReader<SourceReport> {
       SpoolState state = refresh ? spool.open(key).refresh() : spool.open(key).getState();
       long now = clock.millis();
       Optional<SourceProbe.CaptureProgress> capture = probe.findCaptureProgress(key);
+      long capturedTo =
+          Math.max(
+              Math.max(state.sealedTo(), previous == null ? 0 : previous.capturedTo()),
+              capture.map(SourceProbe.CaptureProgress::time).orElse(0L));
       Gap queuedGap =
           state.queue().stream()
               .map(queued -> queued.segment().gap())
               .filter(Objects::nonNull)
               .findFirst()
-              .orElse(null);
+              .orElse(findUncapturedLoss(key, capturedTo));
       return new SourceTenant(
           key,
           now,
@@ -121,11 +126,20 @@ public final class SourceReporter implements SiteReader<SourceReport> {
           state.tenant(),
           state.mode(),
           state.eviction() != null ? state.eviction() : queuedGap,
-          Math.max(state.sealedTo(), capture.map(SourceProbe.CaptureProgress::time).orElse(0L)),
+          capturedTo,
           capture.map(SourceProbe.CaptureProgress::blockingServer).orElse(null),
           state.releasedTo(),
           state.getRetainedBytes(),
           previous == null || state.queue().isEmpty() ? 0 : estimateGrowth(previous, state, now));
+    }
+
+    /** Returns a loss that the plugin recorded and that capture has not turned into a gap yet. */
+    private @Nullable Gap findUncapturedLoss(String tenant, long capturedTo) throws IOException {
+      return probe.readHealth().events().stream()
+          .filter(event -> event.time() > capturedTo && tenant.equals(event.tenant()))
+          .map(event -> new Gap(Gap.Cause.CAPTURE_LOSS, event.message()))
+          .findFirst()
+          .orElse(null);
     }
 
     /**

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param secondsUntilCap until the first eviction, while the retained log grows during an outage or
  *     a backlog
+ * @param snapshotBytes archived files that running fulls keep at the source, outside the cap
  * @param tenants worst first
  */
 public record Status(
@@ -17,6 +18,7 @@ public record Status(
     @Nullable Long retainedBytes,
     @Nullable Long capBytes,
     @Nullable Long secondsUntilCap,
+    @Nullable Long snapshotBytes,
     Link link,
     boolean sourceReachable,
     boolean remoteReachable,

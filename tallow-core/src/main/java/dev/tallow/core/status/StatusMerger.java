@@ -94,6 +94,7 @@ public final class StatusMerger {
         source != null && isBacklogged && source.growthBytesPerSecond() >= 1
             ? Math.round(source.headroomBytes() / source.growthBytesPerSecond())
             : null,
+        source == null ? null : source.snapshotBytes(),
         new Status.Link(link.up(), link.sendRate()),
         source != null,
         remote != null,

@@ -130,7 +130,7 @@ class StatusMergerTest {
   }
 
   private static SourceReport newSource(boolean linkUp, SourceTenant... queues) {
-    return new SourceReport(100, 1000, 10, 500, newLink(linkUp), List.of(), List.of(queues));
+    return new SourceReport(100, 0L, 1000, 10, 500, newLink(linkUp), List.of(), List.of(queues));
   }
 
   private static LinkStatus newLink(boolean up) {

@@ -1,0 +1,63 @@
+package dev.tallow.agent.api;
+
+import dev.tallow.agent.AgentContext;
+import dev.tallow.agent.capture.CaptureService;
+import dev.tallow.agent.full.FullService;
+import dev.tallow.core.capture.Progress;
+import dev.tallow.core.config.SiteSettings;
+import dev.tallow.core.status.SourceProbe;
+import dev.tallow.hbase.wal.PluginMonitor;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** Adds what a running agent knows to the health that the spool shows. */
+final class AgentProbe implements SourceProbe {
+  private static final Duration COVERAGE_INTERVAL = Duration.ofSeconds(10);
+
+  private final SpoolProbe spool;
+  private final CaptureService capture;
+  private final FullService fulls;
+  private volatile List<String> coverageFaults = List.of();
+
+  private AgentProbe(SpoolProbe spool, CaptureService capture, FullService fulls) {
+    this.spool = spool;
+    this.capture = capture;
+    this.fulls = fulls;
+  }
+
+  /** Checks the plugin's coverage in the background, because a paused RegionServer blocks that. */
+  static AgentProbe start(AgentContext context, CaptureService capture, FullService fulls)
+      throws IOException {
+    PluginMonitor plugin =
+        new PluginMonitor(
+            context.site().getConfiguration(), context.settings().get().get(SiteSettings.SPOOL));
+    AgentProbe probe =
+        new AgentProbe(new SpoolProbe(context.storage(), plugin, context.clock()), capture, fulls);
+    context
+        .tasks()
+        .repeat(
+            "plugin-coverage",
+            () -> COVERAGE_INTERVAL,
+            () -> probe.coverageFaults = plugin.checkCoverage());
+    return probe;
+  }
+
+  @Override
+  public Health readHealth() throws IOException {
+    Health health = spool.readHealth();
+    return new Health(
+        health.retainedBytes(),
+        fulls.getPinnedBytes(),
+        health.link(),
+        coverageFaults,
+        health.events());
+  }
+
+  @Override
+  public Optional<CaptureProgress> findCaptureProgress(String tenant) {
+    Progress progress = capture.getProgress(tenant);
+    return Optional.of(new CaptureProgress(progress.time(), progress.blockingServer()));
+  }
+}
