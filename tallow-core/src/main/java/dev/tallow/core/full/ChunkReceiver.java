@@ -34,6 +34,8 @@ final class ChunkReceiver {
    */
   private static final int MAX_CANDIDATE_CHUNKS = 3;
 
+  private static final int SMALL_SESSION_COUNT = 8;
+
   private final Storage storage;
   private final Supplier<Settings> settings;
   private final InstantSource clock;
@@ -65,7 +67,7 @@ final class ChunkReceiver {
       sessions.remove(request.range());
       return ChunkReply.of(Outcome.STORED);
     }
-    Session session = findSession(request);
+    Session session = findSession(request, state);
     if (session == null) {
       return ChunkReply.of(Outcome.BUSY);
     }
@@ -88,7 +90,7 @@ final class ChunkReceiver {
   }
 
   /** Returns null if a comparison cannot start yet. */
-  private synchronized @Nullable Session findSession(ChunkRequest request) {
+  private synchronized @Nullable Session findSession(ChunkRequest request, FullState state) {
     long now = clock.millis();
     if (request.step() != Step.COMPARE) {
       Session session = sessions.get(request.range());
@@ -97,7 +99,9 @@ final class ChunkReceiver {
           : new Session(request.keys(), now);
     }
     sessions.remove(request.range());
-    int limit = settings.get().get(FullSettings.COMPARISONS);
+    // Small fulls have slots of their own, so they never wait for a large chunk on a slow link.
+    boolean small = state.getTotalBytes() <= settings.get().get(FullSettings.CHUNK_SIZE);
+    int limit = settings.get().get(FullSettings.COMPARISONS) + (small ? SMALL_SESSION_COUNT : 0);
     if (sessions.size() >= limit) {
       sessions.values().removeIf(session -> now - session.usedAt > SESSION_TIMEOUT.toMillis());
     }

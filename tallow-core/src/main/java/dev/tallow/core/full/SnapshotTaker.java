@@ -29,6 +29,8 @@ public final class SnapshotTaker {
   /** An answer that no server has asked for during this long is dropped with its snapshots. */
   private static final Duration ABANDON_TIMEOUT = Duration.ofMinutes(2);
 
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+
   private final FullAgentContext context;
   private final BooleanSupplier pinnedCapReached;
   private final SnapshotGate gate;
@@ -64,6 +66,10 @@ public final class SnapshotTaker {
       answer = new Answer(request, Math.max(request.notBefore(), spool.sealedTo()));
       answers.put(tenant, answer);
     }
+    // A committed answer ages, so a repository that lost the commit gets a new answer.
+    if (answer.committed) {
+      return;
+    }
     answer.advancedAt = Long.MAX_VALUE;
     try {
       answer.advance();
@@ -92,6 +98,7 @@ public final class SnapshotTaker {
     private @Nullable Listing listing;
     private CaptureClock.@Nullable Barrier barrier;
     private boolean committed;
+    private long retryTime;
     private volatile long advancedAt = Long.MAX_VALUE;
 
     Answer(SnapshotRequest request, long minLogFrom) {
@@ -108,7 +115,7 @@ public final class SnapshotTaker {
     }
 
     void advance() throws IOException, InterruptedException {
-      if (committed || barrier == null && !takeSnapshots()) {
+      if (context.clock().millis() < retryTime || barrier == null && !takeSnapshots()) {
         return;
       }
       if (barrier == null) {
@@ -168,6 +175,7 @@ public final class SnapshotTaker {
         context.source().takeSnapshot(tenant, table, name).ifPresent(snapshots::add);
       } catch (IOException | RuntimeException e) {
         snapshotNames.remove(name);
+        retryTime = context.clock().millis() + RETRY_DELAY.toMillis();
         throw e;
       }
       pendingTables.remove();
