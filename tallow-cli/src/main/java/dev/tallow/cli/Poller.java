@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Repeats a read until it yields a result, riding out restarts of the processes that serve it. */
+/** Repeats a read until it yields a result, and retries while its site is unreachable. */
 final class Poller {
   private static final Duration MAX_OUTAGE = Duration.ofMinutes(5);
   private static final long MAX_DELAY_MILLIS = 1_000;

@@ -130,7 +130,11 @@ public final class SourceReporter implements SiteReader<SourceReport> {
           capture.map(SourceProbe.CaptureProgress::blockingServer).orElse(null),
           state.releasedTo(),
           state.getRetainedBytes(),
-          previous == null || state.queue().isEmpty() ? 0 : estimateGrowth(previous, state, now));
+          previous == null
+                  || now - previous.reportedAt() > TenantReports.MAX_REPORT_AGE_MILLIS
+                  || state.queue().isEmpty()
+              ? 0
+              : estimateGrowth(previous, state, now));
     }
 
     /** Returns a loss that the plugin recorded and that capture has not turned into a gap yet. */

@@ -32,9 +32,11 @@ public final class TenantReports<T extends TenantReport> {
   /** Up to this many tenants, reading every commit log is quick, so nothing cached is returned. */
   static final int MAX_UNCACHED_TENANTS = 64;
 
+  static final long MAX_REPORT_AGE_MILLIS = 10_000;
+
   private static final Logger LOG = LoggerFactory.getLogger(TenantReports.class);
   private static final String DIRECTORY = "status/tenants";
-  private static final long MAX_REPORT_AGE_MILLIS = 10_000;
+
   private static final long MAX_FILE_AGE_MILLIS = 600_000;
 
   private final Storage storage;
