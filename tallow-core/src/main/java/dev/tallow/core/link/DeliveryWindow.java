@@ -17,6 +17,7 @@ final class DeliveryWindow {
   private static final long SLACK_MILLIS = 350;
   private static final long MAX_ROUND_TRIP_MILLIS = 1000;
   private static final long SAMPLE_MILLIS = 250;
+  private static final long QUEUE_THRESHOLD_MILLIS = 22;
   private static final int SAMPLE_COUNT = 8;
   private static final int BACKOFF_DIVISOR = 8;
 
@@ -26,6 +27,9 @@ final class DeliveryWindow {
   private long sampleStart;
   private long sampleBytes;
   private boolean sampleSaturated;
+  private long sampleRoundTripMillis = Long.MAX_VALUE;
+
+  /** Whether a queue persisted through the last sample; a single late report does not count. */
   private boolean queueing;
 
   void recordDelivery(long byteCount, long roundTripMillis) {
@@ -37,13 +41,13 @@ final class DeliveryWindow {
       baseRoundTripMillis = Math.min(roundTripMillis, MAX_ROUND_TRIP_MILLIS);
     }
     if (byteCount > 0) {
-      queueing = roundTripMillis > baseRoundTripMillis + SLACK_MILLIS / 8;
+      sampleRoundTripMillis = Math.min(sampleRoundTripMillis, roundTripMillis);
     }
   }
 
   /**
    * Ends the sample when it is due. A sample lowers the estimate only if demand was unmet
-   * throughout and the link was not cut.
+   * throughout, and an empty one only behind a queue.
    */
   void advance(long now, boolean demandUnmet) {
     sampleSaturated &= demandUnmet;
@@ -52,6 +56,10 @@ final class DeliveryWindow {
       return;
     }
     long sample = sampleBytes * 1000 / elapsedMillis;
+    if (sampleBytes > 0) {
+      queueing = sampleRoundTripMillis > baseRoundTripMillis + QUEUE_THRESHOLD_MILLIS;
+    }
+
     if (sample > rate || (sampleSaturated && (sample > 0 || queueing))) {
       rateSamples.addLast(sample);
       if (rateSamples.size() > SAMPLE_COUNT) {
@@ -65,6 +73,7 @@ final class DeliveryWindow {
     }
     sampleStart = now;
     sampleBytes = 0;
+    sampleRoundTripMillis = Long.MAX_VALUE;
     sampleSaturated = true;
   }
 

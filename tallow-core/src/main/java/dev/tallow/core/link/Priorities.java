@@ -30,7 +30,6 @@ public final class Priorities {
     final RateMeter log = new RateMeter(USAGE_DECAY);
     final RateMeter full = new RateMeter(USAGE_DECAY);
     long backlogBytes;
-    long backlogFrom;
   }
 
   public Priorities(Supplier<Settings> settings, InstantSource clock) {
@@ -39,9 +38,8 @@ public final class Priorities {
   }
 
   /** Records the bytes of a tenant's queue that the remote site does not have yet. */
-  public synchronized void setBacklog(String tenant, long backlogBytes, long backlogFrom) {
+  public synchronized void setBacklog(String tenant, long backlogBytes) {
     getUsage(tenant).backlogBytes = backlogBytes;
-    getUsage(tenant).backlogFrom = backlogFrom;
   }
 
   public synchronized void recordSent(String tenant, Lane lane, long byteCount) {
@@ -60,9 +58,7 @@ public final class Priorities {
    */
   public synchronized long getLogRank(String tenant) {
     Usage usage = getUsage(tenant);
-    if (Boolean.getBoolean("tallow.link.oldest-first")) {
-      return usage.backlogFrom;
-    }
+
     return usage.backlogBytes
         + (classifyLog(tenant) == TrafficClass.LIVE_LOG
             ? (long) usage.log.getWeightedBytes(clock.millis())

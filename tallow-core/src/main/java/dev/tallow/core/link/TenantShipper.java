@@ -124,7 +124,7 @@ final class TenantShipper {
 
   private void updateBacklog() {
     backlogBytes = Math.max(0, state.getRetainedBytes() - planner.getStoredBytes());
-    priorities.setBacklog(name, backlogBytes, state.releasedTo());
+    priorities.setBacklog(name, backlogBytes);
   }
 
   synchronized boolean hasWork() {

@@ -2,7 +2,7 @@ package dev.tallow.core.link;
 
 /** What a transfer carries, in descending priority. */
 public enum TrafficClass {
-  /** Small requests, which never queue. */
+  /** Small requests, which wait for no other traffic. */
   CONTROL,
   /** Log of a caught-up tenant, within its fair share. */
   LIVE_LOG,

@@ -76,7 +76,7 @@ class LinkArbiterTest {
       this.tenant = tenant;
       this.trafficClass = trafficClass;
       this.unsentBytes = byteCount;
-      agent.priorities.setBacklog(tenant, byteCount, 0);
+      agent.priorities.setBacklog(tenant, byteCount);
       agent.queue.add(this);
     }
 
@@ -173,7 +173,7 @@ class LinkArbiterTest {
   @Test
   void tenantThatUsesLessOvertakesOneWhoseQueueIsShorter() {
     Flow heavy = new Flow(0, "heavy", TrafficClass.LIVE_LOG, UNLIMITED);
-    agents.get(0).priorities.setBacklog("heavy", MEGABYTE, 0);
+    agents.get(0).priorities.setBacklog("heavy", MEGABYTE);
     measureRate(20, heavy);
     Flow light = new Flow(1, "light", TrafficClass.LIVE_LOG, 20 * MEGABYTE);
     measureRate(3);

@@ -36,8 +36,7 @@ class CatchUpIT {
 
   @RegisterExtension
   static final ClusterFixture FIXTURE =
-      new ClusterFixture(
-          new ClusterSpec().withAgents(2).withServers(2).withSetting("policy.standby", "false"));
+      new ClusterFixture(new ClusterSpec().withAgents(2).withServers(2));
 
   private static DevCluster cluster;
   private static TallowCli cli;
