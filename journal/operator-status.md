@@ -20,6 +20,8 @@ Events are not published: 200 per tenant would make the objects large. A report 
 
 A tenant is healthy only on evidence: a live chain whose end is recent. The difference between catching up and stalled needs the time of the last advance. It is carried from each published report to the next, so any reader has it and it survives a restart.
 
+At first every lagging tenant without progress was stalled. The demo showed that this mislabels a normal recovery, in which most tenants wait behind smaller backlogs. Such a tenant is now catching up while some log arrives; the smallest backlog never is, so a segment that always fails still shows as stalled.
+
 The catch-up time was first derived from the decrease of a tenant's own backlog. That gives nothing for a tenant that waits behind smaller backlogs, so it now comes from the link scheduler's order.
 
 ## Measurements

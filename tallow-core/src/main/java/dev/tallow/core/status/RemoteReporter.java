@@ -55,6 +55,7 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
     TenantReports.Result<RemoteTenant> all = reports.collect(tenant);
     return new RemoteReport(
         LinkStatus.read(storage, clock.millis()),
+        all.reports().stream().mapToLong(report -> report.logEnd().advancedAt()).max().orElse(0),
         all.problems(),
         all.reports().stream()
             .filter(report -> reports.matches(report.key(), tenant))

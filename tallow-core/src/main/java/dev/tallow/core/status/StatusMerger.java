@@ -67,6 +67,7 @@ public final class StatusMerger {
               queue,
               catalog,
               remote != null,
+              remote != null && now - remote.lastReceivedAt() <= maxLagMillis,
               link,
               now,
               maxLagMillis,

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param source null if the source is unreachable or does not know the tenant; likewise {@code
  *     remote}
+ * @param remoteReceiving whether any tenant's log has advanced within {@code maxLagMillis}
  * @param maxLagMillis the greatest lag of a working pipeline, and the time without progress after
  *     which a consumer is stalled
  */
@@ -28,6 +29,7 @@ record TenantView(
     @Nullable SourceTenant source,
     @Nullable RemoteTenant remote,
     boolean remoteReachable,
+    boolean remoteReceiving,
     LinkStatus link,
     long now,
     long maxLagMillis,
@@ -167,12 +169,22 @@ record TenantView(
         : Diagnosis.HEALTHY;
   }
 
+  /** The smallest backlog is shipped first, so it alone has no reason to wait. */
   private Diagnosis diagnoseStall() {
+    LinkStatus.Backlog backlog = link.backlogs().get(name);
+    if (backlog != null
+        && remoteReceiving
+        && link.backlogs().values().stream().anyMatch(other -> other.bytes() < backlog.bytes())) {
+      return new Diagnosis(
+          State.CATCHING_UP,
+          Units.formatSize(backlog.bytes()) + " of log is queued behind smaller backlogs",
+          "tallow wait " + name + " --time now");
+    }
     if (source != null && source.retainedBytes() > 0) {
       return new Diagnosis(
           State.STALLED,
-          Units.formatSize(source.retainedBytes()) + " of log is waiting for the link",
-          "smaller backlogs go first; if no tenant is catching up, read the agents' logs");
+          Units.formatSize(source.retainedBytes()) + " of log is not being shipped",
+          "read the logs of the agents and the servers");
     }
     if (source != null && source.blockingServer() != null) {
       return new Diagnosis(

@@ -59,6 +59,39 @@ class StatusMergerTest {
   }
 
   @Test
+  void tenantBehindASmallerBacklogIsCatchingUpOnlyWhileLogArrives() {
+    LinkStatus link =
+        new LinkStatus(
+            true,
+            0,
+            0,
+            Map.of(),
+            Map.of(
+                "small",
+                new LinkStatus.Backlog(1, null),
+                "large",
+                new LinkStatus.Backlog(2, null)));
+    List<RemoteTenant> catalogs =
+        List.of(newCatalog("small", OLD, OLD, null), newCatalog("large", OLD, OLD, null));
+    Status receiving =
+        StatusMerger.mergeReports(
+            null,
+            new RemoteReport(link, RECENT, List.of(), catalogs),
+            null,
+            List.of(),
+            SETTINGS,
+            NOW);
+    Status silent =
+        StatusMerger.mergeReports(
+            null, new RemoteReport(link, OLD, List.of(), catalogs), null, List.of(), SETTINGS, NOW);
+
+    assertThat(receiving.tenants())
+        .extracting(Status.Tenant::name, Status.Tenant::state)
+        .containsExactly(tuple("small", State.STALLED), tuple("large", State.CATCHING_UP));
+    assertThat(silent.tenants()).extracting(Status.Tenant::state).containsOnly(State.STALLED);
+  }
+
+  @Test
   void stalledStandbyIsNotHealthy() {
     RemoteTenant.Standby standby =
         new RemoteTenant.Standby(StandbyState.Phase.FOLLOWING, new Position(OLD, OLD), 7, null);
@@ -125,7 +158,8 @@ class StatusMergerTest {
   }
 
   private static Status merge(SourceReport source, RemoteTenant... catalogs) {
-    RemoteReport remote = new RemoteReport(newLink(source != null), List.of(), List.of(catalogs));
+    RemoteReport remote =
+        new RemoteReport(newLink(source != null), RECENT, List.of(), List.of(catalogs));
     return StatusMerger.mergeReports(source, remote, null, List.of(), SETTINGS, NOW);
   }
 
