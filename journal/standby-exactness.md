@@ -38,3 +38,16 @@ repository.
 The second run failed on two seeds. A repair had removed a tombstone and lost its response; the
 replay then saw nothing that masked the row and wrote a put that the source had masked. A step now
 commits that it is repairing, and its replay reads the affected rows from the repository.
+
+## Mutations against HFiles
+
+One step of 50,000 rows with 10 small cells each (about 17 MB raw), alternating, on two remote
+RegionServers of a heavily loaded 32-core host. The first pair includes warm-up.
+
+| path | seconds |
+| --- | --- |
+| Mutations with `hsync` | 7.5, 2.8, 2.2 |
+| HFiles | 2.6, 0.9, 1.1 |
+
+HFiles win well below the 32 MB threshold. It stays there because each load also flushes the region
+and adds a store file, which this measurement does not charge.
