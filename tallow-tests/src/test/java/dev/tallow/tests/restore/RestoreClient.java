@@ -39,7 +39,7 @@ import org.apache.hadoop.hbase.util.Bytes;
 
 /** Submits restores through a dev cluster's repository; the cluster's servers run them. */
 final class RestoreClient implements Closeable {
-  static final Duration TIMEOUT = Duration.ofMinutes(3);
+  static final Duration TIMEOUT = Duration.ofSeconds(Long.getLong("restore.timeout-seconds", 180));
 
   private final HBaseSite site;
   private final RestoreContext context;
