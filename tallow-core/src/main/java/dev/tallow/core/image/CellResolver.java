@@ -96,10 +96,12 @@ public final class CellResolver implements CellCursor {
       }
       return false;
     }
-    if (reset != null && cell.type() == CellType.PUT && Cell.compareCommitOrder(cell, reset) < 0) {
+    if (resolver == null || CellTtl.isExpired(cell, rules.ttlTime())) {
       return false;
     }
-    return resolver != null && !CellTtl.isExpired(cell, rules.ttlTime()) && resolver.accept(cell);
+    return reset != null && cell.type() == CellType.PUT && Cell.compareCommitOrder(cell, reset) < 0
+        ? resolver.acceptBeforeReset(cell)
+        : resolver.accept(cell);
   }
 
   private void trackColumn(Cell cell) {

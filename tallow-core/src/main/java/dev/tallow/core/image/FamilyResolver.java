@@ -12,4 +12,12 @@ interface FamilyResolver {
 
   /** Whether {@code cell}, a put or a tombstone, is canonical. */
   boolean accept(Cell cell);
+
+  /**
+   * Whether a put that precedes a column reset is canonical. A reset lists only visible puts, so it
+   * says nothing about the deleted ones that a family keeps.
+   */
+  default boolean acceptBeforeReset(Cell put) {
+    return false;
+  }
 }

@@ -75,10 +75,18 @@ final class TimestampOrderResolver implements FamilyResolver {
     return cell.type() == CellType.PUT ? acceptPut(cell) : acceptTombstone(cell);
   }
 
+  @Override
+  public boolean acceptBeforeReset(Cell put) {
+    return isMasked(put) && accept(put);
+  }
+
+  private boolean isMasked(Cell put) {
+    return Math.max(getRangeLimit(put), getVersionLimit(put)) >= put.sequenceId();
+  }
+
   private boolean acceptPut(Cell put) {
     long timestamp = put.timestamp();
-    boolean masked = Math.max(getRangeLimit(put), getVersionLimit(put)) >= put.sequenceId();
-    if (!masked) {
+    if (!isMasked(put)) {
       storedVersions.countVersion(timestamp);
       return visibleVersions.countVersion(timestamp);
     }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class RowChange {
   private final byte[] row;
   private final List<Cell> unordered = new ArrayList<>();
+  private final List<Cell> unlisted = new ArrayList<>();
   private final List<Cell> ordered = new ArrayList<>();
   private final Set<byte[]> orderedFamilies = new TreeSet<>(Arrays::compareUnsigned);
   private final Map<Cell, Cell> resets = new TreeMap<>(TombstoneIndex.BY_COLUMN);
@@ -47,9 +48,13 @@ final class RowChange {
     for (Cell cell : cells) {
       if (isOrdered(cell)) {
         ordered.add(cell);
-      } else if (cell.type() != CellType.COLUMN_RESET && !isDiscarded(cell)) {
+      } else if (cell.type() != CellType.COLUMN_RESET) {
         if (previous == null || Cell.compareKeys(previous, cell) != 0) {
-          unordered.add(cell);
+          if (!isDiscarded(cell)) {
+            unordered.add(cell);
+          } else if (keepsDeletedCells(schema, cell)) {
+            unlisted.add(cell);
+          }
         }
         previous = cell;
       }
@@ -61,6 +66,28 @@ final class RowChange {
         .findFamily(cell.family())
         .map(TableSchema.Family::newVersionBehavior)
         .orElse(false);
+  }
+
+  private static boolean keepsDeletedCells(TableSchema schema, Cell cell) {
+    return schema
+        .findFamily(cell.family())
+        .map(family -> family.keepDeleted() != TableSchema.KeepDeleted.FALSE)
+        .orElse(false);
+  }
+
+  /**
+   * Returns the puts that a reset omits only because they are deleted, and that KEEP_DELETED_CELLS
+   * retains for time-range scans.
+   */
+  List<Cell> listKeptDeletedPuts(List<Cell> stored) {
+    if (unlisted.isEmpty()) {
+      return List.of();
+    }
+    TombstoneIndex older = new TombstoneIndex(stored);
+    return unlisted.stream()
+        .filter(
+            put -> !older.listMasking(put).isEmpty() || !getTombstones().listMasking(put).isEmpty())
+        .toList();
   }
 
   private boolean isDiscarded(Cell cell) {

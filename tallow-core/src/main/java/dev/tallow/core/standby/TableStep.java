@@ -127,6 +127,7 @@ final class TableStep {
       }
       batch.addAll(
           writer.deleteExtraPuts(stored, change.getUnorderedCells(), change::resetsColumn));
+      batch.addAll(change.listKeptDeletedPuts(stored));
       if (visibleCells != null) {
         List<Cell> expected = resolveOrderedCells(change, visibleCells);
         firstWrites.addAll(writer.deleteExtraPuts(stored, expected, change::isOrdered));

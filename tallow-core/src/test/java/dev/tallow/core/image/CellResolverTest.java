@@ -65,6 +65,13 @@ class CellResolverTest {
   }
 
   @Test
+  void columnResetLeavesDeletedPutsThatTheFamilyKeeps() throws IOException {
+    add(PUT, 3).add(DELETE_COLUMN, 10).add(COLUMN_RESET, Long.MAX_VALUE);
+    assertThat(resolve(createSchema(new TableSchema.Family(NAME, 2, 0, FOREVER, KeepDeleted.TRUE, false))))
+        .containsExactly("DELETE_COLUMN@10#2", "PUT@3#1");
+  }
+
+  @Test
   void minVersionsOutliveTheTtl() throws IOException {
     add(PUT, 1000).add(PUT, 2000).add(PUT, 9000);
     for (int minVersions : List.of(0, 2)) {

@@ -14,6 +14,7 @@ import org.apache.hadoop.hbase.PrivateCellUtil;
 import org.apache.hadoop.hbase.Tag;
 import org.apache.hadoop.hbase.TagType;
 import org.apache.hadoop.hbase.TagUtil;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.regionserver.HRegion;
@@ -92,15 +93,17 @@ public record ColumnReset(byte[] row, byte[] family, byte[] qualifier, List<Cell
     byte[] row = CellUtil.cloneRow(column);
     byte[] family = CellUtil.cloneFamily(column);
     byte[] qualifier = CellUtil.cloneQualifier(column);
-    int maxVersions = region.getTableDescriptor().getColumnFamily(family).getMaxVersions();
+    ColumnFamilyDescriptor descriptor = region.getTableDescriptor().getColumnFamily(family);
+    int maxVersions = descriptor.getMaxVersions();
+    int minVersions = descriptor.getMinVersions();
     List<Cell> survivors = new ArrayList<>();
-    // A read returns at most maxVersions cells, counted within its time range.
+    // A read returns at most maxVersions cells, or minVersions expired ones, in its time range.
     long endTimestamp = Long.MAX_VALUE;
     while (survivors.size() < (long) maxVersions + deleteCount) {
       Get get = new Get(row).addColumn(family, qualifier).readAllVersions();
       List<Cell> versions = region.get(get.setTimeRange(0, endTimestamp), false);
       survivors.addAll(versions);
-      if (versions.size() < maxVersions) {
+      if (versions.size() < (minVersions > 0 ? minVersions : maxVersions)) {
         break;
       }
       endTimestamp = versions.get(versions.size() - 1).getTimestamp();

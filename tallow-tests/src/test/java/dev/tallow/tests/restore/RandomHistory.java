@@ -13,6 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.HashSet;
 import java.util.stream.Stream;
 import org.apache.hadoop.hbase.KeepDeletedCells;
 import org.apache.hadoop.hbase.TableName;
@@ -47,6 +49,8 @@ final class RandomHistory {
   /** What was done to each row and family, for failure messages. */
   private final Map<String, List<String>> traces = new HashMap<>();
 
+  private final Map<String, Set<Long>> writtenTimestamps = new HashMap<>();
+  private final Map<String, Set<Long>> deletedTimestamps = new HashMap<>();
   private int valueCount;
 
   RandomHistory(Connection connection, TableName name, long seed) {
@@ -110,6 +114,11 @@ final class RandomHistory {
     List<Cell> cells = new ArrayList<>();
     for (int row = 0; row < ROW_COUNT; row += 1 + random.nextInt(3)) {
       long timestamp = baseTimestamp + random.nextInt(TIMESTAMP_COUNT);
+      String store = formatRow(row) + family;
+      if (deletedTimestamps.getOrDefault(store, Set.of()).contains(timestamp)) {
+        continue;
+      }
+      writtenTimestamps.computeIfAbsent(store, key -> new HashSet<>()).add(timestamp);
       String value = "load" + valueCount++;
       cells.add(
           ChainBuilder.createPut(formatRow(row), family, "a", timestamp, Bytes.toBytes(value)));
@@ -144,21 +153,48 @@ final class RandomHistory {
     int offset = random.nextInt(TIMESTAMP_COUNT);
     boolean expired = descriptor.getTimeToLive() == TTL_SECONDS && offset < TIMESTAMP_COUNT / 2;
     long timestamp = baseTimestamp + offset - (expired ? 2000L * TTL_SECONDS : 0);
+    // HBase's version counting is inconsistent when a range tombstone lies below a version tombstone.
+    long rangeEnd = descriptor.isNewVersionBehavior() ? baseTimestamp + TIMESTAMP_COUNT : timestamp;
     Mutation mutation =
         switch (random.nextInt(20)) {
-          case 0 -> new Delete(row).addFamily(family, timestamp);
+          case 0 -> new Delete(row).addFamily(family, rangeEnd);
           case 1 -> new Delete(row).addFamilyVersion(family, timestamp);
-          case 2 -> new Delete(row).addColumns(family, qualifier, timestamp);
+          case 2 -> new Delete(row).addColumns(family, qualifier, rangeEnd);
           case 3, 4 -> new Delete(row).addColumn(family, qualifier, timestamp);
           case 5 -> new Delete(row).addColumn(family, qualifier);
           default ->
               new Put(row)
                   .addColumn(family, qualifier, timestamp, Bytes.toBytes("v" + valueCount++));
         };
+    if (!descriptor.isNewVersionBehavior()
+        && !trackVersions(rowText + descriptor.getNameAsString(), mutation, family)) {
+      mutation = new Delete(row).addColumn(family, qualifier, timestamp);
+    }
     var cell = mutation.getFamilyCellMap().get(family).get(0);
     trace(
         rowText, descriptor.getNameAsString(), cell.getType() + " " + column, cell.getTimestamp());
     return mutation;
+  }
+
+  /**
+   * Returns false for a put that a version tombstone may mask. A flush that does not see the
+   * tombstone counts that put and drops a visible one, so the source's answer changes without a write.
+   */
+  private boolean trackVersions(String store, Mutation mutation, byte[] family) {
+    var cell = mutation.getFamilyCellMap().get(family).get(0);
+    Set<Long> written = writtenTimestamps.computeIfAbsent(store, key -> new HashSet<>());
+    Set<Long> deleted = deletedTimestamps.computeIfAbsent(store, key -> new HashSet<>());
+    long timestamp = cell.getTimestamp();
+    switch (cell.getType()) {
+      case Put -> {
+        written.add(timestamp);
+        return !deleted.contains(timestamp);
+      }
+      case Delete, DeleteFamilyVersion ->
+          deleted.addAll(timestamp == Long.MAX_VALUE ? written : Set.of(timestamp));
+      default -> {}
+    }
+    return true;
   }
 
   private void trace(String row, String family, String operation, long timestamp) {

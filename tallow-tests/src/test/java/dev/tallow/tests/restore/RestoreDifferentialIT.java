@@ -7,7 +7,7 @@ import com.google.common.collect.Sets;
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.Catalog;
 import dev.tallow.core.catalog.Chains;
-import dev.tallow.core.catalog.StandbyState;
+import dev.tallow.core.standby.StandbyStatus;
 import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SiteSettings;
@@ -37,7 +37,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** H6: after a random history, restores and the standby show what scans of the source showed. */
 class RestoreDifferentialIT {
-  @RegisterExtension static final ClusterFixture FIXTURE = new ClusterFixture(new ClusterSpec());
+  @RegisterExtension static final ClusterFixture FIXTURE = new ClusterFixture(new ClusterSpec().withSetting("log.seal-interval", "1s").withSetting("capture.interval", "500ms").withSetting("full.snapshot-pause", "1s"));
 
   private static final String TENANT = "history";
   private static final TableName TABLE = TableName.valueOf(TENANT, "t");
@@ -129,10 +129,8 @@ class RestoreDifferentialIT {
     await()
         .atMost(RestoreClient.TIMEOUT)
         .until(
-            () -> catalog.refresh().standby(),
-            standby ->
-                standby.phase() == StandbyState.Phase.FOLLOWING
-                    && standby.watermark() >= cut.time());
+            () -> StandbyStatus.compute(catalog.refresh()).syncPoint(),
+ syncPoint -> syncPoint != null && syncPoint >= cut.time());
     compare("standby", cut, scanTable(Site.REMOTE, TABLE));
   }
 
