@@ -40,3 +40,16 @@ staging table takes five, but needs write access to HBase's root directory and i
 The staging table uses only the client API; a restore of a few rows takes about 3 s. A resumed job
 recognizes its own clone by the region ids, which a clone keeps, so the restored descriptor carries
 no marker and a failed job never drops another party's table.
+
+## What the comparison with a real cluster found
+
+120 rows in seven families, 23 random mutations each over ten timestamps, compared at six cuts.
+
+| difference | cause | outcome |
+| --- | --- | --- |
+| up to 77 deleted versions missing from time-range scans under KEEP_DELETED_CELLS | a column reset lists what a read returns, and dropped the rest | a reset now spares masked puts, in the resolver and on the standby. Logging masked puts in the reset was rejected: their new sequence id would outlive a purge of their tombstone |
+| an expired version missing under MIN_VERSIONS | the plugin stopped paging at a short page, but a page holds only MIN_VERSIONS expired cells | fixed in the plugin |
+| bulk-loaded cells under a purged tombstone came back | their marker's id exceeds their file's, which was the purge limit | the plugin raises the limit |
+| an older value of the same key at the source | a flush counted a put that a version tombstone in a store file masks, and dropped the visible one | the source's answer changes without a write, so both are valid; the generator avoids such puts |
+| one version more or less under NEW_VERSION_BEHAVIOR | HBase attaches a version tombstone to the range tombstones that it has seen so far, and misses one with a lower timestamp | not reproduced; documented, and the generator keeps that family's range tombstones at the top |
+| one version missing under NEW_VERSION_BEHAVIOR | after a version delete, an overwrite makes HBase forget that the overwritten put had pushed out an older one, which returns unless a major compaction came between | not reproduced; documented, and the generator avoids such overwrites |

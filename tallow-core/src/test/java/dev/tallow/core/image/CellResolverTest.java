@@ -67,7 +67,9 @@ class CellResolverTest {
   @Test
   void columnResetLeavesDeletedPutsThatTheFamilyKeeps() throws IOException {
     add(PUT, 3).add(DELETE_COLUMN, 10).add(COLUMN_RESET, Long.MAX_VALUE);
-    assertThat(resolve(createSchema(new TableSchema.Family(NAME, 2, 0, FOREVER, KeepDeleted.TRUE, false))))
+    assertThat(
+            resolve(
+                createSchema(new TableSchema.Family(NAME, 2, 0, FOREVER, KeepDeleted.TRUE, false))))
         .containsExactly("DELETE_COLUMN@10#2", "PUT@3#1");
   }
 

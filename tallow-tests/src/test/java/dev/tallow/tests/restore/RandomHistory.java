@@ -10,11 +10,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.HashSet;
 import java.util.stream.Stream;
 import org.apache.hadoop.hbase.KeepDeletedCells;
 import org.apache.hadoop.hbase.TableName;
@@ -153,7 +153,8 @@ final class RandomHistory {
     int offset = random.nextInt(TIMESTAMP_COUNT);
     boolean expired = descriptor.getTimeToLive() == TTL_SECONDS && offset < TIMESTAMP_COUNT / 2;
     long timestamp = baseTimestamp + offset - (expired ? 2000L * TTL_SECONDS : 0);
-    // HBase's version counting is inconsistent when a range tombstone lies below a version tombstone.
+    // HBase's version counting is inconsistent when a range tombstone lies below a version
+    // tombstone.
     long rangeEnd = descriptor.isNewVersionBehavior() ? baseTimestamp + TIMESTAMP_COUNT : timestamp;
     Mutation mutation =
         switch (random.nextInt(20)) {
@@ -166,8 +167,7 @@ final class RandomHistory {
               new Put(row)
                   .addColumn(family, qualifier, timestamp, Bytes.toBytes("v" + valueCount++));
         };
-    if (!descriptor.isNewVersionBehavior()
-        && !trackVersions(rowText + descriptor.getNameAsString(), mutation, family)) {
+    if (!trackVersions(rowText + descriptor.getNameAsString(), mutation, descriptor)) {
       mutation = new Delete(row).addColumn(family, qualifier, timestamp);
     }
     var cell = mutation.getFamilyCellMap().get(family).get(0);
@@ -178,10 +178,12 @@ final class RandomHistory {
 
   /**
    * Returns false for a put that a version tombstone may mask. A flush that does not see the
-   * tombstone counts that put and drops a visible one, so the source's answer changes without a write.
+   * tombstone counts that put and drops a visible one, so the source's answer changes without a
+   * write. Under NEW_VERSION_BEHAVIOR, an overwrite after a version delete brings back a discarded
+   * version unless a major compaction came between.
    */
-  private boolean trackVersions(String store, Mutation mutation, byte[] family) {
-    var cell = mutation.getFamilyCellMap().get(family).get(0);
+  private boolean trackVersions(String store, Mutation mutation, ColumnFamilyDescriptor family) {
+    var cell = mutation.getFamilyCellMap().get(family.getName()).get(0);
     Set<Long> written = writtenTimestamps.computeIfAbsent(store, key -> new HashSet<>());
     Set<Long> deleted = deletedTimestamps.computeIfAbsent(store, key -> new HashSet<>());
     long timestamp = cell.getTimestamp();
@@ -191,7 +193,10 @@ final class RandomHistory {
         return !deleted.contains(timestamp);
       }
       case Delete, DeleteFamilyVersion ->
-          deleted.addAll(timestamp == Long.MAX_VALUE ? written : Set.of(timestamp));
+          deleted.addAll(
+              timestamp == Long.MAX_VALUE || family.isNewVersionBehavior()
+                  ? written
+                  : Set.of(timestamp));
       default -> {}
     }
     return true;

@@ -7,10 +7,10 @@ import com.google.common.collect.Sets;
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.Catalog;
 import dev.tallow.core.catalog.Chains;
-import dev.tallow.core.standby.StandbyStatus;
 import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SiteSettings;
+import dev.tallow.core.standby.StandbyStatus;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Site;
@@ -37,7 +37,13 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** H6: after a random history, restores and the standby show what scans of the source showed. */
 class RestoreDifferentialIT {
-  @RegisterExtension static final ClusterFixture FIXTURE = new ClusterFixture(new ClusterSpec().withSetting("log.seal-interval", "1s").withSetting("capture.interval", "500ms").withSetting("full.snapshot-pause", "1s"));
+  @RegisterExtension
+  static final ClusterFixture FIXTURE =
+      new ClusterFixture(
+          new ClusterSpec()
+              .withSetting("log.seal-interval", "1s")
+              .withSetting("capture.interval", "500ms")
+              .withSetting("full.snapshot-pause", "1s"));
 
   private static final String TENANT = "history";
   private static final TableName TABLE = TableName.valueOf(TENANT, "t");
@@ -130,7 +136,7 @@ class RestoreDifferentialIT {
         .atMost(RestoreClient.TIMEOUT)
         .until(
             () -> StandbyStatus.compute(catalog.refresh()).syncPoint(),
- syncPoint -> syncPoint != null && syncPoint >= cut.time());
+            syncPoint -> syncPoint >= cut.time());
     compare("standby", cut, scanTable(Site.REMOTE, TABLE));
   }
 
