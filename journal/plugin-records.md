@@ -11,6 +11,11 @@ are timestamps, so a listing cannot show that one is missing.
   list, the hold and the evidence of loss at once. A loss record that cannot be written on a full
   spool therefore costs only the cause in the report.
 
+A server without the plugin records nothing, so its WALs are claimed from the archive. The first
+version listed the archive only after a 15 s pause between listings, assuming that no server lives
+shorter; a cluster test's server did, and its writes left no gap. The archive is now listed whenever
+the modification time of `WALs/` changes.
+
 ## Which epoch an entry belongs to
 
 - The epoch as a WAL key attribute is self-describing, but adds about 25 bytes and a map to every
@@ -38,6 +43,9 @@ Exclusive row locks in `preDelete` would be taken outside HBase's order and coul
 read-write lock per region between `preBatchMutate` and `postBatchMutateIndispensably`, exclusive
 only for batches with version deletes. A raw scan would also return masked puts, which a later purge
 would expose in replay under their new sequence id, so survivors are read by paging time ranges.
+
+A closing region refuses that read. Treating the refusal as a hook failure would turn a region move
+under version deletes into a re-baseline, so it is passed to the client, which retries.
 
 ## Bulk loads
 

@@ -30,7 +30,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import org.apache.hadoop.hbase.NamespaceNotFoundException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,16 +46,13 @@ public final class HBaseWalSource implements WalSource, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(HBaseWalSource.class);
   private static final Duration RECORD_RETENTION = Duration.ofDays(30);
 
-  /** A server can start, take writes and be recovered between listings further apart than this. */
-  private static final Duration MAX_LISTING_INTERVAL = Duration.ofSeconds(15);
-
   private final HBaseSite site;
   private final SourceCluster cluster;
   private final SampleClient client;
   private final JournalReader journal;
   private final LoadingCache<WalFileName, StreamReader> readers;
   private final Map<String, Map<String, String>> releasedFiles = new ConcurrentHashMap<>();
-  private Instant lastListing = Instant.EPOCH;
+  private long lastMembershipChange = -1;
 
   public HBaseWalSource(HBaseSite site, URI spool) throws IOException {
     this.site = site;
@@ -78,11 +74,13 @@ public final class HBaseWalSource implements WalSource, Closeable {
 
   @Override
   public synchronized Set<String> listServers() throws IOException {
-    Instant start = Instant.now();
     Set<String> servers = cluster.wals().listServers();
-    if (start.isAfter(lastListing.plus(MAX_LISTING_INTERVAL))) {
+    // A server without the plugin may have come and gone since the previous call.
+    long membershipChange = cluster.wals().getMembershipChangeTime();
+    if (membershipChange != lastMembershipChange) {
       cluster.control().markAttached();
-      claimArchivedWals(server -> !servers.contains(server));
+      claimArchivedWals();
+      lastMembershipChange = membershipChange;
     }
     Set<String> recorded = cluster.control().listServers();
     for (String server : List.copyOf(servers)) {
@@ -92,7 +90,6 @@ public final class HBaseWalSource implements WalSource, Closeable {
     }
     servers.addAll(recorded);
     servers.add(JOURNAL_SERVER);
-    lastListing = start;
     return servers;
   }
 
@@ -164,7 +161,11 @@ public final class HBaseWalSource implements WalSource, Closeable {
 
   @Override
   public void retire(String server) throws IOException {
-    cluster.control().getServer(server).retire();
+    ServerRecords records = cluster.control().getServer(server);
+    for (LoadIntent intent : records.listLoadIntents()) {
+      cluster.control().releaseLoadedFile(intent.fileName());
+    }
+    records.retire();
     cluster.flags().clearBacklogged(server);
     releasedFiles.remove(server);
     readers.asMap().keySet().removeIf(stream -> stream.server().equals(server));
@@ -187,7 +188,7 @@ public final class HBaseWalSource implements WalSource, Closeable {
       losses.add(SourceCluster.createLoss(server + "/backlog", listTenants(), message));
     }
     if (!records.isCovered()) {
-      claimArchivedWals(server::equals);
+      claimArchivedWals();
     }
     for (LoadIntent intent : records.listLoadIntents()) {
       BulkLoadReference load =
@@ -212,14 +213,13 @@ public final class HBaseWalSource implements WalSource, Closeable {
   }
 
   /** Records the archived WALs of servers that did not record them. */
-  private void claimArchivedWals(Predicate<String> serverFilter) throws IOException {
+  private void claimArchivedWals() throws IOException {
     Map<String, Boolean> unrecorded = new HashMap<>();
     for (Map.Entry<WalFileName, Long> file : cluster.wals().listArchive().entrySet()) {
       String server = file.getKey().server();
       if (!unrecorded.containsKey(server)) {
         ServerRecords records = cluster.control().getServer(server);
-        unrecorded.put(
-            server, serverFilter.test(server) && !records.isCovered() && !records.isRetired());
+        unrecorded.put(server, !records.isCovered() && !records.isRetired());
       }
       if (unrecorded.getOrDefault(server, false)) {
         cluster.control().claimArchivedWal(file.getKey(), file.getValue());

@@ -53,6 +53,11 @@ final class WalDirectories {
     return servers;
   }
 
+  /** Returns when a server's directory was last created, renamed or deleted. */
+  long getMembershipChangeTime() throws IOException {
+    return fileSystem.getFileStatus(live).getModificationTime();
+  }
+
   /** Whether the master has not yet fenced the server by renaming its directory. */
   boolean isLive(String server) throws IOException {
     return fileSystem.exists(new Path(live, server));

@@ -86,7 +86,9 @@ public final class ControlDirectory {
     }
     boolean needed =
         stream.isEmpty()
-            ? modificationTime >= findAttachTime().orElse(Long.MAX_VALUE) && !server.isRetired()
+            ? modificationTime >= findAttachTime().orElse(Long.MAX_VALUE)
+                && !server.isCovered()
+                && !server.isRetired()
             : stream.first().number() < file.number();
     if (needed) {
       server.addWalFile(file);
@@ -127,10 +129,13 @@ public final class ControlDirectory {
     return losses;
   }
 
-  /** Deletes losses and retirement markers older than {@code time} that capture does not need. */
+  /**
+   * Deletes old losses and retirement markers, and the holds of bulk loads whose WAL was lost. A
+   * server's losses stay until it is retired.
+   */
   public void deleteRecordsBefore(long time) throws IOException {
     Set<String> servers = listServers();
-    for (String directory : List.of("losses", "retired", "tmp")) {
+    for (String directory : List.of("losses", "retired", "loads", "tmp")) {
       for (String name : records.listNames(directory)) {
         String path = directory + "/" + name;
         if (servers.stream().noneMatch(name::startsWith)

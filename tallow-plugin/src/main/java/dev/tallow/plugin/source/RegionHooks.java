@@ -7,12 +7,14 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.KeepDeletedCells;
+import org.apache.hadoop.hbase.NotServingRegionException;
 import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.Delete;
@@ -40,7 +42,7 @@ import org.apache.hadoop.hbase.wal.WALEdit;
 import org.apache.hadoop.hbase.wal.WALKey;
 import org.jspecify.annotations.Nullable;
 
-/** The hooks of one protected region. None throws; a failure is recorded as the tenant's loss. */
+/** The hooks of one protected region. A hook's failure is recorded as the tenant's loss. */
 final class RegionHooks implements RegionObserver {
   private static final long LOCK_TIMEOUT_SECONDS = 30;
 
@@ -99,11 +101,29 @@ final class RegionHooks implements RegionObserver {
         () -> acquireLock(hasVersionDelete(batch) ? batchLock.writeLock() : batchLock.readLock()));
   }
 
+  /**
+   * @throws NotServingRegionException if the region began to close and so refuses the read. The
+   *     batch is not applied and the client retries it, as with HBase's own read-modify-writes.
+   */
   @Override
   public void preWALAppend(
-      ObserverContext<RegionCoprocessorEnvironment> context, WALKey key, WALEdit edit) {
-    if (batchLock.isWriteLockedByCurrentThread()) {
-      runIfEnabled(() -> ColumnReset.addTo(key, edit, region));
+      ObserverContext<RegionCoprocessorEnvironment> context, WALKey key, WALEdit edit)
+      throws NotServingRegionException {
+    if (!batchLock.isWriteLockedByCurrentThread()) {
+      return;
+    }
+    AtomicReference<@Nullable NotServingRegionException> refusal = new AtomicReference<>();
+    runIfEnabled(
+        () -> {
+          try {
+            ColumnReset.addTo(key, edit, region);
+          } catch (NotServingRegionException e) {
+            refusal.set(e);
+          }
+        });
+    NotServingRegionException exception = refusal.get();
+    if (exception != null) {
+      throw exception;
     }
   }
 

@@ -59,6 +59,8 @@ public final class SampleService implements Service {
     } catch (Exception e) {
       CoprocessorRpcUtils.setControllerException(
           controller, new DoNotRetryIOException(e.toString(), e));
+      // The master builds the reply before it looks at the controller.
+      done.run(ENVELOPE);
     }
   }
 

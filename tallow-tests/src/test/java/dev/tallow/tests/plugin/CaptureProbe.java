@@ -63,7 +63,8 @@ final class CaptureProbe {
     for (String server : source.listServers()) {
       WalSource.Sample sample = source.sample(server);
       complete &= sample.heldTenants().isEmpty();
-      sample.losses().forEach(loss -> losses.put(loss.id(), loss));
+      // Like capture, take a repeated loss as it was first reported.
+      sample.losses().forEach(loss -> losses.putIfAbsent(loss.id(), loss));
       Map<String, WalPosition> streams = positions.computeIfAbsent(server, name -> new HashMap<>());
       for (Map.Entry<String, WalPosition> end : sample.ends().entrySet()) {
         WalSource.Read read;

@@ -23,6 +23,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.TableExistsException;
@@ -32,6 +38,7 @@ import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Durability;
 import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.junit.jupiter.api.AfterAll;
@@ -187,6 +194,69 @@ class WalSourceIT {
             "v3",
             "v2",
             "v1");
+  }
+
+  @Test
+  void logsMobValuesInFullWithTheirTags() throws IOException {
+    TableName table = rig.createTenant("mob", 2);
+    rig.admin.modifyColumnFamily(
+        table,
+        ColumnFamilyDescriptorBuilder.newBuilder(FAMILY)
+            .setMaxVersions(2)
+            .setMobEnabled(true)
+            .setMobThreshold(1)
+            .build());
+    try (Table client = rig.openTable(table)) {
+      client.put(createPut("row", 1, "large").setTTL(Long.MAX_VALUE / 2));
+      rig.admin.flush(table);
+      client.delete(new Delete(Bytes.toBytes("row")).addColumn(FAMILY, QUALIFIER, 2));
+    }
+    rig.probe.catchUp();
+    List<Cell> puts =
+        rig.probe.listCells("mob").stream().filter(cell -> cell.type() == CellType.PUT).toList();
+    assertThat(puts)
+        .extracting(cell -> Bytes.toString(cell.value()))
+        .containsExactly("large", "large");
+    assertThat(puts.get(1).tags()).isNotEmpty().isEqualTo(puts.get(0).tags());
+  }
+
+  @Test
+  void versionDeletesThatRaceWithRegionClosesLeaveNoGap() throws Exception {
+    TableName table = rig.createTenant("closing", 1);
+    AtomicBoolean running = new AtomicBoolean(true);
+    Callable<Integer> writer =
+        () -> {
+          int deleteCount = 0;
+          try (Table client = rig.openTable(table)) {
+            for (; running.get(); deleteCount++) {
+              client.delete(new Delete(Bytes.toBytes("row")).addColumn(FAMILY, QUALIFIER, 1));
+            }
+          }
+          return deleteCount;
+        };
+    ExecutorService executor = Executors.newCachedThreadPool();
+    List<Future<Integer>> writers =
+        Stream.generate(() -> executor.submit(writer)).limit(6).toList();
+    try {
+      for (int round = 0; round < 5; round++) {
+        rig.admin.modifyTable(
+            TableDescriptorBuilder.newBuilder(rig.admin.getDescriptor(table))
+                .setValue("round", "" + round)
+                .build());
+      }
+    } finally {
+      running.set(false);
+      executor.shutdown();
+    }
+    int deleteCount = 0;
+    for (Future<Integer> result : writers) {
+      deleteCount += result.get();
+    }
+    rig.probe.catchUp();
+    assertThat(rig.probe.listGaps("closing")).isEmpty();
+    assertThat(rig.probe.listCells("closing"))
+        .filteredOn(cell -> cell.type() == CellType.COLUMN_RESET)
+        .hasSize(deleteCount);
   }
 
   @Test
