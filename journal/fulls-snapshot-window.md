@@ -29,3 +29,10 @@ more frequent than a snapshot window would never get a full.
 - The first snapshot pause ended for each agent one pause after its own last snapshot, so the agents'
   windows did not coincide. It now ends with the cycle.
 - A snapshot TTL of -1 does not override the cluster's default, so snapshots get one year.
+
+## Reading the files
+
+One thread read a split table (51 MB of values, 16 ranges, 1,000 MOB cells) from HDFS on a busy
+32-core machine, alternating the two scanners. After a warm-up pair, positional reads took 2.19, 1.45
+and 1.69 s, and streaming reads 1.34, 1.33 and 1.33 s. Ranges use streaming reads; MOB values, which
+are looked up one by one, keep positional reads.

@@ -62,7 +62,7 @@ final class RegionCursor implements CellCursor {
 
   private void addFile(HStoreFile file, KeyRange keys) throws IOException {
     resources.register(() -> file.closeStoreFile(false));
-    StoreFileScanner scanner = file.getPreadScanner(false, Long.MAX_VALUE, 0, false);
+    StoreFileScanner scanner = file.getStreamScanner(false, false, false, Long.MAX_VALUE, 0, false);
     resources.register(scanner);
     FileScan scan = new FileScan(scanner, keys, file.getMaxSequenceId());
     if (scanner.seek(KeyValueUtil.createFirstOnRow(keys.start())) && scan.advance()) {
