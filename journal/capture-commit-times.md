@@ -38,7 +38,7 @@ it as repeated breaches (14 of 40 seeds failed with tight caps). Options:
 | --- | --- |
 | Trust write times within a skew bound | A wrong clock reorders a row. Rejected. |
 | Close markers | Absent after a crash, and they do not prove that no epoch lies between. |
-| Scan the backlog without storing it, recording which epochs are unread | Chosen. It reads the backlog twice, and only while a shard is a quarter full and holds an opening. |
+| Scan the backlog without storing it, recording which epochs are unread | Chosen. It reads the backlog twice, and only while a shard is a quarter full and holds an opening. Without it, the scripted 150 s outage breaches on 5 of 5 seeds; with it, on none. |
 
 ## Other faults that the simulation found
 
@@ -52,3 +52,18 @@ it as repeated breaches (14 of 40 seeds failed with tight caps). Options:
   registered and sealed through its drop.
 - A namespace that was created again could get its predecessor's id, or a smaller one from an agent
   with a slower clock, and its log never shipped.
+
+## CPU
+
+One agent on the dev cluster, 20 Zipf tenants, the mixed shapes, on a host with three times more
+runnable threads than cores. Whole-process CPU time, from WAL read to the link:
+
+| Settings | Cells | Cores | Per core |
+| --- | --- | --- | --- |
+| 500 ms passes, 2 s segments, 1 GB heap, JIT still warming | 40 MB/s | 3.2 | 13 MB/s |
+| defaults, 2 GB heap, after 65 s | 30 MB/s | 1.06 | 28 MB/s |
+
+In the second run, sealing with its encoding took 0.31 cores, garbage collection 0.15, WAL reading
+0.10, JIT compilation 0.09 and the shard passes 0.06. The target of 40 MB/s per core is not shown.
+Not yet tried: sorting offsets into the slice bytes instead of `Cell` objects, which should remove
+most of the garbage.

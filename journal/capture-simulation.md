@@ -29,7 +29,11 @@ P5 is not promised. The cap is now raised when the faults end, and P5 is checked
 | release before commit | 28 | P3 |
 | no fence | 2 | P3 |
 
+Those figures are from the first version, in which a model took the fulls and P4 was checked on the
+log alone. With the production fulls and standby applier, of the first 200 seeds: order by start time
+177, no fence 16, no fence at the standby 5.
+
 ## Cost
 
-On a machine shared with other work, 1,500 seeds took 44 s on 8 threads, and the week of 400 tenants
+In that first version, on a machine shared with other work, 1,500 seeds took 44 s on 8 threads, and the week of 400 tenants
 130 s on one. The profile is flat; commit logs are about half of it.

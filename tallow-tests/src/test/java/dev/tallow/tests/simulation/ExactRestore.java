@@ -8,7 +8,6 @@ import dev.tallow.core.catalog.Window;
 import dev.tallow.core.image.TenantImage;
 import dev.tallow.core.image.TenantImages;
 import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.TenantId;
 import java.io.IOException;
@@ -18,7 +17,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /**
  * P1: each completed backup, and any time in a window, restores a prefix of each row's history that
@@ -58,48 +56,17 @@ final class ExactRestore extends Invariant {
     RestorePlan plan =
         scheduler.scenario.bug().wrapPlan(Chains.planRestore(tenant, state, cut), state);
     List<Cell> cells = new ArrayList<>();
-    NamespaceHistory history;
     try (TenantImage image =
         TenantImages.open(simulation.repositoryStorage, simulation.repository.open(tenant), plan)) {
-      history = simulation.cluster.histories.get(NamespaceHistory.parseSerial(image.getSettings()));
+
       for (TenantImage.TableImage table : image.getTables()) {
-        try (CellCursor cursor = table.read(KeyRange.ALL, 0)) {
-          for (Cell cell = cursor.next(); cell != null; cell = cursor.next()) {
-            cells.add(cell.withPosition(0, 0));
-          }
-        }
+        readCells(table.read(KeyRange.ALL, 0)).forEach(cell -> cells.add(cell.withPosition(0, 0)));
       }
-    }
-    for (int row = 0; row < NamespaceHistory.ROW_COUNT; row++) {
-      checkRow(tenant, cut, history, row, cells);
+      requireCut(tenant, cut, image.getSettings(), cells);
     }
     List<Cell> lastWrites =
         cells.stream().filter(cell -> !NamespaceHistory.isOwnColumn(cell)).toList();
     List<Cell> earlier = contentByCut.putIfAbsent(tenant + "/" + cut, lastWrites);
     require(earlier == null || earlier.equals(lastWrites), "cut %d of %s changed", cut, tenant);
-  }
-
-  private void checkRow(
-      TenantId tenant, long cut, NamespaceHistory history, int row, List<Cell> tableCells) {
-    List<Cell> actual = tableCells.stream().filter(cell -> cell.row()[0] == row).toList();
-    List<NamespaceHistory.Change> changes = history.listChanges(row);
-    long uncertainty = scheduler.scenario.getUncertaintyMillis();
-    int least =
-        (int) changes.stream().filter(change -> change.durableTime() < cut - uncertainty).count();
-    int most =
-        (int) changes.stream().filter(change -> change.startTime() <= cut + uncertainty).count();
-    if (IntStream.rangeClosed(least, most)
-        .noneMatch(count -> history.computeRow(row, count).equals(actual))) {
-      require(
-          false,
-          "row %d of %s at cut %d has the writes %s (last first), but its history is %s, of which %d to %d belong to the cut",
-          row,
-          tenant,
-          cut,
-          actual.stream().map(NamespaceHistory::parseWriteId).toList(),
-          changes.stream().map(NamespaceHistory.Change::id).toList(),
-          least,
-          most);
-    }
   }
 }

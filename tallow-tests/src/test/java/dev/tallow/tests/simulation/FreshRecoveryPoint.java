@@ -9,6 +9,7 @@ import dev.tallow.core.config.PolicySettings;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.spool.CappedSpool;
 import dev.tallow.core.spool.SpoolState;
+import dev.tallow.core.standby.StandbyStatus;
 import dev.tallow.core.store.Storage;
 import dev.tallow.storage.Storages;
 import java.io.IOException;
@@ -52,6 +53,18 @@ final class FreshRecoveryPoint extends Invariant {
             describeSource(name),
             state.events());
       }
+      // The standby's lag counts from the first cut that it can be baselined at.
+      long syncPoint =
+          Math.max(
+              StandbyStatus.compute(state).syncPoint(),
+              Chains.findNewestWindow(state).orElseThrow().from());
+      double applyMillis = simulation.getMaintenanceTicks() * scenario.tickMillis();
+      require(
+          state.logEnd() - syncPoint <= target + applyMillis,
+          "the standby of %s is at %s, and its log ends at %d",
+          tenant,
+          state.standby(),
+          state.logEnd());
       scheduler.count("fresh recovery point");
     }
   }

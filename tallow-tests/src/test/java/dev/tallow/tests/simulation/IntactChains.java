@@ -85,7 +85,7 @@ final class IntactChains extends Invariant {
     if (overlapCount > 0) {
       scheduler.count("incremental within a full");
     }
-    if (overlapCount >= 80
+    if (overlapCount >= 48
         && full.completed() - full.started() >= Duration.ofHours(28).toMillis()) {
       scheduler.count("28 h full");
     }

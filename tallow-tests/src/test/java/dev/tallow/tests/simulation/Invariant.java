@@ -1,8 +1,14 @@
 package dev.tallow.tests.simulation;
 
 import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.NamespaceSettings;
 import dev.tallow.core.model.TenantId;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** One promise, checked against the true history while the simulation runs. */
 abstract class Invariant {
@@ -19,6 +25,54 @@ abstract class Invariant {
   void check(TenantId tenant, CatalogState state) throws IOException {}
 
   void checkSite() throws IOException {}
+
+  static List<Cell> readCells(CellCursor cursor) throws IOException {
+    List<Cell> cells = new ArrayList<>();
+    try (cursor) {
+      for (Cell cell = cursor.next(); cell != null; cell = cursor.next()) {
+        cells.add(cell);
+      }
+    }
+    return cells;
+  }
+
+  /** Requires that each row is a prefix of its history that {@code cut} allows. */
+  final void requireCut(TenantId tenant, long cut, NamespaceSettings settings, List<Cell> cells) {
+    NamespaceHistory history =
+        simulation.cluster.histories.get(NamespaceHistory.parseSerial(settings));
+    for (int row = 0; row < NamespaceHistory.ROW_COUNT; row++) {
+      checkRow(tenant, cut, history, row, cells);
+    }
+  }
+
+  private void checkRow(
+      TenantId tenant, long cut, NamespaceHistory history, int row, List<Cell> tableCells) {
+    List<Cell> actual = tableCells.stream().filter(cell -> cell.row()[0] == row).toList();
+    List<NamespaceHistory.Change> changes = history.listChanges(row);
+    long uncertainty = scheduler.scenario.getUncertaintyMillis();
+    int least =
+        (int) changes.stream().filter(change -> change.durableTime() < cut - uncertainty).count();
+    int most =
+        (int) changes.stream().filter(change -> change.startTime() <= cut + uncertainty).count();
+    if (IntStream.rangeClosed(least, most)
+        .noneMatch(
+            count ->
+                history.computeRow(row, count).stream()
+                    .map(cell -> cell.withPosition(0, 0))
+                    .toList()
+                    .equals(actual))) {
+      require(
+          false,
+          "row %d of %s at cut %d has the writes %s (last first), but its history is %s, of which %d to %d belong to the cut",
+          row,
+          tenant,
+          cut,
+          actual.stream().map(NamespaceHistory::parseWriteId).toList(),
+          changes.stream().map(NamespaceHistory.Change::id).toList(),
+          least,
+          most);
+    }
+  }
 
   final void require(boolean condition, String format, Object... arguments) {
     if (!condition) {

@@ -97,7 +97,7 @@ final class NamespaceHistory {
     for (int i = changeCount - 1; i >= 0 && !changes.get(i).cells().isEmpty(); i--) {
       cells.addAll(changes.get(i).cells().subList(cells.isEmpty() ? 0 : 1, 2));
     }
-    cells.replaceAll(cell -> cell.withPosition(0, 0));
+
     cells.sort(Cell.ORDER);
     return cells;
   }

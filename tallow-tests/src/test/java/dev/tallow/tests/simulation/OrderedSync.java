@@ -2,7 +2,6 @@ package dev.tallow.tests.simulation;
 
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.model.Segment;
@@ -68,15 +67,11 @@ final class OrderedSync extends Invariant {
     RunFormat format = simulation.repositoryStorage.getRunFormat(tenant);
     String directory = simulation.repository.open(tenant).getDirectory();
     for (ObjectRef part : segment.parts()) {
-      try (CellCursor cursor =
-          format
-              .open(simulation.repositoryDisk, directory, part)
-              .read(NamespaceHistory.TABLE, KeyRange.ALL)) {
-        for (Cell cell = cursor.next(); cell != null; cell = cursor.next()) {
-          require(cell.commitTime() <= segment.to(), "%s lies after its segment", cell);
-          if (NamespaceHistory.isOwnColumn(cell) && cell.commitTime() > segment.from()) {
-            cells.add(cell);
-          }
+      RunFormat.Reader run = format.open(simulation.repositoryDisk, directory, part);
+      for (Cell cell : readCells(run.read(NamespaceHistory.TABLE, KeyRange.ALL))) {
+        require(cell.commitTime() <= segment.to(), "%s lies after its segment", cell);
+        if (NamespaceHistory.isOwnColumn(cell) && cell.commitTime() > segment.from()) {
+          cells.add(cell);
         }
       }
     }

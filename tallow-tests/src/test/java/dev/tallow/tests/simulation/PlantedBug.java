@@ -60,7 +60,19 @@ enum PlantedBug {
       store.delete(name);
       return store.create(name, content);
     }
+  },
+
+  /** The standby accepts the late writes of a superseded epoch. */
+  NO_STANDBY_FENCE {
+    @Override
+    boolean wrapFence(boolean holdsFence) {
+      return true;
+    }
   };
+
+  boolean wrapFence(boolean holdsFence) {
+    return holdsFence;
+  }
 
   RestorePlan wrapPlan(RestorePlan plan, CatalogState state) {
     return plan;

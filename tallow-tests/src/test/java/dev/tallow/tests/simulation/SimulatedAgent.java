@@ -5,6 +5,10 @@ import dev.tallow.core.capture.ShardCapture;
 import dev.tallow.core.capture.Shards;
 import dev.tallow.core.capture.WalSource;
 import dev.tallow.core.config.Settings;
+import dev.tallow.core.full.FullAgentContext;
+import dev.tallow.core.full.RangeSender;
+import dev.tallow.core.full.SnapshotCollector;
+import dev.tallow.core.full.WorkPoller;
 import dev.tallow.core.link.Priorities;
 import dev.tallow.core.link.Shipper;
 import dev.tallow.core.sequence.BatchCollector;
@@ -16,6 +20,7 @@ import dev.tallow.core.spool.SpoolCollector;
 import dev.tallow.core.store.Storage;
 import dev.tallow.core.work.TaskRunner;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.function.Supplier;
 
 /** The production capture, sequencer, spool and shipper in one process. */
@@ -59,7 +64,35 @@ final class SimulatedAgent {
           link.sendForOneTick();
         });
     link.setReplyListener(shipper::runOnce);
-    repeatForOwned(1, new SimulatedFulls(simulation, process, spool, sequencer)::runOnce);
+    startFulls(
+        simulation,
+        new FullAgentContext(
+            settings,
+            process,
+            process,
+            storage.runFormats(),
+            spool,
+            sequencer,
+            new SimulatedSnapshots(simulation.cluster, simulation.scheduler, process),
+            new SimulatedFullRemote(simulation, process)));
+  }
+
+  private void startFulls(Simulation simulation, FullAgentContext context) {
+    WorkPoller poller = new WorkPoller(context);
+    SnapshotCollector collector = new SnapshotCollector(context);
+    RangeSender sender = new RangeSender(context, poller, rawBytes -> {});
+    process.repeat(
+        1,
+        () -> {
+          poller.runOnce();
+          process.runForEach(poller.listUnmeasuredFulls(), collector.getTaker()::reportSize);
+          process.runForEach(poller.listSnapshotRequests(), collector.getTaker()::runOnce);
+          process.runForEach(
+              Collections.nCopies(
+                  2 * simulation.scheduler.scenario.tenantCount(), RangeSender.Lane.PRIORITY),
+              sender::runOnce);
+        });
+    process.repeat(simulation.getMaintenanceTicks(), collector::deleteUnneededSnapshots);
   }
 
   static void start(Simulation simulation, SimulatedProcess process) {

@@ -22,6 +22,7 @@ final class SimulatedCluster {
 
   final Map<String, SimulatedRegionServer> unretiredServers = new TreeMap<>();
   final Map<String, List<Cell>> bulkLoads = new HashMap<>();
+  final Map<String, SimulatedSnapshots.Content> snapshots = new TreeMap<>();
   final List<NamespaceHistory> histories = new ArrayList<>();
   private final Scheduler scheduler;
   private final SimulatedRegionServer master;

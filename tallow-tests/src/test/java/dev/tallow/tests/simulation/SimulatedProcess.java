@@ -105,6 +105,24 @@ final class SimulatedProcess implements Ownership, InstantSource {
     }
   }
 
+  /** Runs a request now. It fails if the process is paused, or crashes. */
+  void serve(Task request) throws IOException, InterruptedException {
+    if (busy || !alive) {
+      throw new IOException(name + " does not answer");
+    }
+    busy = true;
+    try {
+      request.run();
+    } catch (RuntimeException | Error e) {
+      if (alive) {
+        throw e;
+      }
+      throw new IOException(name + " crashed", e);
+    } finally {
+      busy = false;
+    }
+  }
+
   private void runStep(Task task) throws InterruptedException {
     busy = true;
     try {

@@ -5,10 +5,16 @@ import dev.tallow.core.catalog.Collector;
 import dev.tallow.core.catalog.LogCompactor;
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.config.Settings;
+import dev.tallow.core.full.FullServer;
 import dev.tallow.core.link.LogReceiver;
 import dev.tallow.core.model.TenantId;
+import dev.tallow.core.standby.StandbyApplier;
+import dev.tallow.core.standby.StandbyCluster;
+import dev.tallow.core.standby.StandbyContext;
 import dev.tallow.core.store.Storage;
 import dev.tallow.core.work.TaskRunner;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** The production catalog, scheduler, expiry, compaction and log receiver in one process. */
@@ -17,6 +23,8 @@ final class SimulatedServer {
   final Storage storage;
   final Repository repository;
   final LogReceiver receiver;
+  final FullServer fulls;
+  private final Map<TenantId, StandbyApplier> appliers = new HashMap<>();
 
   SimulatedServer(Simulation simulation, SimulatedProcess process) {
     this.process = process;
@@ -26,6 +34,28 @@ final class SimulatedServer {
     Supplier<Settings> settings = () -> simulation.settings;
     repeatForOwned(3, new ChainScheduler(repository, settings)::runOnce);
     double maintenanceTicks = simulation.getMaintenanceTicks();
+    this.fulls = new FullServer(storage, repository, process, settings, process);
+    process.repeat(
+        Math.max(1, maintenanceTicks / 15),
+        () -> process.runForEach(fulls.listActiveTenants(), fulls::runOnce));
+    StandbyCluster standby =
+        new SimulatedStandby(simulation.standbyCopies, simulation.scheduler, process);
+    repeatForOwned(
+        maintenanceTicks / 2,
+        tenant ->
+            appliers
+                .computeIfAbsent(
+                    tenant,
+                    id ->
+                        new StandbyApplier(
+                            new StandbyContext(
+                                repository.open(id),
+                                storage,
+                                standby,
+                                settings,
+                                process,
+                                Runnable::run)))
+                .runOnce());
     repeatForOwned(maintenanceTicks, new Collector(repository, settings, process)::runOnce);
     repeatForOwned(maintenanceTicks, new LogCompactor(repository, settings)::runOnce);
   }

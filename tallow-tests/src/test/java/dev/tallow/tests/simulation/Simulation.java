@@ -23,6 +23,7 @@ final class Simulation {
   final Scheduler scheduler;
   Settings settings;
   final SimulatedCluster cluster;
+  final Map<String, SimulatedStandby.Copy> standbyCopies = new HashMap<>();
   final MemoryObjectStore spoolDisk = new MemoryObjectStore();
   final MemoryObjectStore repositoryDisk = new MemoryObjectStore();
 
@@ -51,6 +52,7 @@ final class Simulation {
             new IntactChains(this),
             new BoundedRetention(this),
             new OrderedSync(this),
+            new ExactStandby(this),
             new FreshRecoveryPoint(this));
   }
 
@@ -89,9 +91,13 @@ final class Simulation {
         || now >= scheduler.getTimeOfTick(scenario.outageStartTick() + scenario.outageTicks());
   }
 
-  Optional<SimulatedServer> drawServer() {
+  List<SimulatedServer> listServers() {
     servers.removeIf(server -> !server.process.isAlive());
-    return servers.isEmpty() ? Optional.empty() : Optional.of(scheduler.drawElement(servers));
+    return List.copyOf(servers);
+  }
+
+  Optional<SimulatedServer> drawServer() {
+    return listServers().isEmpty() ? Optional.empty() : Optional.of(scheduler.drawElement(servers));
   }
 
   CatalogState peekCatalog(TenantId tenant) throws IOException {

@@ -71,6 +71,8 @@ class SimulationTest {
               "incremental within a full",
               "expired backup",
               "synced write",
+              "exact standby",
+              "late standby write",
               "fresh recovery point");
     }
   }
@@ -98,7 +100,8 @@ class SimulationTest {
     "ORDER_BY_START_TIME, P1",
     "ORDER_BY_WRITE_TIME, P4",
     "RELEASE_BEFORE_COMMIT, P3",
-    "NO_FENCE, P"
+    "NO_FENCE, P",
+    "NO_STANDBY_FENCE, P4"
   })
   void aPlantedBugViolatesAPromise(PlantedBug bug, String promise) {
     Stream<String> violations =

@@ -1,0 +1,29 @@
+package dev.tallow.tests.simulation;
+
+import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.catalog.StandbyState;
+import dev.tallow.core.model.TenantId;
+import java.util.List;
+
+/** P4: between steps, the standby holds exactly a cut at its watermark. */
+final class ExactStandby extends Invariant {
+  ExactStandby(Simulation simulation) {
+    super("P4", simulation);
+  }
+
+  @Override
+  void check(TenantId tenant, CatalogState state) {
+    StandbyState standby = state.standby();
+    SimulatedStandby.Copy copy = simulation.standbyCopies.get(tenant.name());
+    if (standby.phase() != StandbyState.Phase.FOLLOWING
+        || standby.hasPendingStep()
+        || state.dropped()) {
+      return;
+    }
+    require(copy != null, "the standby lacks %s at %s", tenant, standby);
+    if (copy.incarnation == tenant.incarnation()) {
+      requireCut(tenant, standby.watermark(), copy.settings, List.copyOf(copy.cells.values()));
+      scheduler.count("exact standby");
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package dev.tallow.tests.simulation;
+
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.NamespaceSettings;
+import dev.tallow.core.model.TableSchema;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.standby.StandbyCluster;
+import dev.tallow.core.standby.StandbyReplica;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** One server's access to the standby cluster, whose fence rejects the writes of older epochs. */
+record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, SimulatedProcess process)
+    implements StandbyCluster {
+
+  /** One namespace. As in HBase, the later of two puts with equal keys wins. */
+  static final class Copy {
+    final NavigableMap<Cell, Cell> cells = new TreeMap<>(Cell::compareKeys);
+    long incarnation;
+    long epoch;
+    boolean hasTable;
+    NamespaceSettings settings;
+  }
+
+  @Override
+  public Optional<Holder> inspect(String namespace) throws IOException {
+    process.injectFault();
+    return Optional.ofNullable(copies.get(namespace))
+        .map(
+            copy ->
+                new Holder(
+                    copy.incarnation,
+                    copy.epoch,
+                    false,
+                    copy.hasTable ? Set.of(NamespaceHistory.TABLE) : Set.of()));
+  }
+
+  @Override
+  public StandbyReplica claim(TenantId tenant, long epoch) throws IOException {
+    process.injectFault();
+    Copy copy = copies.computeIfAbsent(tenant.name(), name -> new Copy());
+    if (copy.incarnation > tenant.incarnation()
+        || (copy.incarnation == tenant.incarnation() && copy.epoch >= epoch)) {
+      throw new IOException("epoch " + epoch + " of " + tenant + " is superseded");
+    }
+    copy.incarnation = tenant.incarnation();
+    copy.epoch = epoch;
+    return new Replica(this, tenant, epoch, copy);
+  }
+
+  private record Replica(SimulatedStandby standby, TenantId tenant, long epoch, Copy copy)
+      implements StandbyReplica {
+
+    private boolean holdsFence() {
+      return standby.copies.get(tenant.name()) == copy
+          && copy.incarnation == tenant.incarnation()
+          && copy.epoch == epoch;
+    }
+
+    /** Applies a change now, or times out and lets it arrive later. */
+    private void apply(Runnable change) throws IOException {
+      standby.process.injectFault();
+      Scheduler scheduler = standby.scheduler;
+      if (scheduler.injectsFaults() && scheduler.drawBoolean(scheduler.scenario.faultRate() * 5)) {
+        scheduler.count("late standby write");
+        scheduler.schedule(
+            scheduler.drawMillis(8),
+            () -> {
+              if (scheduler.scenario.bug().wrapFence(holdsFence())) {
+                change.run();
+              }
+            });
+        throw new IOException("the write to the standby timed out");
+      }
+      if (!scheduler.scenario.bug().wrapFence(holdsFence())) {
+        throw new IOException("epoch " + epoch + " of " + tenant + " is fenced");
+      }
+      change.run();
+    }
+
+    private void resetTable(boolean exists) throws IOException {
+      apply(
+          () -> {
+            copy.cells.clear();
+            copy.hasTable = exists;
+          });
+    }
+
+    @Override
+    public void applySettings(NamespaceSettings settings) throws IOException {
+      apply(() -> copy.settings = settings);
+    }
+
+    @Override
+    public void createTable(TableSchema schema, List<byte[]> splitKeys) throws IOException {
+      resetTable(true);
+    }
+
+    @Override
+    public void truncateTable(String table) throws IOException {
+      resetTable(true);
+    }
+
+    @Override
+    public void dropTable(String table) throws IOException {
+      resetTable(false);
+    }
+
+    @Override
+    public void dropAllTables() throws IOException {
+      resetTable(false);
+    }
+
+    @Override
+    public void dropNamespace() throws IOException {
+      apply(() -> standby.copies.remove(tenant.name()));
+    }
+
+    @Override
+    public Optional<TableSchema> findSchema(String table) {
+      return copy.hasTable ? Optional.of(NamespaceHistory.SCHEMA) : Optional.empty();
+    }
+
+    @Override
+    public void writeCells(String table, List<Cell> cells) throws IOException {
+      List<Cell> stored = cells.stream().map(cell -> cell.withPosition(0, 0)).toList();
+      apply(() -> stored.forEach(cell -> copy.cells.put(cell, cell)));
+    }
+
+    @Override
+    public void loadCells(String table, CellCursor cells) throws IOException {
+      writeCells(table, Invariant.readCells(cells));
+    }
+
+    @Override
+    public void alterTable(TableSchema schema) {}
+
+    @Override
+    public void setTableEnabled(String table, boolean enabled) {}
+
+    @Override
+    public CellCursor readRawCells(String table, List<byte[]> rows) {
+      throw new UnsupportedOperationException("the workload has no tombstones");
+    }
+
+    @Override
+    public CellCursor readVisibleCells(String table, List<byte[]> rows) {
+      return readRawCells(table, rows);
+    }
+
+    @Override
+    public void purgeTombstones(String table, List<Cell> tombstones) {
+      throw new UnsupportedOperationException("the workload has no tombstones to purge");
+    }
+
+    @Override
+    public void promote(NamespaceSettings settings) {
+      throw new UnsupportedOperationException("no scenario promotes the standby");
+    }
+
+    @Override
+    public void close() {}
+  }
+}
