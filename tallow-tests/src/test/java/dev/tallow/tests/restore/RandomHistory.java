@@ -132,6 +132,14 @@ final class RandomHistory {
     recordStep("FLUSH");
   }
 
+  void truncate(Admin admin) throws IOException {
+    admin.disableTable(name);
+    admin.truncateTable(name, true);
+    traces.clear();
+    writtenTimestamps.clear();
+    deletedTimestamps.clear();
+  }
+
   void compact(Admin admin) throws IOException {
     admin.majorCompact(name);
     await()

@@ -118,9 +118,7 @@ class RestoreDifferentialIT {
     history.mutate(2);
     recordCut("altered");
 
-    admin.disableTable(TABLE);
-    admin.truncateTable(TABLE, true);
-    history.recordStep("TRUNCATE");
+    history.truncate(admin);
     history.mutate(3);
     recordCut("truncated");
   }
