@@ -1,4 +1,7 @@
 package dev.tallow.tests.oracle;
+import java.util.EnumSet;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.Put;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -214,6 +217,37 @@ class EndToEndIT {
 
   @Test
   @Order(6)
+  void snapshotRestoreCausesAReportedRebaseline() throws Exception {
+    String tenant = "rewound";
+    Connection source = FIXTURE.getConnection(Site.SOURCE);
+    try (HistoryWorkload kept = new HistoryWorkload(source, 2, 500, EnumSet.of(MutationKind.PUT));
+        Admin admin = source.getAdmin()) {
+      TableName table = kept.addTable(tenant, "history");
+      kept.start();
+      await().atMost(TIMEOUT).until(() -> kept.countRequests(Outcome.ACKNOWLEDGED) > 100);
+      kept.stop();
+      admin.snapshot("kept", table);
+      try (Table client = source.getTable(table)) {
+        byte[] bytes = Bytes.toBytes("a");
+        client.put(new Put(Bytes.toBytes("discarded")).addColumn(bytes, bytes, bytes));
+      }
+      cli.waitUntilCurrent(List.of(tenant), System.currentTimeMillis(), TIMEOUT);
+      admin.disableTable(table);
+      admin.restoreSnapshot("kept");
+      admin.enableTable(table);
+      long restoredTime = System.currentTimeMillis();
+      cli.waitUntilCurrent(List.of(tenant), restoredTime, TIMEOUT);
+
+      long time = cli.getStatus().get(tenant).restorableTo();
+      Connection remote = FIXTURE.getConnection(Site.REMOTE);
+      kept.check(tenant, remote, cli.restoreTime(tenant, time), Cut.at(time)).requireValid();
+      kept.check(tenant, remote, tenant, Cut.at(time)).requireValid();
+      assertThat(cli.runJson("events", "--tenant", tenant).findValuesAsText("type")).anyMatch(type -> type.contains("baseline"));
+    }
+  }
+
+  @Test
+  @Order(7)
   void restoresWithTheSourceSiteStopped() throws Exception {
     stopWrites();
     for (Node node : FIXTURE.getCluster().getSpec().listNodes()) {
@@ -228,7 +262,7 @@ class EndToEndIT {
   }
 
   @Test
-  @Order(7)
+  @Order(8)
   void corruptObjectsAreNeverRestored() throws Exception {
     assertThat(corruptLargeObjects()).isPositive();
     CommandResult restore =
