@@ -36,3 +36,8 @@ than the required prefix are held. Its record is 24 bytes per batch.
   five that were printed were all acknowledged `SKIP_WAL` writes that stock HBase had lost.
 - A source row that changes without a write is recorded as two valid states. So a write that the
   source itself loses is reported only until the row is next read.
+- Wrong guess: that such changes are too rare to matter. In the second run of the end-to-end test a
+  version delete uncovered an older version, which vanished from the source within a second with no
+  write, as happens when a flush that began before the delete ends. The restore kept the version,
+  which is valid, but the checker allowed that only until the next write to any column of the row.
+  It now lets exactly the cells that changed without a write differ from then on.

@@ -1,7 +1,4 @@
 package dev.tallow.tests.oracle;
-import java.util.EnumSet;
-import org.apache.hadoop.hbase.client.Table;
-import org.apache.hadoop.hbase.client.Put;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -27,6 +24,7 @@ import dev.tallow.workload.traffic.TrafficWorkload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,7 +45,9 @@ import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.RegionInfo;
+import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -242,7 +242,8 @@ class EndToEndIT {
       Connection remote = FIXTURE.getConnection(Site.REMOTE);
       kept.check(tenant, remote, cli.restoreTime(tenant, time), Cut.at(time)).requireValid();
       kept.check(tenant, remote, tenant, Cut.at(time)).requireValid();
-      assertThat(cli.runJson("events", "--tenant", tenant).findValuesAsText("type")).anyMatch(type -> type.contains("baseline"));
+      assertThat(cli.runJson("events", "--tenant", tenant).findValuesAsText("type"))
+          .anyMatch(type -> type.contains("baseline"));
     }
   }
 

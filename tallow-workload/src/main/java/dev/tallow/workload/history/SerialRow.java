@@ -1,10 +1,14 @@
 package dev.tallow.workload.history;
 
+import com.google.common.collect.Sets;
 import dev.tallow.workload.Cut;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +23,22 @@ import org.jspecify.annotations.Nullable;
 final class SerialRow implements RowRecord {
   private static final int CONTEXT_STEP_COUNT = 6;
 
-  private record Step(Request request, String state) {}
+  /**
+   * A state of the row.
+   *
+   * @param unstableCells cells that, by this step, had appeared or vanished at the source without a
+   *     write; a copy may have or lack them
+   */
+  private record Step(Request request, String state, Set<String> unstableCells) {
+    boolean matches(String copyState) {
+      return state.equals(copyState)
+          || (!unstableCells.isEmpty()
+              && unstableCells.containsAll(findDifferingCells(state, copyState)));
+    }
+  }
+
+  /** A space inside a value is not followed by the name, timestamp and equals sign of a cell. */
+  private static final Pattern CELL_SEPARATOR = Pattern.compile(" (?=\\w+:\\w+@\\d+=)");
 
   private final List<Step> steps =
       new ArrayList<>(
@@ -27,7 +46,8 @@ final class SerialRow implements RowRecord {
               new Step(
                   new Request(
                       "initial state", Long.MIN_VALUE, Long.MIN_VALUE, Outcome.ACKNOWLEDGED),
-                  "")));
+                  "",
+                  Set.of())));
   private @Nullable Request unobservedRequest;
   private long lastReadTime = Long.MIN_VALUE;
 
@@ -48,17 +68,21 @@ final class SerialRow implements RowRecord {
 
   /** Records a read of the source that began at {@code beginTime}, after the last request ended. */
   synchronized void recordRead(String state, long beginTime) {
-    boolean changed = !state.equals(steps.get(steps.size() - 1).state());
+    Step previous = steps.get(steps.size() - 1);
+    boolean changed = !state.equals(previous.state());
     if (unobservedRequest == null) {
       if (changed) {
         // A flush or compaction can change the visible versions. Either answer is then valid.
         steps.add(
             new Step(
                 new Request("change without a write", lastReadTime, beginTime, Outcome.UNKNOWN),
-                state));
+                state,
+                Set.copyOf(
+                    Sets.union(
+                        previous.unstableCells(), findDifferingCells(previous.state(), state)))));
       }
     } else if (changed || unobservedRequest.outcome() == Outcome.ACKNOWLEDGED) {
-      steps.add(new Step(unobservedRequest, state));
+      steps.add(new Step(unobservedRequest, state, previous.unstableCells()));
       unobservedRequest = null;
     }
     lastReadTime = beginTime;
@@ -76,7 +100,7 @@ final class SerialRow implements RowRecord {
         first = index;
       }
     }
-    if (steps.subList(first, last + 1).stream().anyMatch(step -> step.state().equals(state))) {
+    if (steps.subList(first, last + 1).stream().anyMatch(step -> step.matches(state))) {
       return Optional.empty();
     }
     StringBuilder text =
@@ -103,6 +127,17 @@ final class SerialRow implements RowRecord {
               + "}");
     }
     return Optional.of(text.toString());
+  }
+
+  private static Set<String> findDifferingCells(String left, String right) {
+    return Sets.symmetricDifference(splitCells(left), splitCells(right));
+  }
+
+  private static Set<String> splitCells(String state) {
+    return CELL_SEPARATOR
+        .splitAsStream(state)
+        .filter(cell -> !cell.isEmpty())
+        .collect(Collectors.toSet());
   }
 
   private String locateState(String state, int firstValidIndex) {

@@ -76,6 +76,23 @@ class RowRecordTest {
   }
 
   @Test
+  void permitsOnlyTheVanishedCellToDifferAfterLaterWrites() {
+    write(40, 42, Outcome.ACKNOWLEDGED, "a:q0@1=x a:q1@1=y");
+    row.recordRead("a:q0@1=x", 50);
+    write(60, 62, Outcome.ACKNOWLEDGED, "a:q0@2=z");
+    assertThat(
+            Stream.of(
+                    "a:q0@2=z",
+                    "a:q0@2=z a:q1@1=y",
+                    "a:q0@2=z a:q1@1=w",
+                    "a:q0@1=x a:q1@1=y",
+                    "a:q1@1=y",
+                    "")
+                .filter(state -> row.findViolation(state, Cut.at(70)).isEmpty()))
+        .containsExactly("a:q0@2=z", "a:q0@2=z a:q1@1=y");
+  }
+
+  @Test
   void ordersConcurrentIncrementsByTheirResults() {
     ContendedRow counter = new ContendedRow();
     counter.recordWrite(new Request("increment", 10, 30, Outcome.ACKNOWLEDGED), formatCount(1), 1);
