@@ -26,14 +26,14 @@ final class SerialRow implements RowRecord {
   /**
    * A state of the row.
    *
-   * @param unstableCells cells that, by this step, had appeared or vanished at the source without a
-   *     write; a copy may have or lack them
+   * @param unstableChanges each set of cells of one column that, by this step, had appeared or
+   *     vanished at the source without a write; a copy may differ by a whole set
    */
-  private record Step(Request request, String state, Set<String> unstableCells) {
+  private record Step(Request request, String state, Set<Set<String>> unstableChanges) {
     boolean matches(String copyState) {
       return state.equals(copyState)
-          || (!unstableCells.isEmpty()
-              && unstableCells.containsAll(findDifferingCells(state, copyState)));
+          || (!unstableChanges.isEmpty()
+              && unstableChanges.containsAll(findColumnDifferences(state, copyState)));
     }
   }
 
@@ -79,10 +79,11 @@ final class SerialRow implements RowRecord {
                 state,
                 Set.copyOf(
                     Sets.union(
-                        previous.unstableCells(), findDifferingCells(previous.state(), state)))));
+                        previous.unstableChanges(),
+                        findColumnDifferences(previous.state(), state)))));
       }
     } else if (changed || unobservedRequest.outcome() == Outcome.ACKNOWLEDGED) {
-      steps.add(new Step(unobservedRequest, state, previous.unstableCells()));
+      steps.add(new Step(unobservedRequest, state, previous.unstableChanges()));
       unobservedRequest = null;
     }
     lastReadTime = beginTime;
@@ -129,8 +130,13 @@ final class SerialRow implements RowRecord {
     return Optional.of(text.toString());
   }
 
-  private static Set<String> findDifferingCells(String left, String right) {
-    return Sets.symmetricDifference(splitCells(left), splitCells(right));
+  private static Set<Set<String>> findColumnDifferences(String left, String right) {
+    return Set.copyOf(
+        Sets.symmetricDifference(splitCells(left), splitCells(right)).stream()
+            .collect(
+                Collectors.groupingBy(
+                    cell -> cell.substring(0, cell.indexOf('@') + 1), Collectors.toSet()))
+            .values());
   }
 
   private static Set<String> splitCells(String state) {
