@@ -1,5 +1,6 @@
 package dev.tallow.core.image;
 
+import dev.tallow.core.model.ColumnResets;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
@@ -96,7 +97,7 @@ public final class CellResolver implements CellCursor {
       }
       return false;
     }
-    if (resolver == null || CellTtl.isExpired(cell, rules.ttlTime())) {
+    if (resolver == null || CellTtl.isExpired(cell, rules.ttlTime()) || (reset != null && ColumnResets.isLostTombstone(reset, cell))) {
       return false;
     }
     return reset != null && cell.type() == CellType.PUT && Cell.compareCommitOrder(cell, reset) < 0

@@ -1,5 +1,7 @@
 package dev.tallow.core.standby;
 
+import java.util.stream.Stream;
+import dev.tallow.core.model.ColumnResets;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
@@ -88,6 +90,14 @@ final class RowChange {
         .filter(
             put -> !older.listMasking(put).isEmpty() || !getTombstones().listMasking(put).isEmpty())
         .toList();
+  }
+
+  /** Whether a reset shows that the source lost a tombstone of this change or of {@code stored}. */
+  boolean hasLostTombstone(List<Cell> stored) {
+    return Stream.concat(cells.stream(), stored.stream().map(cell -> cell.withPosition(0, 0))).anyMatch(cell -> {
+      Cell reset = resets.get(cell);
+      return reset != null && ColumnResets.isLostTombstone(reset, cell);
+    });
   }
 
   private boolean isDiscarded(Cell cell) {

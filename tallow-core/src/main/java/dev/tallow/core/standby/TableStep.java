@@ -114,7 +114,7 @@ final class TableStep {
       List<Cell> visibleCells = visible.get(change);
       // Resolving ordered tombstones twice could push a version over the limit.
       if ((visibleCells != null && options.replay())
-          || (stored != null && isUndecided(change, stored))) {
+          || (stored != null && (change.hasLostTombstone(stored) || isUndecided(change, stored)))) {
         undecided.add(change);
         undecidedBytes += change.getRawBytes();
         continue;

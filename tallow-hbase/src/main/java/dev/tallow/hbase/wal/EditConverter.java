@@ -1,5 +1,6 @@
 package dev.tallow.hbase.wal;
 
+import dev.tallow.core.model.ColumnResets;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellType;
 import dev.tallow.hbase.CellConverter;
@@ -25,8 +26,7 @@ final class EditConverter {
               reset.family(),
               reset.qualifier(),
               Long.MAX_VALUE,
-              CellType.COLUMN_RESET,
-              Cell.EMPTY,
+              CellType.COLUMN_RESET, ColumnResets.encodeSurvivors(reset.survivors().stream().mapToLong(cell -> cell.getTimestamp()).toArray()),
               Cell.EMPTY,
               0,
               sequenceId));

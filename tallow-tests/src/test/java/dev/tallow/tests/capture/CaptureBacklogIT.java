@@ -1,5 +1,13 @@
 package dev.tallow.tests.capture;
 
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Delete;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.devcluster.ClusterSpec;
@@ -24,7 +32,7 @@ import org.apache.hadoop.hbase.client.RegionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Capture after every agent was down, with more WAL than the batches may hold. */
+/** Capture of a backlog that exceeds the batches, and of what the flushes of moving regions do. */
 class CaptureBacklogIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(4);
   private static final String TENANT = "acme";
@@ -40,7 +48,41 @@ class CaptureBacklogIT {
               .withSetting("capture.shards", "2"));
 
   @Test
-  void cutsInsideTheBacklogRestoreExactlyAlthoughRegionsMoved() throws Exception {
+  void aVersionThatReturnsAfterAFlushLostItsTombstoneIsRestored() throws Exception {
+    Connection source = FIXTURE.getConnection(Site.SOURCE);
+    TallowCli cli = new TallowCli(FIXTURE.getCluster().getConfigFile());
+    List<String> tenants = List.of("flushed");
+    TableName name = TableName.valueOf("flushed", "t");
+    byte[] key = {'k'};
+    try (Admin admin = source.getAdmin(); Table table = source.getTable(name)) {
+      admin.createNamespace(NamespaceDescriptor.create("flushed").build());
+      admin.createTable(TableDescriptorBuilder.newBuilder(name).setColumnFamily(ColumnFamilyDescriptorBuilder.of(key)).build());
+      table.put(new Put(key).addColumn(key, key, 1, key));
+      admin.flush(name);
+      cli.waitUntilCurrent(tenants, System.currentTimeMillis(), TIMEOUT);
+      table.delete(new Delete(key).addColumns(key, key, 2));
+      table.put(new Put(key).addColumn(key, key, 3, key).addColumn(key, key, 4, key));
+      cli.waitUntilCurrent(tenants, System.currentTimeMillis() + 1, TIMEOUT);
+      admin.flush(name);
+      table.delete(new Delete(key).addColumn(key, key, 4));
+    }
+    long cut = System.currentTimeMillis() + 1;
+    cli.waitUntilCurrent(tenants, cut, TIMEOUT);
+
+    Connection remote = FIXTURE.getConnection(Site.REMOTE);
+    TableName restored = TableName.valueOf(cli.restoreTime("flushed", cut), "t");
+    assertThat(readTimestamps(source, name, key)).as("source").containsExactly(1L);
+    assertThat(readTimestamps(remote, restored, key)).as("restore").containsExactly(1L);
+    assertThat(readTimestamps(remote, name, key)).as("standby").containsExactly(1L);
+  }
+
+  private static List<Long> readTimestamps(Connection connection, TableName name, byte[] key) throws IOException {
+    try (Table table = connection.getTable(name)) {
+      return table.get(new Get(key)).getColumnCells(key, key).stream().map(cell -> cell.getTimestamp()).toList();
+    }
+  }
+
+  @Test void cutsInsideTheBacklogRestoreExactlyAlthoughRegionsMoved() throws Exception {
     DevCluster cluster = FIXTURE.getCluster();
     Connection source = FIXTURE.getConnection(Site.SOURCE);
     TallowCli cli = new TallowCli(cluster.getConfigFile());
