@@ -1,9 +1,9 @@
 package dev.tallow.core.image;
 
-import dev.tallow.core.model.ColumnResets;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
+import dev.tallow.core.model.ColumnResets;
 import dev.tallow.core.model.Operation;
 import dev.tallow.core.model.TableSchema;
 import java.io.IOException;
@@ -97,7 +97,9 @@ public final class CellResolver implements CellCursor {
       }
       return false;
     }
-    if (resolver == null || CellTtl.isExpired(cell, rules.ttlTime()) || (reset != null && ColumnResets.isLostTombstone(reset, cell))) {
+    if (resolver == null
+        || CellTtl.isExpired(cell, rules.ttlTime())
+        || (reset != null && ColumnResets.isLostTombstone(reset, cell))) {
       return false;
     }
     return reset != null && cell.type() == CellType.PUT && Cell.compareCommitOrder(cell, reset) < 0

@@ -1,8 +1,8 @@
 package dev.tallow.core.model;
 
-import java.util.stream.IntStream;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
+import java.util.stream.IntStream;
 
 /**
  * The value of a {@link CellType#COLUMN_RESET}: the timestamps of the puts that were visible.
@@ -29,6 +29,8 @@ public final class ColumnResets {
     LongBuffer survivors = ByteBuffer.wrap(reset.value()).asLongBuffer();
     return IntStream.range(0, survivors.limit())
         .mapToLong(survivors::get)
-        .anyMatch(timestamp -> timestamp == cell.timestamp() || (masksOlder && timestamp < cell.timestamp()));
+        .anyMatch(
+            timestamp ->
+                timestamp == cell.timestamp() || (masksOlder && timestamp < cell.timestamp()));
   }
 }

@@ -1,10 +1,9 @@
 package dev.tallow.core.standby;
 
-import java.util.stream.Stream;
-import dev.tallow.core.model.ColumnResets;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
+import dev.tallow.core.model.ColumnResets;
 import dev.tallow.core.model.TableSchema;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,10 +94,12 @@ final class RowChange {
 
   /** Whether a reset shows that the source lost a tombstone of this change or of {@code stored}. */
   boolean hasLostTombstone(List<Cell> stored) {
-    return Stream.concat(cells.stream(), stored.stream().map(cell -> cell.withPosition(0, 0))).anyMatch(cell -> {
-      Cell reset = resets.get(cell);
-      return reset != null && ColumnResets.isLostTombstone(reset, cell);
-    });
+    return Stream.concat(cells.stream(), stored.stream().map(cell -> cell.withPosition(0, 0)))
+        .anyMatch(
+            cell -> {
+              Cell reset = resets.get(cell);
+              return reset != null && ColumnResets.isLostTombstone(reset, cell);
+            });
   }
 
   private boolean isDiscarded(Cell cell) {

@@ -1,6 +1,5 @@
 package dev.tallow.core.image;
 
-import dev.tallow.core.model.ColumnResets;
 import static dev.tallow.core.model.CellType.COLUMN_RESET;
 import static dev.tallow.core.model.CellType.DELETE_COLUMN;
 import static dev.tallow.core.model.CellType.DELETE_FAMILY;
@@ -12,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
+import dev.tallow.core.model.ColumnResets;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.Operation;
 import dev.tallow.core.model.TableSchema;
@@ -69,13 +69,15 @@ class CellResolverTest {
   void columnResetRemovesATombstoneThatAFlushLost() throws IOException {
     add(PUT, 1).add(DELETE_COLUMN, 2).add(PUT, 3).add(PUT, 4).add(DELETE_VERSION, 4);
     byte[] survivors = ColumnResets.encodeSurvivors(new long[] {4, 1});
-    history.add(new Cell(NAME, NAME, NAME, Long.MAX_VALUE, COLUMN_RESET, survivors, Cell.EMPTY, 5, 5));
+    history.add(
+        new Cell(NAME, NAME, NAME, Long.MAX_VALUE, COLUMN_RESET, survivors, Cell.EMPTY, 5, 5));
     history.add(history.get(3).withPosition(5, 5));
     history.add(history.get(0).withPosition(5, 5));
     assertThat(resolve(createSchema(1, false))).containsExactly("DELETE_VERSION@4#5", "PUT@1#1");
   }
 
-  @Test void columnResetLeavesDeletedPutsThatTheFamilyKeeps() throws IOException {
+  @Test
+  void columnResetLeavesDeletedPutsThatTheFamilyKeeps() throws IOException {
     add(PUT, 3).add(DELETE_COLUMN, 10).add(COLUMN_RESET, Long.MAX_VALUE);
     assertThat(
             resolve(

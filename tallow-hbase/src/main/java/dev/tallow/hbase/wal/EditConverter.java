@@ -1,8 +1,8 @@
 package dev.tallow.hbase.wal;
 
-import dev.tallow.core.model.ColumnResets;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellType;
+import dev.tallow.core.model.ColumnResets;
 import dev.tallow.hbase.CellConverter;
 import dev.tallow.plugin.source.ColumnReset;
 import java.io.IOException;
@@ -26,7 +26,9 @@ final class EditConverter {
               reset.family(),
               reset.qualifier(),
               Long.MAX_VALUE,
-              CellType.COLUMN_RESET, ColumnResets.encodeSurvivors(reset.survivors().stream().mapToLong(cell -> cell.getTimestamp()).toArray()),
+              CellType.COLUMN_RESET,
+              ColumnResets.encodeSurvivors(
+                  reset.survivors().stream().mapToLong(cell -> cell.getTimestamp()).toArray()),
               Cell.EMPTY,
               0,
               sequenceId));

@@ -1,13 +1,5 @@
 package dev.tallow.tests.capture;
 
-import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
-import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
-import org.apache.hadoop.hbase.client.Delete;
-import org.apache.hadoop.hbase.client.Get;
-import org.apache.hadoop.hbase.client.Put;
-import org.apache.hadoop.hbase.client.Table;
-import org.apache.hadoop.hbase.NamespaceDescriptor;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.devcluster.ClusterSpec;
@@ -22,13 +14,21 @@ import dev.tallow.workload.history.HistoryWorkload;
 import dev.tallow.workload.traffic.Shape;
 import dev.tallow.workload.traffic.TrafficPlan;
 import dev.tallow.workload.traffic.TrafficWorkload;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Delete;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.RegionInfo;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -54,9 +54,13 @@ class CaptureBacklogIT {
     List<String> tenants = List.of("flushed");
     TableName name = TableName.valueOf("flushed", "t");
     byte[] key = {'k'};
-    try (Admin admin = source.getAdmin(); Table table = source.getTable(name)) {
+    try (Admin admin = source.getAdmin();
+        Table table = source.getTable(name)) {
       admin.createNamespace(NamespaceDescriptor.create("flushed").build());
-      admin.createTable(TableDescriptorBuilder.newBuilder(name).setColumnFamily(ColumnFamilyDescriptorBuilder.of(key)).build());
+      admin.createTable(
+          TableDescriptorBuilder.newBuilder(name)
+              .setColumnFamily(ColumnFamilyDescriptorBuilder.of(key))
+              .build());
       table.put(new Put(key).addColumn(key, key, 1, key));
       admin.flush(name);
       cli.waitUntilCurrent(tenants, System.currentTimeMillis(), TIMEOUT);
@@ -76,13 +80,17 @@ class CaptureBacklogIT {
     assertThat(readTimestamps(remote, name, key)).as("standby").containsExactly(1L);
   }
 
-  private static List<Long> readTimestamps(Connection connection, TableName name, byte[] key) throws IOException {
+  private static List<Long> readTimestamps(Connection connection, TableName name, byte[] key)
+      throws IOException {
     try (Table table = connection.getTable(name)) {
-      return table.get(new Get(key)).getColumnCells(key, key).stream().map(cell -> cell.getTimestamp()).toList();
+      return table.get(new Get(key)).getColumnCells(key, key).stream()
+          .map(cell -> cell.getTimestamp())
+          .toList();
     }
   }
 
-  @Test void cutsInsideTheBacklogRestoreExactlyAlthoughRegionsMoved() throws Exception {
+  @Test
+  void cutsInsideTheBacklogRestoreExactlyAlthoughRegionsMoved() throws Exception {
     DevCluster cluster = FIXTURE.getCluster();
     Connection source = FIXTURE.getConnection(Site.SOURCE);
     TallowCli cli = new TallowCli(cluster.getConfigFile());

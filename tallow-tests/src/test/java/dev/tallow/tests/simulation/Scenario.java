@@ -99,7 +99,7 @@ record Scenario(
         false,
         false,
         28 * hour,
-        100 * hour,
+        30 * hour,
         36 * hour,
         settings,
         PlantedBug.NONE);
