@@ -78,6 +78,8 @@ public final class TallowCommand {
     commands.put("tenant", TenantCommand.class);
     commands.put("plan", PlanCommand.class);
     commands.put("standby", StandbyCommand.class);
+    commands.put("token", TokenCommand.class);
+    commands.put("audit", AuditCommand.class);
     commands.put("agent", AgentCommand.class);
     commands.put("server", ServerCommand.class);
     // Building one command's model instead of all shortens start-up.

@@ -1,5 +1,6 @@
 package dev.tallow.devcluster;
 
+import dev.tallow.core.access.Tokens;
 import dev.tallow.core.config.Settings;
 import dev.tallow.rpc.link.Certificates;
 import dev.tallow.storage.crypto.MasterKeys;
@@ -81,7 +82,18 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
     return directory.resolve("repository.key");
   }
 
+  private Path getTokenFile() {
+    return directory.resolve("operator.token");
+  }
+
+  private Path getSourceTokenFile() {
+    return directory.resolve("source.token");
+  }
+
   void writeAll(Installation installation) throws IOException {
+    if (!Files.exists(getTokenFile())) {
+      Tokens.generateFiles(getTokenFile(), getSourceTokenFile());
+    }
     if (!Files.exists(getKeyFile())) {
       MasterKeys.generate().write(getKeyFile());
     }
@@ -123,6 +135,8 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
     values.put("api.source", joinAddresses(Site.SOURCE, "http://", Node::port));
     values.put("api.remote", joinAddresses(Site.REMOTE, "http://", Node::port));
     values.put("repository.key-file", getKeyFile().toString());
+    values.put("api.token-file", getTokenFile().toString());
+    values.put("api.source-token-file", getSourceTokenFile().toString());
     values.put("log.cap", "10GB");
     values.put("capture.interval", "500ms");
     values.put("log.seal-interval", "2s");

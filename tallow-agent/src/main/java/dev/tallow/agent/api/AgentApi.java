@@ -3,6 +3,7 @@ package dev.tallow.agent.api;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.agent.capture.CaptureService;
 import dev.tallow.agent.full.FullService;
+import dev.tallow.core.access.Tokens;
 import dev.tallow.core.config.ApiSettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.model.Gap;
@@ -11,6 +12,7 @@ import dev.tallow.core.spool.SpoolState;
 import dev.tallow.core.spool.TenantSpool;
 import dev.tallow.core.status.SourceProbe;
 import dev.tallow.core.status.SourceReporter;
+import dev.tallow.rpc.api.AccessControl;
 import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.ApiServer;
 import dev.tallow.rpc.api.HttpSiteReader;
@@ -56,10 +58,13 @@ public final class AgentApi {
         new ArrayList<>(
             StatusReader.listRoutes(
                 "source",
-                reporter,
                 () ->
                     new StatusReader(
-                        reporter, HttpSiteReader.ofRemote(settings.get()), settings.get())));
+                        reporter,
+                        HttpSiteReader.ofRemote(
+                            settings.get(),
+                            Tokens.readFile(settings.get(), ApiSettings.SOURCE_TOKEN_FILE)),
+                        settings.get())));
     routes.add(Route.ofGet("/v1/source/namespaces", request -> api.listNamespaces()));
     for (TenantChange.Action action : TenantChange.Action.values()) {
       routes.add(
@@ -70,7 +75,11 @@ public final class AgentApi {
                       request.getParameter("tenant"), action, request.isSet("dry_run")),
               "dry_run"));
     }
-    return new ApiServer(settings.get().get(ApiSettings.LISTEN), routes, context.tasks());
+    return new ApiServer(
+        settings.get(),
+        routes,
+        AccessControl.ofAgent(settings, context.storage(), context.clock()),
+        context.tasks());
   }
 
   private List<String> listNamespaces() throws IOException {

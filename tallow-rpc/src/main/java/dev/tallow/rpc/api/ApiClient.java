@@ -1,5 +1,7 @@
 package dev.tallow.rpc.api;
 
+import dev.tallow.core.access.Tokens;
+import dev.tallow.core.config.ApiSettings;
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.Setting;
 import dev.tallow.core.config.Settings;
@@ -22,6 +24,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,16 +46,29 @@ public final class ApiClient {
           });
 
   private final String key;
+  private final String token;
+  private final @Nullable SSLSocketFactory socketFactory;
   private final List<String> urls;
   private volatile @Nullable String selectedUrl;
 
   public ApiClient(Settings settings, Setting<List<String>> setting) {
+    this(settings, setting, Tokens.readClientToken(settings));
+  }
+
+  /** Calls the URLs in {@code setting}. The source site receives only the token's source form. */
+  public ApiClient(Settings settings, Setting<List<String>> setting, String token) {
+    this.token = setting.equals(ApiSettings.SOURCE_URLS) ? Tokens.toSourceForm(token) : token;
+    List<String> trustFiles = settings.get(ApiSettings.TLS_TRUST);
+    this.socketFactory = trustFiles.isEmpty() ? null : ApiTls.loadSocketFactory(trustFiles);
     this.key = setting.key();
     this.urls = settings.get(setting).stream().map(url -> url.replaceFirst("/+$", "")).toList();
     for (String url : urls) {
       if (!url.matches("https?://[\\w.:\\[\\]-]+(/[\\w./-]*)?")) {
         throw new ConfigException(
-            key + " lists '" + url + "'; expected a URL such as http://host:7421");
+            key + " lists '" + url + "'; expected a URL such as https://host:7421");
+      }
+      if (url.startsWith("http:")) {
+        ApiTls.checkPlaintext(settings, key, url.split("/", -1)[2].replaceFirst(":\\d+$", ""));
       }
     }
   }
@@ -126,10 +143,14 @@ public final class ApiClient {
     }
   }
 
-  private static byte[] send(String url, byte @Nullable [] body, Duration timeout)
-      throws IOException {
+  private byte[] send(String url, byte @Nullable [] body, Duration timeout) throws IOException {
     HttpURLConnection connection =
         (HttpURLConnection) URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
+    if (socketFactory != null && connection instanceof HttpsURLConnection secure) {
+      secure.setSSLSocketFactory(socketFactory);
+    }
+    connection.setInstanceFollowRedirects(false);
+    connection.setRequestProperty("Authorization", "Bearer " + token);
     connection.setConnectTimeout((int) PROBE_TIMEOUT.toMillis());
     connection.setReadTimeout((int) Math.min(Integer.MAX_VALUE, timeout.toMillis()));
     if (body != null) {
@@ -142,6 +163,14 @@ public final class ApiClient {
       }
     }
     int statusCode = connection.getResponseCode();
+    if (statusCode == ApiException.UNAUTHENTICATED) {
+      connection.disconnect();
+      throw new ApiException(
+          statusCode,
+          "the processes in "
+              + key
+              + " do not accept the token; check api.token-file and 'tallow token list'");
+    }
     try (InputStream input =
         statusCode == 200 ? connection.getInputStream() : connection.getErrorStream()) {
       if (input == null) {

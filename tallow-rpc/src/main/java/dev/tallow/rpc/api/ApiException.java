@@ -3,6 +3,8 @@ package dev.tallow.rpc.api;
 /** A failed API request. The message is written for the operator. */
 public final class ApiException extends RuntimeException {
   public static final int BAD_REQUEST = 400;
+  public static final int UNAUTHENTICATED = 401;
+  public static final int FORBIDDEN = 403;
   public static final int NOT_FOUND = 404;
   public static final int REFUSED = 409;
   public static final int UNAVAILABLE = 503;

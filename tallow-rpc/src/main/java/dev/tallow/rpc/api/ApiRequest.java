@@ -4,9 +4,13 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.Units;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.status.Times;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +18,10 @@ import org.jspecify.annotations.Nullable;
 public final class ApiRequest {
   private final Map<String, String> parameters;
   private final byte[] body;
+  private final @Nullable TenantId scope;
 
-  ApiRequest(Map<String, String> parameters, byte[] body) {
+  ApiRequest(Map<String, String> parameters, byte[] body, @Nullable TenantId scope) {
+    this.scope = scope;
     this.parameters = parameters;
     this.body = body;
   }
@@ -38,6 +44,16 @@ public final class ApiRequest {
           ApiException.BAD_REQUEST,
           "parameter " + name + " has the value '" + text + "': " + e.getMessage());
     }
+  }
+
+  /** Returns the tenant that the request's token is bound to, if any. */
+  public Optional<TenantId> findScope() {
+    return Optional.ofNullable(scope);
+  }
+
+  /** Parses a time parameter to epoch milliseconds; an offset is relative to {@code now}. */
+  public long parseTime(String name, Instant now, Instant defaultTime) {
+    return parseParameter(name, text -> Times.parseTime(text, now), defaultTime).toEpochMilli();
   }
 
   public boolean isSet(String name) {

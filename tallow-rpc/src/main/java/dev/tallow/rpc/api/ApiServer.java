@@ -2,9 +2,16 @@ package dev.tallow.rpc.api;
 
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import dev.tallow.core.access.AccessDeniedException;
+import dev.tallow.core.access.Actor;
+import dev.tallow.core.config.ApiSettings;
 import dev.tallow.core.config.ConfigException;
+import dev.tallow.core.config.Settings;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.work.TaskRunner;
 import java.io.Closeable;
@@ -33,26 +40,50 @@ public final class ApiServer implements Closeable {
 
   static {
     System.setProperty("sun.net.httpserver.nodelay", "true");
+    // A client that never finishes its request must not hold a thread. The unit is seconds.
+    System.setProperty("sun.net.httpserver.maxReqTime", "30");
   }
 
   private final HttpServer server;
+  private final AccessControl access;
   private final List<Route> routes = new ArrayList<>();
 
-  /** Starts serving on {@code address}, which is {@code host:port}. */
-  public ApiServer(String address, List<Route> siteRoutes, TaskRunner tasks) throws IOException {
-    routes.add(Route.ofGet(HEALTH_PATH, request -> Map.of("ok", true)));
+  /** Starts serving on {@code api.listen}. */
+  public ApiServer(
+      Settings settings, List<Route> siteRoutes, AccessControl access, TaskRunner tasks)
+      throws IOException {
+    this.access = access;
+    routes.add(
+        Route.ofGet(HEALTH_PATH, request -> Map.of("ok", true)).withAccess(Route.Access.PUBLIC));
+    routes.addAll(access.listRoutes());
     routes.addAll(siteRoutes);
-    try {
-      HostAndPort listen = HostAndPort.fromString(address);
-      server = HttpServer.create(new InetSocketAddress(listen.getHost(), listen.getPort()), 0);
-    } catch (IllegalArgumentException | IllegalStateException e) {
-      throw new ConfigException("api.listen is '" + address + "'; expected host:port");
-    } catch (IOException e) {
-      throw new IOException("cannot listen on api.listen " + address + ": " + e.getMessage(), e);
-    }
+    server = createServer(settings, tasks);
     server.setExecutor(tasks.newExecutor("api", THREAD_COUNT));
     server.createContext("/", this::respond);
     server.start();
+  }
+
+  private static HttpServer createServer(Settings settings, TaskRunner tasks) throws IOException {
+    String address = settings.get(ApiSettings.LISTEN);
+    InetSocketAddress socket;
+    try {
+      HostAndPort listen = HostAndPort.fromString(address);
+      socket = new InetSocketAddress(listen.getHost(), listen.getPort());
+    } catch (IllegalArgumentException | IllegalStateException e) {
+      throw new ConfigException("api.listen is '" + address + "'; expected host:port");
+    }
+    try {
+      if (settings.find(ApiSettings.TLS_CERTIFICATE).isEmpty()) {
+        ApiTls.checkPlaintext(settings, ApiSettings.LISTEN.key(), socket.getHostString());
+        return HttpServer.create(socket, 0);
+      }
+      HttpsConfigurator configurator = ApiTls.loadConfigurator(settings, tasks);
+      HttpsServer secureServer = HttpsServer.create(socket, 0);
+      secureServer.setHttpsConfigurator(configurator);
+      return secureServer;
+    } catch (IOException e) {
+      throw new IOException("cannot listen on api.listen " + address + ": " + e.getMessage(), e);
+    }
   }
 
   public int getPort() {
@@ -73,8 +104,21 @@ public final class ApiServer implements Closeable {
       response = new ApiException.Body(isExplained ? String.valueOf(e.getMessage()) : e.toString());
     }
     try (exchange) {
-      byte[] body = ApiJson.MAPPER.writeValueAsBytes(response);
-      exchange.getResponseHeaders().set("Content-Type", "application/json");
+      Content content =
+          response instanceof Content given
+              ? given
+              : new Content("application/json", ApiJson.MAPPER.writeValueAsString(response));
+      byte[] body = content.text().getBytes(StandardCharsets.UTF_8);
+      Headers headers = exchange.getResponseHeaders();
+      headers.set("Content-Type", content.type());
+      headers.set(
+          "Content-Security-Policy",
+          "default-src 'self'; form-action 'none'; frame-ancestors 'none'");
+      headers.set("X-Content-Type-Options", "nosniff");
+      headers.set("Cache-Control", "no-store");
+      if (statusCode == ApiException.UNAUTHENTICATED) {
+        headers.set("WWW-Authenticate", "Bearer");
+      }
       exchange.sendResponseHeaders(statusCode, body.length);
       exchange.getResponseBody().write(body);
     }
@@ -86,6 +130,9 @@ public final class ApiServer implements Closeable {
     }
     if (failure instanceof ConfigException) {
       return ApiException.BAD_REQUEST;
+    }
+    if (failure instanceof AccessDeniedException) {
+      return ApiException.FORBIDDEN;
     }
     if (failure instanceof RefusedException) {
       return ApiException.REFUSED;
@@ -101,8 +148,9 @@ public final class ApiServer implements Closeable {
       Map<String, String> parameters = route.matchPath(segments).orElse(null);
       if (parameters != null && route.method().equals(exchange.getRequestMethod())) {
         parameters.putAll(parseQuery(route, uri.getRawQuery()));
-        byte[] body = route.method().equals("GET") ? new byte[0] : admitChange(exchange);
-        return route.handler().handle(new ApiRequest(parameters, body));
+        return route.access() == Route.Access.PUBLIC
+            ? route.handler().handle(new ApiRequest(parameters, new byte[0], null))
+            : handleAuthenticated(exchange, route, parameters);
       }
     }
     throw new ApiException(
@@ -114,8 +162,37 @@ public final class ApiServer implements Closeable {
             + "; see docs/api.md");
   }
 
-  /** Checks and logs a request that may change something, and returns its body. */
-  private static byte[] admitChange(HttpExchange exchange) throws IOException {
+  private Object handleAuthenticated(
+      HttpExchange exchange, Route route, Map<String, String> parameters)
+      throws IOException, InterruptedException {
+    AccessControl.Credential credential =
+        access.authenticate(exchange.getRequestHeaders().getFirst("Authorization"));
+    Actor actor = credential.actor();
+    String address = exchange.getRemoteAddress().getAddress().getHostAddress();
+    String requestLine = route.method() + " " + exchange.getRequestURI();
+    try {
+      AccessControl.authorize(credential, route, parameters);
+    } catch (AccessDeniedException e) {
+      access.recordDenial(actor, address, requestLine);
+      throw e;
+    }
+    byte[] body = route.isChange() ? readBody(exchange) : new byte[0];
+    ApiRequest request = new ApiRequest(parameters, body, actor.tenant());
+    if (!route.isChange() || request.isSet("dry_run")) {
+      return route.handler().handle(request);
+    }
+    String auditEntry = access.recordRequest(actor, address, requestLine, body);
+    try {
+      Object response = route.handler().handle(request);
+      access.recordOutcome(auditEntry, 200);
+      return response;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      access.recordOutcome(auditEntry, getStatusCode(e));
+      throw e;
+    }
+  }
+
+  private static byte[] readBody(HttpExchange exchange) throws IOException {
     // A page on another origin cannot send this content type without a preflight request.
     String contentType = exchange.getRequestHeaders().getFirst("Content-Type");
     if (contentType == null
@@ -126,7 +203,7 @@ public final class ApiServer implements Closeable {
     if (body.length > MAX_BODY_BYTES) {
       throw new ApiException(413, "the request body exceeds " + MAX_BODY_BYTES + " bytes");
     }
-    LOG.info("POST {} from {}", exchange.getRequestURI(), exchange.getRemoteAddress());
+
     return body;
   }
 

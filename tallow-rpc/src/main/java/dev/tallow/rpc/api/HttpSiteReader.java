@@ -1,5 +1,6 @@
 package dev.tallow.rpc.api;
 
+import dev.tallow.core.access.Tokens;
 import dev.tallow.core.config.ApiSettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.model.Event;
@@ -19,8 +20,12 @@ public record HttpSiteReader<R>(ApiClient client, String site, Class<R> reportTy
   }
 
   public static HttpSiteReader<RemoteReport> ofRemote(Settings settings) {
+    return ofRemote(settings, Tokens.readClientToken(settings));
+  }
+
+  public static HttpSiteReader<RemoteReport> ofRemote(Settings settings, String token) {
     return new HttpSiteReader<>(
-        new ApiClient(settings, ApiSettings.REMOTE_URLS), "remote", RemoteReport.class);
+        new ApiClient(settings, ApiSettings.REMOTE_URLS, token), "remote", RemoteReport.class);
   }
 
   @Override

@@ -14,19 +14,41 @@ import java.util.Set;
  * @param queryParameters any other query parameter is refused, so a misspelt {@code dry_run} has no
  *     effect
  */
-public record Route(String method, String path, Set<String> queryParameters, Handler handler) {
-  /** Returns the response, which is sent as JSON. */
+public record Route(
+    String method, String path, Set<String> queryParameters, Access access, Handler handler) {
+  /** Who may call a route. Only operators and tenants ever make changes. */
+  public enum Access {
+    /** Anyone, without a token. */
+    PUBLIC,
+    /**
+     * Also a tenant, whose {@code tenant} parameter is forced to its id. The handler checks any
+     * other reference to a tenant.
+     */
+    TENANT,
+    VIEWER,
+    OPERATOR
+  }
+
+  /** Returns the response, which is sent as JSON unless it is a {@link Content}. */
   @FunctionalInterface
   public interface Handler {
     Object handle(ApiRequest request) throws IOException, InterruptedException;
   }
 
   public static Route ofGet(String path, Handler handler, String... queryParameters) {
-    return new Route("GET", path, Set.of(queryParameters), handler);
+    return new Route("GET", path, Set.of(queryParameters), Access.VIEWER, handler);
   }
 
   public static Route ofPost(String path, Handler handler, String... queryParameters) {
-    return new Route("POST", path, Set.of(queryParameters), handler);
+    return new Route("POST", path, Set.of(queryParameters), Access.OPERATOR, handler);
+  }
+
+  public Route withAccess(Access newAccess) {
+    return new Route(method, path, queryParameters, newAccess, handler);
+  }
+
+  boolean isChange() {
+    return !method.equals("GET");
   }
 
   /** Returns the path parameters if the decoded {@code segments} match this route. */

@@ -3,12 +3,14 @@ package dev.tallow.rpc.api;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.Units;
 import dev.tallow.core.model.Event;
+import dev.tallow.core.model.TenantId;
 import dev.tallow.core.status.EventMerger;
 import dev.tallow.core.status.RemoteReport;
 import dev.tallow.core.status.SiteReader;
 import dev.tallow.core.status.SourceReport;
 import dev.tallow.core.status.Status;
 import dev.tallow.core.status.StatusMerger;
+import dev.tallow.core.status.TenantScope;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,7 +22,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads both sites concurrently and merges what arrives. It fails only if both are unreachable. */
@@ -38,32 +42,45 @@ public record StatusReader(
   /** Events, oldest first, with the reason if one site's are missing. */
   public record EventList(List<EventView> events, List<String> problems) {}
 
-  /** Lists the routes that both kinds of process serve; {@code site} names {@code local}'s site. */
-  public static List<Route> listRoutes(
-      String site, SiteReader<?> local, Supplier<StatusReader> reader) {
-    return List.of(
-        Route.ofGet(
-            "/v1/status",
-            request -> reader.get().readStatus(request.findParameter("tenant")),
-            "tenant"),
-        Route.ofGet(
-            "/v1/events",
-            request ->
-                reader
-                    .get()
-                    .readEvents(request.findParameter("tenant"), getLimit(request))
-                    .events(),
-            "tenant",
-            "limit"),
-        Route.ofGet(
-            "/v1/" + site + "/report",
-            request -> local.readReport(request.findParameter("tenant")),
-            "tenant"),
-        Route.ofGet(
-            "/v1/" + site + "/events",
-            request -> local.readEvents(request.findParameter("tenant"), getLimit(request)),
-            "tenant",
-            "limit"));
+  /** Lists the routes that both kinds of process serve; {@code site} is source or remote. */
+  public static List<Route> listRoutes(String site, Supplier<StatusReader> readers) {
+    Function<ApiRequest, StatusReader> both =
+        request ->
+            request.findScope().map(tenant -> readers.get().restrict(tenant)).orElseGet(readers);
+    Function<ApiRequest, SiteReader<?>> local =
+        both.andThen(reader -> site.equals("source") ? reader.source() : reader.remote());
+    return Stream.of(
+            Route.ofGet(
+                "/v1/status",
+                request -> both.apply(request).readStatus(request.findParameter("tenant")),
+                "tenant"),
+            Route.ofGet(
+                "/v1/events",
+                request ->
+                    both.apply(request)
+                        .readEvents(request.findParameter("tenant"), getLimit(request))
+                        .events(),
+                "tenant",
+                "limit"),
+            Route.ofGet(
+                "/v1/" + site + "/report",
+                request -> local.apply(request).readReport(request.findParameter("tenant")),
+                "tenant"),
+            Route.ofGet(
+                "/v1/" + site + "/events",
+                request ->
+                    local
+                        .apply(request)
+                        .readEvents(request.findParameter("tenant"), getLimit(request)),
+                "tenant",
+                "limit"))
+        .map(route -> route.withAccess(Route.Access.TENANT))
+        .toList();
+  }
+
+  private StatusReader restrict(TenantId tenant) {
+    TenantScope scope = new TenantScope(tenant);
+    return new StatusReader(scope.restrictSource(source), scope.restrictRemote(remote), settings);
   }
 
   private static int getLimit(ApiRequest request) {

@@ -1,5 +1,6 @@
 package dev.tallow.rpc.link;
 
+import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -14,6 +15,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import java.util.UUID;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -72,6 +74,39 @@ public final class Certificates {
       certificates.writeIdentity(SERVER, KeyPurposeId.id_kp_serverAuth);
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("cannot generate certificates in " + directory + ": " + e, e);
+    }
+  }
+
+  /**
+   * Writes {@code NAME.pem} and {@code NAME.key}: a self-signed certificate with which one site
+   * serves the HTTP API under the DNS names and IP addresses in {@code hosts}.
+   */
+  public static void generateApiCertificate(Path directory, String name, List<String> hosts)
+      throws IOException {
+    Files.createDirectories(directory);
+    GeneralName[] names =
+        hosts.stream()
+            .map(
+                host ->
+                    new GeneralName(
+                        InetAddresses.isInetAddress(host)
+                            ? GeneralName.iPAddress
+                            : GeneralName.dNSName,
+                        host))
+            .toArray(GeneralName[]::new);
+    try {
+      Certificates certificates = new Certificates(directory);
+      KeyPair keys = certificates.authorityKeys;
+      certificates.writePem(
+          name + ".key", "rw-------", "PRIVATE KEY", keys.getPrivate().getEncoded());
+      certificates.writeCertificate(
+          name,
+          certificates
+              .newBuilder(certificates.issuer, keys)
+              .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names)));
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IOException(
+          "cannot generate certificate " + name + " in " + directory + ": " + e, e);
     }
   }
 

@@ -3,10 +3,17 @@ package dev.tallow.rpc.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallow.core.access.Actor;
+import dev.tallow.core.access.Tokens;
 import dev.tallow.core.config.ApiSettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.store.Storage;
 import dev.tallow.core.work.TaskRunner;
+import dev.tallow.rpc.link.Certificates;
+import dev.tallow.storage.Storages;
+import dev.tallow.storage.store.FileObjectStore;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -14,19 +21,27 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.time.InstantSource;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ApiServerTest {
   private final TaskRunner tasks = new TaskRunner();
   private final AtomicInteger changeCount = new AtomicInteger();
   private ApiServer server;
   private String url;
+  private Storage storage;
+  private final Map<String, String> configuration = new HashMap<>();
+  @TempDir Path directory;
 
   record Change(String tenantName, Instant time) {}
 
@@ -50,7 +65,11 @@ class ApiServerTest {
                   return change;
                 },
                 "dry_run"));
-    server = new ApiServer("127.0.0.1:0", routes, tasks);
+    Tokens.generateFiles(directory.resolve("token"), directory.resolve("source"));
+    configuration.put("api.listen", "127.0.0.1:0");
+    configuration.put("api.token-file", directory.resolve("token").toString());
+    storage = Storages.open(new FileObjectStore(directory.resolve("store")));
+    server = newServer(routes);
     url = "http://127.0.0.1:" + server.getPort();
   }
 
@@ -98,10 +117,96 @@ class ApiServerTest {
     assertThat(changeCount).hasValue(0);
   }
 
+  @Test
+  void onlyOperatorsMakeChangesAndTheAuditLogNamesEachActor() throws Exception {
+    String viewer = createToken("grafana", Actor.Role.VIEWER, null);
+    String tenant = createToken("acme", Actor.Role.TENANT, new TenantId("acme", 1));
+    String operator = createToken("alice", Actor.Role.OPERATOR, null);
+
+    assertThat(requestChange(Tokens.generateToken())).isEqualTo(401);
+    for (String token :
+        List.of(viewer, tenant, readToken("source"), Tokens.toSourceForm(operator))) {
+      assertThat(requestChange(token)).isEqualTo(403);
+    }
+    assertThat(changeCount).hasValue(0);
+    assertThat(newClient(url, readToken("source")).get("/v1/echo/a", Change.class).tenantName())
+        .isEqualTo("a");
+    assertThatThrownBy(() -> newClient(url, viewer).get("/v1/audit", AuditView[].class))
+        .hasMessageContaining("does not permit");
+    assertThat(requestChange(operator)).isEqualTo(200);
+    newClient(url)
+        .post("/v1/tokens/alice/revoke", Map.of(), ApiClient.DEFAULT_TIMEOUT, TokenView.class);
+    assertThat(requestChange(operator)).isEqualTo(401);
+
+    assertThat(newClient(url).get("/v1/audit", AuditView[].class))
+        .filteredOn(entry -> entry.request().equals("POST /v1/change"))
+        .extracting(entry -> entry.actor() + " " + entry.statusCode())
+        .containsExactlyInAnyOrder(
+            "grafana 403", "acme 403", "source:installation 403", "source:alice 403", "alice 200");
+  }
+
+  @Test
+  void changeIsNotExecutedUnlessItIsAudited() throws Exception {
+    Files.createDirectories(directory.resolve("store/access"));
+    Files.createFile(directory.resolve("store/access/audit"));
+
+    assertThat(requestChange(readToken("token"))).isGreaterThanOrEqualTo(500);
+    assertThat(changeCount).hasValue(0);
+  }
+
+  @Test
+  void plaintextIsRefusedBeyondLoopback() {
+    Settings defaults = new Settings(Map.of());
+
+    ApiTls.checkPlaintext(defaults, "api.listen", "[::1]");
+    assertThatThrownBy(() -> ApiTls.checkPlaintext(defaults, "api.listen", "0.0.0.0"))
+        .hasMessageContaining("api.tls-certificate");
+    assertThatThrownBy(() -> newClient("http://host.invalid:7421"))
+        .hasMessageContaining("not loopback");
+  }
+
+  @Test
+  void httpsClientAcceptsOnlyATrustedCertificate() throws Exception {
+    Certificates.generateApiCertificate(directory, "served", List.of("127.0.0.1"));
+    Certificates.generateApiCertificate(directory, "other", List.of("127.0.0.1"));
+    configuration.put("api.tls-certificate", directory.resolve("served.pem").toString());
+    configuration.put("api.tls-key", directory.resolve("served.key").toString());
+    try (ApiServer secure = newServer(List.of())) {
+      String secureUrl = "https://127.0.0.1:" + secure.getPort();
+
+      configuration.put("api.tls-trust", directory.resolve("served.pem").toString());
+      assertThat(newClient(secureUrl).get("/v1/tokens", TokenView[].class)).isEmpty();
+      configuration.put("api.tls-trust", directory.resolve("other.pem").toString());
+      assertThatThrownBy(() -> newClient(secureUrl).get("/v1/tokens", TokenView[].class))
+          .hasMessageContaining("PKIX");
+    }
+  }
+
+  private String createToken(String name, Actor.Role role, TenantId tenant) throws Exception {
+    String token = Tokens.generateToken();
+    newClient(url)
+        .post(
+            "/v1/tokens",
+            new TokenView.Request(name, role, tenant, Tokens.computeHash(token)),
+            ApiClient.DEFAULT_TIMEOUT,
+            TokenView.class);
+    return token;
+  }
+
+  private int requestChange(String token) throws Exception {
+    try {
+      newClient(url, token).post("/v1/change", Map.of(), ApiClient.DEFAULT_TIMEOUT, Change.class);
+      return 200;
+    } catch (ApiException e) {
+      return e.getStatusCode();
+    }
+  }
+
   private int post(String path, String contentType, String body) throws Exception {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(url + path))
             .header("Content-Type", contentType)
+            .header("Authorization", "Bearer " + readToken("token"))
             .POST(HttpRequest.BodyPublishers.ofString(body))
             .build();
     return HttpClient.newBuilder()
@@ -111,7 +216,25 @@ class ApiServerTest {
         .statusCode();
   }
 
-  private static ApiClient newClient(String urls) {
-    return new ApiClient(new Settings(Map.of("api.remote", urls)), ApiSettings.REMOTE_URLS);
+  private ApiServer newServer(List<Route> routes) throws IOException {
+    Settings settings = new Settings(configuration);
+    return new ApiServer(
+        settings,
+        routes,
+        AccessControl.ofServer(() -> settings, storage, InstantSource.system()),
+        tasks);
+  }
+
+  private String readToken(String fileName) throws IOException {
+    return Files.readString(directory.resolve(fileName)).strip();
+  }
+
+  private ApiClient newClient(String urls) throws IOException {
+    return newClient(urls, readToken("token"));
+  }
+
+  private ApiClient newClient(String urls, String token) {
+    configuration.put("api.remote", urls);
+    return new ApiClient(new Settings(configuration), ApiSettings.REMOTE_URLS, token);
   }
 }

@@ -32,10 +32,11 @@ record BackupRoutes(
 
   List<Route> listRoutes() {
     return List.of(
-        Route.ofGet("/v1/tenants/{tenant}/backups", this::listBackups),
+        Route.ofGet("/v1/tenants/{tenant}/backups", this::listBackups)
+            .withAccess(Route.Access.TENANT),
         Route.ofPost("/v1/tenants/{tenant}/backups", this::startBackup, "timeout"),
         Route.ofPost("/v1/tenants/{tenant}/verify", this::verifyTenant, "deep"),
-        Route.ofGet("/v1/backups/{id}", this::getBackup),
+        Route.ofGet("/v1/backups/{id}", this::getBackup).withAccess(Route.Access.TENANT),
         Route.ofPost("/v1/backups/{id}/cancel", this::cancelBackup, "dry_run"),
         Route.ofPost("/v1/backups/{id}/expire", this::expireBackup, "dry_run"));
   }
@@ -99,6 +100,9 @@ record BackupRoutes(
   private BackupView getBackup(ApiRequest request) throws IOException {
     String id = request.getParameter("id");
     TenantId tenant = getTenantOfBackup(id);
+    if (!request.findScope().orElse(tenant).equals(tenant)) {
+      throw newUnknownBackup(id);
+    }
     return describeBackup(
         tenant,
         repository.open(tenant).getState().findBackup(id).orElseThrow(() -> newUnknownBackup(id)));

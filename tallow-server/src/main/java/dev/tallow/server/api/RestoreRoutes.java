@@ -1,8 +1,14 @@
 package dev.tallow.server.api;
 
+import dev.tallow.core.access.AccessDeniedException;
+import dev.tallow.core.access.Actor;
+import dev.tallow.core.catalog.Catalog;
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.model.TenantId;
 import dev.tallow.core.restore.RestoreRequest;
+import dev.tallow.core.restore.RestoreStatus;
 import dev.tallow.rpc.api.ApiRequest;
 import dev.tallow.rpc.api.RestoreView;
 import dev.tallow.rpc.api.Route;
@@ -10,37 +16,83 @@ import dev.tallow.server.restore.RestoreService;
 import java.io.IOException;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, shows and cancels restores. */
-record RestoreRoutes(RestoreService restores) {
+record RestoreRoutes(RestoreService restores, Catalog catalog) {
   private static final Pattern ROW_KEY =
       Pattern.compile("(?:[\\x20-\\x5b\\x5d-\\x7e]++|\\\\x[0-9A-F]{2})*+");
 
   List<Route> listRoutes() {
-    return List.of(
-        Route.ofPost("/v1/restores", this::startRestore),
-        Route.ofGet(
-            "/v1/restores", request -> restores.listJobs().stream().map(RestoreView::of).toList()),
-        Route.ofGet(
-            "/v1/restores/{id}",
-            request -> RestoreView.of(restores.getJob(request.getParameter("id")))),
-        Route.ofPost(
-            "/v1/restores/{id}/cancel",
-            request -> RestoreView.of(restores.cancel(request.getParameter("id")))),
-        Route.ofGet(
-            "/v1/tenants/{tenant}/drops",
-            request ->
-                restores.listDestructiveOperations(request.getParameter("tenant")).stream()
-                    .map(RestoreView.Drop::of)
-                    .toList()));
+    return Stream.of(
+            Route.ofPost("/v1/restores", this::startRestore),
+            Route.ofGet(
+                "/v1/restores",
+                request ->
+                    restores.listJobs().stream()
+                        .filter(job -> isVisible(request, job))
+                        .map(RestoreView::of)
+                        .toList()),
+            Route.ofGet("/v1/restores/{id}", request -> RestoreView.of(getJob(request))),
+            Route.ofPost(
+                "/v1/restores/{id}/cancel",
+                request -> RestoreView.of(restores.cancel(getJob(request).id()))),
+            Route.ofGet(
+                "/v1/tenants/{tenant}/drops",
+                request ->
+                    restores.listDestructiveOperations(request.getParameter("tenant")).stream()
+                        .map(RestoreView.Drop::of)
+                        .toList()))
+        .map(route -> route.withAccess(Route.Access.TENANT))
+        .toList();
+  }
+
+  private RestoreStatus getJob(ApiRequest request) throws IOException {
+    RestoreStatus job = restores.getJob(request.getParameter("id"));
+    if (!isVisible(request, job)) {
+      throw new RefusedException("there is no restore with the id " + job.id());
+    }
+    return job;
+  }
+
+  /** A tenant sees the jobs that restore into its own namespaces. */
+  private static boolean isVisible(ApiRequest request, RestoreStatus job) {
+    return job.namespace().startsWith(request.findScope().map(Actor::getRestorePrefix).orElse(""));
   }
 
   private RestoreView startRestore(ApiRequest request) throws IOException {
-    RestoreView.Request body = request.parseBody(RestoreView.Request.class);
-    return RestoreView.of(restores.submit(convertRequest(body)));
+    RestoreRequest restore = convertRequest(request.parseBody(RestoreView.Request.class));
+    TenantId scope = request.findScope().orElse(null);
+    return RestoreView.of(
+        restores.submit(scope == null ? restore : confineRestore(restore, scope)));
+  }
+
+  /** Keeps a tenant's restore to its own data, and to namespaces that no other tenant can have. */
+  private RestoreRequest confineRestore(RestoreRequest request, TenantId tenant)
+      throws IOException {
+    String tenantId = Actor.requireOwnTenant(tenant, request.tenant());
+    if (request.site() != RestoreRequest.Site.REMOTE) {
+      throw new AccessDeniedException("a tenant's token restores only to the remote site");
+    }
+    String prefix = Actor.getRestorePrefix(tenant);
+    String namespace =
+        (request.toNamespace().startsWith(prefix) ? "" : prefix) + request.toNamespace();
+    if (catalog.findTenant(namespace).isPresent()) {
+      throw new RefusedException("the namespace " + namespace + " is reserved; choose another");
+    }
+    return new RestoreRequest(
+        tenantId,
+        request.backupId(),
+        request.time(),
+        namespace,
+        request.table(),
+        request.toTable(),
+        request.rows(),
+        request.keepTtl(),
+        request.site());
   }
 
   private static RestoreRequest convertRequest(RestoreView.Request body) {

@@ -1,10 +1,10 @@
 package dev.tallow.server.api;
 
 import dev.tallow.core.catalog.Repository;
-import dev.tallow.core.config.ApiSettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.full.FullProgressReader;
 import dev.tallow.core.status.RemoteReporter;
+import dev.tallow.rpc.api.AccessControl;
 import dev.tallow.rpc.api.ApiServer;
 import dev.tallow.rpc.api.HttpSiteReader;
 import dev.tallow.rpc.api.Route;
@@ -42,11 +42,10 @@ public final class ServerApi {
         new ArrayList<>(
             StatusReader.listRoutes(
                 "remote",
-                reporter,
                 () ->
                     new StatusReader(
                         HttpSiteReader.ofSource(settings.get()), reporter, settings.get())));
-    routes.addAll(new RestoreRoutes(restores).listRoutes());
+    routes.addAll(new RestoreRoutes(restores, repository).listRoutes());
     routes.addAll(
         new BackupRoutes(
                 repository,
@@ -55,6 +54,10 @@ public final class ServerApi {
                 context.clock())
             .listRoutes());
     routes.addAll(new StandbyRoutes(repository).listRoutes());
-    return new ApiServer(settings.get().get(ApiSettings.LISTEN), routes, context.tasks());
+    return new ApiServer(
+        settings.get(),
+        routes,
+        AccessControl.ofServer(settings, context.storage(), context.clock()),
+        context.tasks());
   }
 }

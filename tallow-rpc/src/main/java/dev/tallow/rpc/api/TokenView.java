@@ -1,0 +1,35 @@
+package dev.tallow.rpc.api;
+
+import dev.tallow.core.access.Actor;
+import dev.tallow.core.access.TokenStore;
+import dev.tallow.core.config.ConfigException;
+import dev.tallow.core.model.TenantId;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** An issued token as the API and the CLI show it. */
+public record TokenView(
+    String name,
+    Actor.Role role,
+    @Nullable TenantId tenant,
+    Instant created,
+    @Nullable Instant revoked) {
+  /** The client generates the token and sends only its hash. */
+  public record Request(String name, Actor.Role role, @Nullable TenantId tenant, String hash) {
+    public Request {
+      if (name == null || role == null || hash == null) {
+        throw new ConfigException("a token needs name, role and hash");
+      }
+    }
+  }
+
+  static TokenView of(TokenStore.Token token) {
+    Actor actor = token.actor();
+    return new TokenView(
+        actor.name(),
+        actor.role(),
+        actor.tenant(),
+        Instant.ofEpochMilli(token.created()),
+        token.revoked() == null ? null : Instant.ofEpochMilli(token.revoked()));
+  }
+}
