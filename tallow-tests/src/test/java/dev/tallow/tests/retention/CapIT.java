@@ -1,0 +1,201 @@
+package dev.tallow.tests.retention;
+
+import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.devcluster.Site;
+import dev.tallow.devcluster.client.TallowCli;
+import dev.tallow.tests.harness.ClusterFixture;
+import dev.tallow.tests.harness.CommandResult;
+import dev.tallow.workload.CheckResult;
+import dev.tallow.workload.Workload;
+import dev.tallow.workload.history.HistoryWorkload;
+import dev.tallow.workload.traffic.Shape;
+import dev.tallow.workload.traffic.TrafficPlan;
+import dev.tallow.workload.traffic.TrafficWorkload;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tallow.workload.Cut;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.ServerName;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** P3 and F2: whatever fails, retained log stays under the cap and every loss is reported. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class CapIT {
+  private static final long CAP_BYTES = 40_000_000;
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final String BURSTING = "bursting";
+  private static final String STEADY = "steady";
+  private static final List<String> TENANTS = List.of(BURSTING, STEADY);
+
+  @RegisterExtension
+  static final ClusterFixture FIXTURE =
+      new ClusterFixture(new ClusterSpec().withRegionServers(2).withAgents(2).withServers(1).withSetting("log.cap", CAP_BYTES + "B").withSetting("tenants.bursting.standby", "false"));
+
+  private static TallowCli cli;
+  private static TrafficWorkload burst;
+  private static HistoryWorkload history;
+  private static RetainedBytesMonitor monitor;
+
+  @BeforeAll
+  static void startTenants() throws Exception {
+    cli = new TallowCli(FIXTURE.getCluster().getConfigFile());
+    burst = new TrafficWorkload(FIXTURE.getConnection(Site.SOURCE), new TrafficPlan(List.of(BURSTING), "data", List.of(Shape.BLOB), 2_000_000, 1));
+    history = new HistoryWorkload(FIXTURE.getConnection(Site.SOURCE), 1, 30);
+    history.addTable(STEADY, "history");
+    history.start();
+    waitUntilCurrent();
+    monitor = new RetainedBytesMonitor(FIXTURE.getCluster());
+  }
+
+  @AfterAll
+  static void stopTenants() throws IOException {
+    for (Closeable resource : Stream.of(burst, history, monitor).filter(Objects::nonNull).toList()) {
+      resource.close();
+    }
+  }
+
+  @AfterEach
+  void checkCap() throws Exception {
+    assertThat(monitor.getPeakBytes()).isLessThanOrEqualTo(CAP_BYTES);
+  }
+
+  @Test
+  @Order(1)
+  void outageEvictsOnlyTheBurstingTenant() throws Exception {
+    long start = System.currentTimeMillis();
+    FIXTURE.getCluster().setLinkUp(false);
+    burstUntilBreach(start);
+    assertThat(cli.getStatus().get(BURSTING).state()).isEqualTo("needs_rebaseline");
+    assertThat(monitor.getPeakBytes()).isGreaterThan(CAP_BYTES / 2);
+    long gapTime = System.currentTimeMillis();
+    FIXTURE.getCluster().setLinkUp(true);
+    waitUntilCurrent();
+
+    CommandResult refusal = FIXTURE.runCommand("restore", BURSTING, "--time", Long.toString(gapTime), "--to-namespace", "refused");
+    assertThat(refusal.exitCode()).isEqualTo(1);
+    assertThat(refusal.stderr()).contains("gap");
+    assertThat(listGapEvents(STEADY, start)).isEmpty();
+    checkRestore(history, STEADY, gapTime);
+    checkRestore(burst, BURSTING, cli.getStatus().get(BURSTING).restorableTo());
+  }
+
+  @Test
+  @Order(2)
+  void tenantWhoseSegmentFailsForeverStopsAtItsOwnCap() throws Exception {
+    long start = System.currentTimeMillis();
+    FIXTURE.getCluster().updateSetting("tenants.bursting.log-cap", "5MB");
+    Path tenants = new Path(FIXTURE.getCluster().getRepositoryUri() + "/tenants");
+    DistributedFileSystem repository = (DistributedFileSystem) tenants.getFileSystem(FIXTURE.getCluster().loadConfiguration(Site.REMOTE));
+    Path directory = repository.globStatus(new Path(tenants, BURSTING + "@*"))[0].getPath();
+    repository.setQuota(directory, 1, HdfsConstants.QUOTA_DONT_SET);
+
+    assertThat(burstUntilBreach(start).path("message").asText()).contains("policy.log-cap");
+    cli.waitUntilCurrent(List.of(STEADY), System.currentTimeMillis(), TIMEOUT);
+    assertThat(listGapEvents(STEADY, start)).isEmpty();
+
+    repository.setQuota(directory, HdfsConstants.QUOTA_RESET, HdfsConstants.QUOTA_DONT_SET);
+    FIXTURE.getCluster().updateSetting("tenants.bursting.log-cap", "1GB");
+    waitUntilCurrent();
+  }
+
+  @Test
+  @Order(3)
+  void pausedTenantKeepsItsLogAndRemovedTenantFreesIt() throws Exception {
+    FIXTURE.runJson("tenant", "pause", BURSTING);
+    burst.start();
+    await().atMost(TIMEOUT).until(() -> cli.getStatus().get(BURSTING).retainedBytes() > 6_000_000);
+    burst.stop();
+    assertThat(cli.getStatus().get(BURSTING).state()).isEqualTo("paused");
+
+    FIXTURE.runJson("tenant", "remove", BURSTING);
+    await().atMost(TIMEOUT).until(() -> monitor.measureBytes() < 3_000_000);
+    FIXTURE.runJson("tenant", "resume", BURSTING);
+    waitUntilCurrent();
+  }
+
+  @Test
+  @Order(4)
+  void pluginEnforcesTheCapWithEveryAgentDown() throws Exception {
+    long start = System.currentTimeMillis();
+    List<String> agents = List.of("source-agent-1", "source-agent-2");
+    for (String agent : agents) {
+      FIXTURE.getCluster().killNode(agent);
+    }
+    long walBytes = burst.getWalBytes();
+    burst.start();
+    while (burst.getWalBytes() < walBytes + CAP_BYTES * 3 / 2) {
+      archiveWals();
+    }
+    burst.stop();
+    archiveWals();
+    await().atMost(TIMEOUT).until(() -> monitor.measureArchivedWalBytes() < CAP_BYTES / 4);
+    assertThat(listGapEvents(BURSTING, start)).isNotEmpty();
+
+    for (String agent : agents) {
+      FIXTURE.getCluster().startNode(agent);
+    }
+    waitUntilCurrent();
+    checkRestore(history, STEADY, cli.getStatus().get(STEADY).restorableTo());
+    checkRestore(burst, BURSTING, cli.getStatus().get(BURSTING).restorableTo());
+  }
+
+  private static void archiveWals() throws Exception {
+    try (Admin admin = FIXTURE.getConnection(Site.SOURCE).getAdmin()) {
+      for (TableName table : admin.listTableNames((Pattern) null, true)) {
+        admin.flush(table);
+      }
+      for (ServerName server : admin.getRegionServers()) {
+        admin.rollWALWriter(server);
+      }
+    }
+  }
+
+  private static JsonNode burstUntilBreach(long since) {
+    burst.start();
+    JsonNode breach = await().atMost(TIMEOUT).until(() -> listGapEvents(BURSTING, since), events -> !events.isEmpty()).get(0);
+    burst.stop();
+    assertThat(breach.path("type").asText()).isEqualTo("cap_breach");
+    assertThat(breach.path("consumer").asText()).isEqualTo("backup");
+    assertThat(Instant.parse(breach.path("gap_from").asText())).isBefore(Instant.parse(breach.path("gap_to").asText()));
+    return breach;
+  }
+
+  private static List<JsonNode> listGapEvents(String tenant, long since) throws Exception {
+    return FIXTURE.runJson("events", "--tenant", tenant).valueStream()
+        .filter(event -> event.path("type").asText().matches("cap_breach|capture_loss") && Instant.parse(event.path("time").asText()).toEpochMilli() >= since)
+        .toList();
+  }
+
+  private static void waitUntilCurrent() throws Exception {
+    String time = Long.toString(System.currentTimeMillis());
+    for (String tenant : TENANTS) {
+      FIXTURE.runJson("wait", tenant, "--time", time);
+    }
+  }
+
+  private static void checkRestore(Workload workload, String tenant, long time) throws Exception {
+    CheckResult result = workload.check(tenant, FIXTURE.getConnection(Site.REMOTE), cli.restoreTime(tenant, time), Cut.at(time));
+    assertThat(result.requireValid().rowCount()).isPositive();
+  }
+}

@@ -1,0 +1,144 @@
+package dev.tallow.tests.retention;
+
+import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.devcluster.Site;
+import dev.tallow.devcluster.client.TallowCli;
+import dev.tallow.tests.harness.ClusterFixture;
+import dev.tallow.tests.harness.CommandResult;
+import dev.tallow.workload.CheckResult;
+import dev.tallow.workload.history.HistoryWorkload;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tallow.devcluster.client.TallowCli.BackupStatus;
+import dev.tallow.workload.Cut;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** P2: expiry, compaction and damage never make a retained backup restore wrongly. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ExpiryIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final String TENANT = "acme";
+
+  @RegisterExtension
+  static final ClusterFixture FIXTURE =
+      new ClusterFixture(new ClusterSpec().withRegionServers(1).withAgents(1).withServers(2).withSetting("log.seal-interval", "500ms").withSetting("repository.maintenance-interval", "1s"));
+
+  private static TallowCli cli;
+  private static HistoryWorkload history;
+  private static FileSystem repository;
+
+  @BeforeAll
+  static void startTenant() throws Exception {
+    cli = new TallowCli(FIXTURE.getCluster().getConfigFile());
+    repository = new Path(FIXTURE.getCluster().getRepositoryUri()).getFileSystem(FIXTURE.getCluster().loadConfiguration(Site.REMOTE));
+    history = new HistoryWorkload(FIXTURE.getConnection(Site.SOURCE), 2, 100);
+    history.addTable(TENANT, "history");
+    history.start();
+    cli.runIncremental(TENANT);
+  }
+
+  @AfterAll
+  static void stopTenant() throws IOException {
+    if (history != null) {
+      history.close();
+    }
+  }
+
+  @Test
+  @Order(1)
+  void expiryInRandomOrderBesideAFullAndARestoreFreesSpace() throws Exception {
+    cli.runIncremental(TENANT);
+    String secondFull = runFull();
+    BackupStatus retained = cli.runIncremental(TENANT);
+    cli.runIncremental(TENANT);
+    List<BackupStatus> expiring = listComplete().stream().filter(backup -> !Set.of(secondFull, retained.id()).contains(backup.id())).collect(Collectors.toList());
+    Collections.shuffle(expiring, new Random(1));
+
+    ExecutorService executor = Executors.newFixedThreadPool(2);
+    try {
+      Future<String> thirdFull = executor.submit(ExpiryIT::runFull);
+      Future<CheckResult> restore = executor.submit(() -> checkBackup(retained));
+      for (BackupStatus backup : expiring) {
+        assertThat(FIXTURE.runJson("backup", "expire", backup.id()).path("state").asText()).isEqualTo("expired");
+      }
+      assertThat(restore.get().rowCount()).isPositive();
+      assertThat(FIXTURE.runCommand("backup", "expire", thirdFull.get()).exitCode()).isEqualTo(1);
+      FIXTURE.runJson("backup", "expire", secondFull);
+      await().atMost(TIMEOUT).untilAsserted(() -> assertThat(listObjects("fulls")).extracting(status -> status.getPath().getName()).containsExactlyInAnyOrder(secondFull, thirdFull.get()));
+    } finally {
+      executor.shutdownNow();
+    }
+    for (BackupStatus backup : listComplete()) {
+      checkBackup(backup);
+    }
+    assertThat(FIXTURE.runCommand("restore", TENANT, "--backup", expiring.get(0).id(), "--to-namespace", "refused").exitCode()).isEqualTo(1);
+  }
+
+  @Test
+  @Order(2)
+  void retentionKeepsOnlyTheNewestChainAndCompactionBoundsItsObjects() throws Exception {
+    FIXTURE.getCluster().updateSetting("policy.retention", "1s");
+    cli.runIncremental(TENANT);
+    await().atMost(TIMEOUT).until(() -> listObjects("fulls").size() == 1 && listObjects("log").size() < 25);
+
+    checkBackup(cli.runIncremental(TENANT));
+    assertThat(FIXTURE.runCommand("verify", TENANT, "--deep").exitCode()).isZero();
+  }
+
+  @Test
+  @Order(3)
+  void missingLogObjectNarrowsTheWindowAndIsRepaired() throws Exception {
+    FIXTURE.getCluster().updateSetting("policy.retention", "1d");
+    long lostTime = System.currentTimeMillis();
+    cli.runIncremental(TENANT);
+    FIXTURE.getCluster().setLinkUp(false);
+    for (FileStatus object : listObjects("log")) {
+      repository.delete(object.getPath(), false);
+    }
+
+    CommandResult verify = FIXTURE.runCommand("verify", TENANT);
+    assertThat(verify.exitCode()).as("%s", verify).isEqualTo(1);
+    assertThat(cli.getStatus().get(TENANT).restorableTo()).isLessThan(lostTime);
+    assertThat(FIXTURE.runCommand("restore", TENANT, "--time", Long.toString(lostTime), "--to-namespace", "refused").exitCode()).isEqualTo(1);
+
+    FIXTURE.getCluster().setLinkUp(true);
+    checkBackup(cli.runIncremental(TENANT));
+    assertThat(FIXTURE.runCommand("verify", TENANT).exitCode()).isZero();
+  }
+
+  private static String runFull() throws Exception {
+    return FIXTURE.runJson("backup", "start", TENANT, "--full", "--wait").path("id").asText();
+  }
+
+  private static List<BackupStatus> listComplete() throws Exception {
+    return cli.listBackups(TENANT).stream().filter(BackupStatus::isComplete).toList();
+  }
+
+  private static List<FileStatus> listObjects(String directory) throws IOException {
+    return List.of(repository.globStatus(new Path(FIXTURE.getCluster().getRepositoryUri() + "/tenants/*/" + directory + "/*")));
+  }
+
+  private static CheckResult checkBackup(BackupStatus backup) throws Exception {
+    return history.check(TENANT, FIXTURE.getConnection(Site.REMOTE), cli.restoreBackup(TENANT, backup), Cut.at(backup.cut())).requireValid();
+  }
+}
