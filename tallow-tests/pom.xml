@@ -43,7 +43,6 @@
           <classesDirectory>${project.build.outputDirectory}</classesDirectory>
           <systemPropertyVariables>
             <it.port-base>${it.port-base}</it.port-base>
-            <it.fork-number>${surefire.forkNumber}</it.fork-number>
           </systemPropertyVariables>
         </configuration>
         <executions>

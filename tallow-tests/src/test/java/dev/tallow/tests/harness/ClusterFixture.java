@@ -48,8 +48,7 @@ public final class ClusterFixture implements BeforeAllCallback, AfterAllCallback
 
   /** Returns the first of the 200 ports that belong to this forked JVM. */
   public static int getPortBase() {
-    return Integer.getInteger("it.port-base", 20000)
-        + ClusterSpec.PORT_COUNT * (Integer.getInteger("it.fork-number", 1) - 1);
+    return PortRange.getBase();
   }
 
   /** Runs {@code bin/tallow} with exactly these arguments. */

@@ -135,7 +135,7 @@ class ExpiryIT {
   }
 
   private static List<FileStatus> listObjects(String directory) throws IOException {
-    return List.of(repository.globStatus(new Path(FIXTURE.getCluster().getRepositoryUri() + "/tenants/*/" + directory + "/*")));
+    return List.of(repository.globStatus(new Path(FIXTURE.getCluster().getRepositoryUri() + "/tenants/" + TENANT + "@*/" + directory + "/*")));
   }
 
   private static CheckResult checkBackup(BackupStatus backup) throws Exception {
