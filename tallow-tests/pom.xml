@@ -10,7 +10,7 @@
   <description>Cluster tests, the simulation and architecture rules.</description>
 
   <properties>
-    <!-- Fork N uses the 200 ports from it.port-base + 200 * (N - 1). -->
+    <!-- Each fork locks a range of 200 ports, counted from it.port-base. -->
     <it.port-base>20000</it.port-base>
     <it.forks>0.2C</it.forks>
   </properties>
