@@ -33,3 +33,6 @@ promise with every agent down. `tallow plan` sizes the cap with the shares inclu
   `sealedTo` has moved, covers sealing but not merging.
 - An eviction of an empty queue produced no gap, so `tenant rebaseline` did nothing for an idle
   tenant. An eviction now always appends a 1 ms gap.
+- With a 40 MB cap and eight capture shards, a shard had 500 KB. A 2 MB/s tenant then outran capture,
+  and a quiet tenant on the same RegionServer fell four minutes behind. The default number of shards
+  now follows the cap, with at least 32 MiB each.

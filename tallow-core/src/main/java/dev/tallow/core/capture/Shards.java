@@ -19,6 +19,9 @@ public final class Shards {
   static final String DIRECTORY = "capture";
   private static final String LAYOUT = DIRECTORY + "/layout";
 
+  private static final int DEFAULT_SHARD_COUNT = 8;
+  private static final long MIN_SHARD_BYTES = 32 << 20;
+
   private final List<Shard> shards;
   private final Supplier<Settings> settings;
   private volatile CaptureView view;
@@ -33,9 +36,22 @@ public final class Shards {
   }
 
   public static Shards open(Storage storage, Supplier<Settings> settings) throws IOException {
-    Layout configured = new Layout(settings.get().get(CaptureSettings.SHARDS));
+    Layout configured =
+        new Layout(
+            settings
+                .get()
+                .find(CaptureSettings.SHARDS)
+                .orElseGet(() -> selectShardCount(settings.get())));
     storage.objects().create(LAYOUT, storage.documents().encode(configured));
     return new Shards(storage, settings, storage.readDocument(LAYOUT, Layout.class).shardCount());
+  }
+
+  /**
+   * A shard captures at most its space per pass, so a small cap is not divided into tiny shares.
+   */
+  private static int selectShardCount(Settings settings) {
+    long batchBytes = new CapBudget(settings.get(SpoolSettings.CAP)).getBatchBytes();
+    return (int) Math.max(1, Math.min(DEFAULT_SHARD_COUNT, batchBytes / MIN_SHARD_BYTES));
   }
 
   public List<Shard> listShards() {

@@ -7,10 +7,11 @@ public final class CaptureSettings {
   public static final Setting<Duration> INTERVAL =
       Setting.ofDuration("capture.interval", "2s", "time between WAL samples");
   public static final Setting<Integer> SHARDS =
-      Setting.ofCount(
+      new Setting<>(
           "capture.shards",
-          8,
-          "number of groups of RegionServers that agents share; fixed at first start");
+          null,
+          Units::parseCount,
+          "number of groups of RegionServers that agents share; fixed at first start; by default 8, or fewer under a log.cap of 2.7 GB");
   public static final Setting<Duration> SEAL_INTERVAL =
       Setting.ofDuration(
           "log.seal-interval", "12s", "age at which a tenant's captured writes become a segment");

@@ -66,8 +66,8 @@ public final class S3ObjectStore implements ObjectStore {
                     .profileName("default")
                     .build())
             // A refusal that precedes the body leaves the JDK's client with an unusable connection.
-.serviceConfiguration(s3 -> s3.expectContinueEnabled(false))
-.region(Region.of(settings.get(RepositorySettings.S3_REGION)))
+            .serviceConfiguration(s3 -> s3.expectContinueEnabled(false))
+            .region(Region.of(settings.get(RepositorySettings.S3_REGION)))
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
     settings

@@ -1,7 +1,5 @@
 package dev.tallow.tests.architecture;
 
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
@@ -10,48 +8,97 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.Architectures.LayeredArchitecture;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** The module rules of docs/contributing.md. */
 class ArchitectureTest {
-  private static final JavaClasses CLASSES = new ClassFileImporter().withImportOption(new ImportOption.DoNotIncludeTests()).importPackages("dev.tallow");
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.tallow");
 
   @Test
   void dependenciesPointInward() {
     LayeredArchitecture modules = layeredArchitecture().consideringOnlyDependenciesInLayers();
-    for (String module : List.of("core", "storage", "plugin", "hbase", "rpc", "agent", "server", "cli", "workload", "devcluster")) {
+    for (String module :
+        List.of(
+            "core",
+            "storage",
+            "plugin",
+            "hbase",
+            "rpc",
+            "agent",
+            "server",
+            "cli",
+            "workload",
+            "devcluster")) {
       modules = modules.layer(module).definedBy("dev.tallow." + module + "..");
     }
     modules
-        .whereLayer("core").mayNotAccessAnyLayer()
-        .whereLayer("plugin").mayNotAccessAnyLayer()
-        .whereLayer("workload").mayNotAccessAnyLayer()
-        .whereLayer("storage").mayOnlyAccessLayers("core")
-        .whereLayer("hbase").mayOnlyAccessLayers("core", "storage", "plugin")
-        .whereLayer("rpc").mayOnlyAccessLayers("core", "storage")
-        .whereLayer("agent").mayOnlyAccessLayers("core", "storage", "hbase", "rpc")
-        .whereLayer("server").mayOnlyAccessLayers("core", "storage", "hbase", "rpc")
-        .whereLayer("devcluster").mayNotBeAccessedByAnyLayer()
+        .whereLayer("core")
+        .mayNotAccessAnyLayer()
+        .whereLayer("plugin")
+        .mayNotAccessAnyLayer()
+        .whereLayer("workload")
+        .mayNotAccessAnyLayer()
+        .whereLayer("storage")
+        .mayOnlyAccessLayers("core")
+        .whereLayer("hbase")
+        .mayOnlyAccessLayers("core", "storage", "plugin")
+        .whereLayer("rpc")
+        .mayOnlyAccessLayers("core", "storage")
+        .whereLayer("agent")
+        .mayOnlyAccessLayers("core", "storage", "hbase", "rpc")
+        .whereLayer("server")
+        .mayOnlyAccessLayers("core", "storage", "hbase", "rpc")
+        .whereLayer("devcluster")
+        .mayNotBeAccessedByAnyLayer()
         .check(CLASSES);
   }
 
   @Test
   void coreUsesNoHadoopOrNetworkTypes() {
-    noClasses().that().resideInAPackage("dev.tallow.core..")
-        .should().dependOnClassesThat().haveNameMatching("(org\\.apache\\.(hadoop|hbase|zookeeper|curator)|io\\.grpc|java\\.net\\.(?!URI$)).*")
+    noClasses()
+        .that()
+        .resideInAPackage("dev.tallow.core..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "(org\\.apache\\.(hadoop|hbase|zookeeper|curator)|io\\.grpc|java\\.net\\.(?!URI$)).*")
         .check(CLASSES);
   }
 
   @Test
   void onlyTheAdaptersAndThePluginUseHBaseInternals() {
-    noClasses().that().resideOutsideOfPackages("dev.tallow.hbase..", "dev.tallow.plugin..")
-        .should().dependOnClassesThat().resideInAnyPackage("org.apache.hadoop.hbase.regionserver..", "org.apache.hadoop.hbase.master..", "org.apache.hadoop.hbase.wal..", "org.apache.hadoop.hbase.io.hfile..")
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("dev.tallow.hbase..", "dev.tallow.plugin..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "org.apache.hadoop.hbase.regionserver..",
+            "org.apache.hadoop.hbase.master..",
+            "org.apache.hadoop.hbase.wal..",
+            "org.apache.hadoop.hbase.io.hfile..")
         .check(CLASSES);
   }
 
   @Test
   void pluginUsesOnlyWhatHBaseProvides() {
-    classes().that().resideInAPackage("dev.tallow.plugin..")
-        .should().onlyDependOnClassesThat().resideInAnyPackage("dev.tallow.plugin..", "java..", "org.apache.hadoop..", "org.apache.hbase..", "com.google.protobuf..", "org.slf4j..", "org.jspecify..")
+    classes()
+        .that()
+        .resideInAPackage("dev.tallow.plugin..")
+        .should()
+        .onlyDependOnClassesThat()
+        .resideInAnyPackage(
+            "dev.tallow.plugin..",
+            "java..",
+            "org.apache.hadoop..",
+            "org.apache.hbase..",
+            "com.google.protobuf..",
+            "org.slf4j..",
+            "org.jspecify..")
         .check(CLASSES);
   }
 }

@@ -1,11 +1,16 @@
 package dev.tallow.tests.retention;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
 import dev.tallow.tests.harness.ClusterFixture;
 import dev.tallow.tests.harness.CommandResult;
 import dev.tallow.workload.CheckResult;
+import dev.tallow.workload.Cut;
 import dev.tallow.workload.Workload;
 import dev.tallow.workload.history.HistoryWorkload;
 import dev.tallow.workload.traffic.Shape;
@@ -17,15 +22,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.tallow.workload.Cut;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
@@ -33,9 +31,11 @@ import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -50,7 +50,13 @@ class CapIT {
 
   @RegisterExtension
   static final ClusterFixture FIXTURE =
-      new ClusterFixture(new ClusterSpec().withRegionServers(2).withAgents(2).withServers(1).withSetting("log.cap", CAP_BYTES + "B").withSetting("tenants.bursting.standby", "false"));
+      new ClusterFixture(
+          new ClusterSpec()
+              .withRegionServers(2)
+              .withAgents(2)
+              .withServers(1)
+              .withSetting("log.cap", CAP_BYTES + "B")
+              .withSetting("tenants.bursting.standby", "false"));
 
   private static TallowCli cli;
   private static TrafficWorkload burst;
@@ -60,7 +66,10 @@ class CapIT {
   @BeforeAll
   static void startTenants() throws Exception {
     cli = new TallowCli(FIXTURE.getCluster().getConfigFile());
-    burst = new TrafficWorkload(FIXTURE.getConnection(Site.SOURCE), new TrafficPlan(List.of(BURSTING), "data", List.of(Shape.BLOB), 2_000_000, 1));
+    burst =
+        new TrafficWorkload(
+            FIXTURE.getConnection(Site.SOURCE),
+            new TrafficPlan(List.of(BURSTING), "data", List.of(Shape.BLOB), 2_000_000, 1));
     history = new HistoryWorkload(FIXTURE.getConnection(Site.SOURCE), 1, 30);
     history.addTable(STEADY, "history");
     history.start();
@@ -70,7 +79,8 @@ class CapIT {
 
   @AfterAll
   static void stopTenants() throws IOException {
-    for (Closeable resource : Stream.of(burst, history, monitor).filter(Objects::nonNull).toList()) {
+    for (Closeable resource :
+        Stream.of(burst, history, monitor).filter(Objects::nonNull).toList()) {
       resource.close();
     }
   }
@@ -92,7 +102,9 @@ class CapIT {
     FIXTURE.getCluster().setLinkUp(true);
     waitUntilCurrent();
 
-    CommandResult refusal = FIXTURE.runCommand("restore", BURSTING, "--time", Long.toString(gapTime), "--to-namespace", "refused");
+    CommandResult refusal =
+        FIXTURE.runCommand(
+            "restore", BURSTING, "--time", Long.toString(gapTime), "--to-namespace", "refused");
     assertThat(refusal.exitCode()).isEqualTo(1);
     assertThat(refusal.stderr()).contains("gap");
     assertThat(listGapEvents(STEADY, start)).isEmpty();
@@ -106,7 +118,9 @@ class CapIT {
     long start = System.currentTimeMillis();
     FIXTURE.getCluster().updateSetting("tenants.bursting.log-cap", "5MB");
     Path tenants = new Path(FIXTURE.getCluster().getRepositoryUri() + "/tenants");
-    DistributedFileSystem repository = (DistributedFileSystem) tenants.getFileSystem(FIXTURE.getCluster().loadConfiguration(Site.REMOTE));
+    DistributedFileSystem repository =
+        (DistributedFileSystem)
+            tenants.getFileSystem(FIXTURE.getCluster().loadConfiguration(Site.REMOTE));
     Path directory = repository.globStatus(new Path(tenants, BURSTING + "@*"))[0].getPath();
     repository.setQuota(directory, 1, HdfsConstants.QUOTA_DONT_SET);
 
@@ -173,17 +187,27 @@ class CapIT {
 
   private static JsonNode burstUntilBreach(long since) {
     burst.start();
-    JsonNode breach = await().atMost(TIMEOUT).until(() -> listGapEvents(BURSTING, since), events -> !events.isEmpty()).get(0);
+    JsonNode breach =
+        await()
+            .atMost(TIMEOUT)
+            .until(() -> listGapEvents(BURSTING, since), events -> !events.isEmpty())
+            .get(0);
     burst.stop();
     assertThat(breach.path("type").asText()).isEqualTo("cap_breach");
     assertThat(breach.path("consumer").asText()).isEqualTo("backup");
-    assertThat(Instant.parse(breach.path("gap_from").asText())).isBefore(Instant.parse(breach.path("gap_to").asText()));
+    assertThat(Instant.parse(breach.path("gap_from").asText()))
+        .isBefore(Instant.parse(breach.path("gap_to").asText()));
     return breach;
   }
 
   private static List<JsonNode> listGapEvents(String tenant, long since) throws Exception {
-    return FIXTURE.runJson("events", "--tenant", tenant).valueStream()
-        .filter(event -> event.path("type").asText().matches("cap_breach|capture_loss") && Instant.parse(event.path("time").asText()).toEpochMilli() >= since)
+    return FIXTURE
+        .runJson("events", "--tenant", tenant)
+        .valueStream()
+        .filter(
+            event ->
+                event.path("type").asText().matches("cap_breach|capture_loss")
+                    && Instant.parse(event.path("time").asText()).toEpochMilli() >= since)
         .toList();
   }
 
@@ -195,7 +219,12 @@ class CapIT {
   }
 
   private static void checkRestore(Workload workload, String tenant, long time) throws Exception {
-    CheckResult result = workload.check(tenant, FIXTURE.getConnection(Site.REMOTE), cli.restoreTime(tenant, time), Cut.at(time));
+    CheckResult result =
+        workload.check(
+            tenant,
+            FIXTURE.getConnection(Site.REMOTE),
+            cli.restoreTime(tenant, time),
+            Cut.at(time));
     assertThat(result.requireValid().rowCount()).isPositive();
   }
 }

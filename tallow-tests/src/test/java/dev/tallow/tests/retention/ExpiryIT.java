@@ -1,11 +1,16 @@
 package dev.tallow.tests.retention;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
+import dev.tallow.devcluster.client.TallowCli.BackupStatus;
 import dev.tallow.tests.harness.ClusterFixture;
 import dev.tallow.tests.harness.CommandResult;
 import dev.tallow.workload.CheckResult;
+import dev.tallow.workload.Cut;
 import dev.tallow.workload.history.HistoryWorkload;
 import java.io.IOException;
 import java.time.Duration;
@@ -17,12 +22,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
-
-import dev.tallow.devcluster.client.TallowCli.BackupStatus;
-import dev.tallow.workload.Cut;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -30,6 +29,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -41,7 +41,13 @@ class ExpiryIT {
 
   @RegisterExtension
   static final ClusterFixture FIXTURE =
-      new ClusterFixture(new ClusterSpec().withRegionServers(1).withAgents(1).withServers(2).withSetting("log.seal-interval", "500ms").withSetting("repository.maintenance-interval", "1s"));
+      new ClusterFixture(
+          new ClusterSpec()
+              .withRegionServers(1)
+              .withAgents(1)
+              .withServers(2)
+              .withSetting("log.seal-interval", "500ms")
+              .withSetting("repository.maintenance-interval", "1s"));
 
   private static TallowCli cli;
   private static HistoryWorkload history;
@@ -50,7 +56,9 @@ class ExpiryIT {
   @BeforeAll
   static void startTenant() throws Exception {
     cli = new TallowCli(FIXTURE.getCluster().getConfigFile());
-    repository = new Path(FIXTURE.getCluster().getRepositoryUri()).getFileSystem(FIXTURE.getCluster().loadConfiguration(Site.REMOTE));
+    repository =
+        new Path(FIXTURE.getCluster().getRepositoryUri())
+            .getFileSystem(FIXTURE.getCluster().loadConfiguration(Site.REMOTE));
     history = new HistoryWorkload(FIXTURE.getConnection(Site.SOURCE), 2, 100);
     history.addTable(TENANT, "history");
     history.start();
@@ -71,7 +79,10 @@ class ExpiryIT {
     String secondFull = runFull();
     BackupStatus retained = cli.runIncremental(TENANT);
     cli.runIncremental(TENANT);
-    List<BackupStatus> expiring = listComplete().stream().filter(backup -> !Set.of(secondFull, retained.id()).contains(backup.id())).collect(Collectors.toList());
+    List<BackupStatus> expiring =
+        listComplete().stream()
+            .filter(backup -> !Set.of(secondFull, retained.id()).contains(backup.id()))
+            .collect(Collectors.toList());
     Collections.shuffle(expiring, new Random(1));
 
     ExecutorService executor = Executors.newFixedThreadPool(2);
@@ -79,19 +90,36 @@ class ExpiryIT {
       Future<String> thirdFull = executor.submit(ExpiryIT::runFull);
       Future<CheckResult> restore = executor.submit(() -> checkBackup(retained));
       for (BackupStatus backup : expiring) {
-        assertThat(FIXTURE.runJson("backup", "expire", backup.id()).path("state").asText()).isEqualTo("expired");
+        assertThat(FIXTURE.runJson("backup", "expire", backup.id()).path("state").asText())
+            .isEqualTo("expired");
       }
       assertThat(restore.get().rowCount()).isPositive();
       assertThat(FIXTURE.runCommand("backup", "expire", thirdFull.get()).exitCode()).isEqualTo(1);
       FIXTURE.runJson("backup", "expire", secondFull);
-      await().atMost(TIMEOUT).untilAsserted(() -> assertThat(listObjects("fulls")).extracting(status -> status.getPath().getName()).containsExactlyInAnyOrder(secondFull, thirdFull.get()));
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(listObjects("fulls"))
+                      .extracting(status -> status.getPath().getName())
+                      .containsExactlyInAnyOrder(secondFull, thirdFull.get()));
     } finally {
       executor.shutdownNow();
     }
     for (BackupStatus backup : listComplete()) {
       checkBackup(backup);
     }
-    assertThat(FIXTURE.runCommand("restore", TENANT, "--backup", expiring.get(0).id(), "--to-namespace", "refused").exitCode()).isEqualTo(1);
+    assertThat(
+            FIXTURE
+                .runCommand(
+                    "restore",
+                    TENANT,
+                    "--backup",
+                    expiring.get(0).id(),
+                    "--to-namespace",
+                    "refused")
+                .exitCode())
+        .isEqualTo(1);
   }
 
   @Test
@@ -99,7 +127,9 @@ class ExpiryIT {
   void retentionKeepsOnlyTheNewestChainAndCompactionBoundsItsObjects() throws Exception {
     FIXTURE.getCluster().updateSetting("policy.retention", "1s");
     cli.runIncremental(TENANT);
-    await().atMost(TIMEOUT).until(() -> listObjects("fulls").size() == 1 && listObjects("log").size() < 25);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> listObjects("fulls").size() == 1 && listObjects("log").size() < 25);
 
     checkBackup(cli.runIncremental(TENANT));
     assertThat(FIXTURE.runCommand("verify", TENANT, "--deep").exitCode()).isZero();
@@ -119,7 +149,17 @@ class ExpiryIT {
     CommandResult verify = FIXTURE.runCommand("verify", TENANT);
     assertThat(verify.exitCode()).as("%s", verify).isEqualTo(1);
     assertThat(cli.getStatus().get(TENANT).restorableTo()).isLessThan(lostTime);
-    assertThat(FIXTURE.runCommand("restore", TENANT, "--time", Long.toString(lostTime), "--to-namespace", "refused").exitCode()).isEqualTo(1);
+    assertThat(
+            FIXTURE
+                .runCommand(
+                    "restore",
+                    TENANT,
+                    "--time",
+                    Long.toString(lostTime),
+                    "--to-namespace",
+                    "refused")
+                .exitCode())
+        .isEqualTo(1);
 
     FIXTURE.getCluster().setLinkUp(true);
     checkBackup(cli.runIncremental(TENANT));
@@ -135,10 +175,24 @@ class ExpiryIT {
   }
 
   private static List<FileStatus> listObjects(String directory) throws IOException {
-    return List.of(repository.globStatus(new Path(FIXTURE.getCluster().getRepositoryUri() + "/tenants/" + TENANT + "@*/" + directory + "/*")));
+    return List.of(
+        repository.globStatus(
+            new Path(
+                FIXTURE.getCluster().getRepositoryUri()
+                    + "/tenants/"
+                    + TENANT
+                    + "@*/"
+                    + directory
+                    + "/*")));
   }
 
   private static CheckResult checkBackup(BackupStatus backup) throws Exception {
-    return history.check(TENANT, FIXTURE.getConnection(Site.REMOTE), cli.restoreBackup(TENANT, backup), Cut.at(backup.cut())).requireValid();
+    return history
+        .check(
+            TENANT,
+            FIXTURE.getConnection(Site.REMOTE),
+            cli.restoreBackup(TENANT, backup),
+            Cut.at(backup.cut()))
+        .requireValid();
   }
 }

@@ -29,16 +29,25 @@ final class RetainedBytesMonitor implements Closeable {
 
   RetainedBytesMonitor(DevCluster cluster) throws IOException {
     spool = new Path(cluster.getSpoolUri());
-    archivedWals = new Path(CommonFSUtils.getRootDir(cluster.loadConfiguration(Site.SOURCE)), "oldWALs");
+    archivedWals =
+        new Path(CommonFSUtils.getRootDir(cluster.loadConfiguration(Site.SOURCE)), "oldWALs");
     fileSystem = spool.getFileSystem(cluster.loadConfiguration(Site.SOURCE));
-    sampling = executor.scheduleWithFixedDelay(() -> peakBytes.accumulateAndGet(measureBytes(), Math::max), 0, 100, TimeUnit.MILLISECONDS);
+    sampling =
+        executor.scheduleWithFixedDelay(
+            () -> peakBytes.accumulateAndGet(measureBytes(), Math::max),
+            0,
+            100,
+            TimeUnit.MILLISECONDS);
   }
 
   long measureBytes() {
     try {
       long bytes = fileSystem.getContentSummary(spool).getLength();
       for (FileStatus wal : fileSystem.listStatus(archivedWals)) {
-        bytes += wal.getModificationTime() < System.currentTimeMillis() - HELD_AGE_MILLIS ? wal.getLen() : 0;
+        bytes +=
+            wal.getModificationTime() < System.currentTimeMillis() - HELD_AGE_MILLIS
+                ? wal.getLen()
+                : 0;
       }
       return bytes;
     } catch (IOException e) {
