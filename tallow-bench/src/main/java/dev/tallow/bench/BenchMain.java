@@ -1,5 +1,6 @@
 package dev.tallow.bench;
 
+import dev.tallow.bench.faults.FaultsCommand;
 import dev.tallow.core.config.Units;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.CommonOptions;
@@ -46,7 +47,8 @@ public final class BenchMain implements Callable<Integer> {
   public static void main(String[] arguments) {
     List<String> remaining = new ArrayList<>(List.of(arguments));
     remaining.remove("bench");
-    System.exit(CommonOptions.executeCommand(new BenchMain(), remaining.toArray(String[]::new)));
+    Object command = remaining.remove("faults") ? new FaultsCommand() : new BenchMain();
+    System.exit(CommonOptions.executeCommand(command, remaining.toArray(String[]::new)));
   }
 
   @Override

@@ -203,7 +203,8 @@ public final class TallowCli {
         parseTime(backup, "completed"));
   }
 
-  private static long parseTime(JsonNode object, String field) {
+  /** Returns a time field in epoch milliseconds, or 0 if it is null. */
+  public static long parseTime(JsonNode object, String field) {
     return object.hasNonNull(field) ? Instant.parse(object.get(field).asText()).toEpochMilli() : 0;
   }
 }

@@ -1,0 +1,182 @@
+package dev.tallow.bench.faults;
+
+import dev.tallow.devcluster.Role;
+import dev.tallow.devcluster.Site;
+import dev.tallow.devcluster.client.TallowCli;
+import dev.tallow.workload.CheckResult;
+import dev.tallow.workload.Cut;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.EnumSet;
+import java.util.SplittableRandom;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.fs.Path;
+
+/** Alternates rounds of overlapping faults with recoveries, while the audits run throughout. */
+final class Campaign {
+  static final long CAP_BYTES = 100_000_000;
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(10);
+  private static final int RESTORE_THREAD_COUNT = 6;
+
+  private final Rig rig;
+  private final CampaignLog log;
+  private final FaultsCommand options;
+  private final SplittableRandom random;
+  private final EventAudit events;
+  private final CopyAudit copies;
+
+  Campaign(Rig rig, FaultsCommand options) {
+    this.rig = rig;
+    this.log = rig.log();
+    this.options = options;
+    random = new SplittableRandom(options.seed);
+    events = new EventAudit(log);
+    copies = new CopyAudit(rig, events, random.split());
+  }
+
+  /** Throws if the tenants do not recover; everything else that is wrong becomes a finding. */
+  void run() throws IOException, InterruptedException {
+    waitForRecovery();
+    try (Loops audits = new Loops(log)) {
+      startAudits(audits);
+      try (Loops samplers = new Loops(log)) {
+        startSamplers(samplers);
+        long startNanos = System.nanoTime();
+        for (int round = 1; !options.isDone(log.listFaults().size(), Duration.ofNanos(System.nanoTime() - startNanos)); round++) {
+          runRound(round);
+        }
+        runOverloadPhases();
+      }
+      copies.queueNewBackups();
+      long deadline = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+      while (copies.getPendingCount() > 0 && System.nanoTime() < deadline) {
+        Thread.sleep(500);
+      }
+    } finally {
+      log.add("restores not attempted in time", copies.getPendingCount());
+    }
+    checkFinalState();
+  }
+
+  private void startAudits(Loops loops) {
+    Path archivedWals = new Path(rig.getCluster().loadConfiguration(Site.SOURCE).get(HConstants.HBASE_DIR), HConstants.HREGION_OLDLOGDIR_NAME);
+    loops.start("supervisor", Duration.ofSeconds(1), rig.processes()::restartExitedNodes);
+    loops.start("cap", Duration.ofMillis(500), () -> {
+      long retainedBytes = rig.spool().measureRetainedBytes(archivedWals);
+      log.increment("cap samples");
+      log.recordMaximum("peak retained bytes, cap " + CAP_BYTES, retainedBytes);
+      if (retainedBytes > CAP_BYTES) {
+        log.addFinding("the source retains " + retainedBytes + " bytes; log.cap is " + CAP_BYTES);
+      }
+    });
+    for (int index = 0; index < RESTORE_THREAD_COUNT; index++) {
+      loops.start("restores " + index, Duration.ofMillis(200), copies::runNextCheck);
+    }
+  }
+
+  private void startSamplers(Loops loops) {
+    SplittableRandom standbyRandom = random.split();
+    SplittableRandom backupRandom = random.split();
+    loops.start("events", Duration.ofSeconds(10), () -> events.pollEvents(rig.cli()));
+    loops.start("backups", Duration.ofSeconds(8), copies::queueNewBackups);
+    loops.start("times", Duration.ofSeconds(15), copies::queueSampledTime);
+    loops.start("sync points", Duration.ofSeconds(2), () -> copies.checkSyncPoint(drawTenant(standbyRandom)));
+    loops.start("fulls", Duration.ofSeconds(30), () -> rig.cli().startResendingFull(drawTenant(backupRandom)));
+  }
+
+  private String drawTenant(SplittableRandom generator) {
+    return rig.tenants().get(generator.nextInt(rig.tenants().size()));
+  }
+
+  /** A full spool justifies capture losses, so two rounds in three run without one. */
+  private void runRound(int round) throws IOException, InterruptedException {
+    log.print("round " + round);
+    Set<FaultKind> kinds = EnumSet.copyOf(options.getKinds());
+    if (round % 3 != 0) {
+      kinds.remove(FaultKind.SPOOL_FULL);
+    }
+    boolean hasRollback = round % 3 == 2 && kinds.contains(FaultKind.REPOSITORY_ROLLBACK);
+    long roundMillis = options.getRoundDuration().toMillis();
+    try (Loops injectors = new Loops(log)) {
+      new FaultInjector(rig, random.split(), kinds, injectors).start();
+      Thread.sleep(roundMillis * 3 / 4);
+      if (hasRollback) {
+        rig.repository().createSnapshot();
+      }
+      Thread.sleep(roundMillis / 4);
+    }
+    waitForRecovery();
+    if (hasRollback) {
+      copies.runExclusively(this::rollBackRepository);
+      waitForRecovery();
+    }
+    log.increment("rounds");
+    log.print("round " + round + " ended; " + copies.getPendingCount() + " restores pending; " + log.getCounters());
+  }
+
+  private void rollBackRepository() throws IOException, InterruptedException {
+    events.pollEvents(rig.cli());
+    CampaignLog.Fault fault = log.addFault(FaultKind.REPOSITORY_ROLLBACK, "", "");
+    rig.processes().runWhileKilled(rig.listNodes(Site.REMOTE, Role.SERVER), rig.repository()::restoreSnapshot);
+    fault.markHealed();
+  }
+
+  private void runOverloadPhases() throws IOException, InterruptedException {
+    OverloadPhases phases = new OverloadPhases(rig, events, random.split());
+    if (options.getKinds().contains(FaultKind.OUTAGE_OVER_CAP)) {
+      phases.runOutageOverCap(CAP_BYTES, RECOVERY_TIMEOUT);
+      waitForRecovery();
+    }
+    if (options.getKinds().contains(FaultKind.TALLOW_DOWN)) {
+      phases.runTallowDown();
+      waitForRecovery();
+    }
+  }
+
+  /** Waits, with no operator action, until every backup and standby has passed the present time. */
+  private void waitForRecovery() throws IOException, InterruptedException {
+    long time = System.currentTimeMillis();
+    rig.cli().waitUntilCurrent(rig.tenants(), time, RECOVERY_TIMEOUT);
+    long seconds = (System.currentTimeMillis() - time) / 1000;
+    log.recordMaximum("longest recovery in seconds", seconds);
+    log.print("every tenant is current after " + seconds + " s");
+  }
+
+  /** With the writers stopped, the standby and a restore must both equal the source. */
+  private void checkFinalState() throws IOException, InterruptedException {
+    rig.history().stop();
+    rig.traffic().stop();
+    for (String tenant : rig.tenants()) {
+      verifyTenant(tenant);
+    }
+    waitForRecovery();
+    for (TallowCli.TenantStatus status : rig.cli().getStatus().values()) {
+      String tenant = status.name();
+      if (rig.tenants().contains(tenant)) {
+        for (String namespace : List.of(tenant, rig.cli().restoreTime(tenant, status.restorableTo()))) {
+          CheckResult result = rig.checkCopy(tenant, namespace, Cut.at(status.restorableTo()));
+          log.increment("final copies judged");
+          if (!result.isValid()) {
+            log.addFinding("wrong final copy " + namespace + ": " + result);
+          }
+        }
+      }
+    }
+    events.pollEvents(rig.cli());
+    rig.processes().checkPluginAborts();
+  }
+
+  private void verifyTenant(String tenant) throws InterruptedException {
+    try {
+      rig.cli().runJson("verify", tenant, "--deep");
+    } catch (IOException e) {
+      log.increment("tenants in which the final verify found damage");
+      if (log.listFaults().stream().noneMatch(fault -> fault.target().equals(tenant))) {
+        log.addFinding("no injected fault justifies: " + e.getMessage());
+      }
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package dev.tallow.bench.faults;
+
+import dev.tallow.devcluster.Site;
+import dev.tallow.devcluster.client.TallowCli;
+import dev.tallow.workload.CheckResult;
+import dev.tallow.workload.Cut;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+
+/** Restores every completed backup and sampled times, and judges them and the standby. */
+final class CopyAudit {
+  private static final int MAX_ATTEMPT_COUNT = 8;
+  private static final long SAMPLE_RANGE_MILLIS = 90_000;
+  private static final Set<String> BASELINE_STATES = Set.of("baselining", "needs_rebaseline");
+
+  private final Rig rig;
+  private final CampaignLog log;
+  private final EventAudit events;
+  private final SplittableRandom random;
+  private final Set<String> seenBackupIds = ConcurrentHashMap.newKeySet();
+  private final Map<String, Long> firstCuts = new ConcurrentHashMap<>();
+  private final Queue<Check> queue = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger pendingCount = new AtomicInteger();
+  private final ReadWriteLock rollbackLock = new ReentrantReadWriteLock(true);
+
+  /** A cut that Tallow reported restorable at {@code reportTime}; a sampled time has no backup. */
+  private record Check(String tenant, TallowCli.@Nullable BackupStatus backup, long cut, long reportTime, int attempt) {}
+
+  CopyAudit(Rig rig, EventAudit events, SplittableRandom random) {
+    this.rig = rig;
+    this.log = rig.log();
+    this.events = events;
+    this.random = random;
+  }
+
+  int getPendingCount() {
+    return pendingCount.get();
+  }
+
+  /** Runs {@code action} while no restore or scan is running. */
+  void runExclusively(Loops.Step action) throws IOException, InterruptedException {
+    rollbackLock.writeLock().lock();
+    try {
+      action.run();
+    } finally {
+      rollbackLock.writeLock().unlock();
+    }
+  }
+
+  void queueNewBackups() throws IOException, InterruptedException {
+    for (String tenant : rig.tenants()) {
+      long time = System.currentTimeMillis();
+      for (TallowCli.BackupStatus backup : rig.cli().listBackups(tenant)) {
+        if (backup.isComplete() && seenBackupIds.add(backup.id())) {
+          log.increment("backups completed, " + backup.type());
+          firstCuts.merge(tenant, backup.cut(), Math::min);
+          addCheck(new Check(tenant, backup, backup.cut(), time, 1));
+        }
+      }
+    }
+  }
+
+  /** Queues a random time shortly before a random tenant's recovery point. */
+  void queueSampledTime() throws IOException, InterruptedException {
+    String tenant = rig.tenants().get(random.nextInt(rig.tenants().size()));
+    long time = System.currentTimeMillis();
+    TallowCli.TenantStatus status = rig.cli().getStatus().get(tenant);
+    long firstCut = firstCuts.getOrDefault(tenant, Long.MAX_VALUE);
+    if (status != null && status.restorableTo() >= firstCut) {
+      long offset = random.nextBoolean() ? 0 : random.nextLong(SAMPLE_RANGE_MILLIS);
+      addCheck(new Check(tenant, null, Math.max(firstCut, status.restorableTo() - offset), time, 1));
+    }
+  }
+
+  private void addCheck(Check check) {
+    pendingCount.incrementAndGet();
+    queue.add(check);
+  }
+
+  void runNextCheck() throws InterruptedException {
+    Check check = queue.poll();
+    if (check == null) {
+      return;
+    }
+    rollbackLock.readLock().lock();
+    try {
+      restoreAndJudge(check);
+    } catch (IOException | UncheckedIOException e) {
+      log.increment("restore checks repeated after an error");
+      log.print(check + " failed: " + e.toString().lines().findFirst().orElseThrow());
+      if (check.attempt() < MAX_ATTEMPT_COUNT) {
+        Thread.sleep(check.attempt() * 2000L);
+        addCheck(new Check(check.tenant(), check.backup(), check.cut(), check.reportTime(), check.attempt() + 1));
+      } else {
+        log.addFinding(check + " does not restore: " + e);
+      }
+    } finally {
+      rollbackLock.readLock().unlock();
+      pendingCount.decrementAndGet();
+    }
+  }
+
+  private void restoreAndJudge(Check check) throws IOException, InterruptedException {
+    TallowCli.BackupStatus backup = check.backup();
+    String subject = backup == null ? "sampled times" : "backups";
+    String namespace;
+    try {
+      namespace = backup == null ? rig.cli().restoreTime(check.tenant(), check.cut()) : rig.cli().restoreBackup(check.tenant(), backup);
+    } catch (IOException e) {
+      if (isLossReported(check)) {
+        log.increment(subject + " refused after a reported loss");
+        return;
+      }
+      throw e;
+    }
+    CheckResult result = rig.checkCopy(check.tenant(), namespace, Cut.at(check.cut()));
+    log.increment(subject + " restored and judged");
+    if (result.isValid()) {
+      deleteNamespace(namespace);
+    } else {
+      log.addFinding("wrong restore of " + check + ": " + result);
+    }
+  }
+
+  /** A backup may stop being complete only through a bit flip in its tenant or a rollback. */
+  private boolean isLossReported(Check check) throws IOException, InterruptedException {
+    events.pollEvents(rig.cli());
+    List<TallowCli.BackupStatus> backups = rig.cli().listBackups(check.tenant());
+    if (check.backup() == null) {
+      return events.isGapReported(check.tenant(), check.cut(), backups);
+    }
+    String id = check.backup().id();
+    return backups.stream().noneMatch(backup -> backup.id().equals(id) && backup.isComplete())
+        && events.streamEvents(check.tenant())
+            .anyMatch(event -> event.type().equals("corruption") || (event.type().equals("repository_loss") && event.time() > check.reportTime()));
+  }
+
+  private void deleteNamespace(String namespace) {
+    try (Admin admin = rig.sites().getConnection(Site.REMOTE).getAdmin()) {
+      for (TableName table : admin.listTableNamesByNamespace(namespace)) {
+        admin.disableTable(table);
+        admin.deleteTable(table);
+      }
+      admin.deleteNamespace(namespace);
+    } catch (IOException e) {
+      log.print("cannot delete namespace " + namespace + ": " + e.getClass().getSimpleName());
+    }
+  }
+
+  /** Scans the standby at its reported sync point. A scan that meets a re-baseline is not judged. */
+  void checkSyncPoint(String tenant) throws IOException, InterruptedException {
+    rollbackLock.readLock().lock();
+    try {
+      long startTime = System.currentTimeMillis();
+      long syncPoint = readSyncPoint(tenant);
+      if (syncPoint == 0) {
+        return;
+      }
+      CheckResult result = rig.checkCopy(tenant, tenant, Cut.atLeast(syncPoint));
+      if (!result.isValid()) {
+        boolean isBaselining = readSyncPoint(tenant) == 0;
+        events.pollEvents(rig.cli());
+        if (isBaselining || events.streamEvents(tenant).anyMatch(event -> event.type().startsWith("standby_") && event.time() >= startTime)) {
+          log.increment("sync points whose scan met a re-baseline");
+          return;
+        }
+        log.addFinding("wrong standby of " + tenant + ": " + result);
+      }
+      log.increment("sync points judged");
+    } finally {
+      rollbackLock.readLock().unlock();
+    }
+  }
+
+  /** Returns 0 while the standby reports no sync point or is being re-baselined. */
+  private long readSyncPoint(String tenant) throws IOException, InterruptedException {
+    JsonNode status = rig.cli().runJson("status", tenant).path("tenants").path(0);
+    return status.path("consumers").valueStream()
+            .anyMatch(consumer -> consumer.path("name").asText().equals("standby") && BASELINE_STATES.contains(consumer.path("state").asText()))
+        ? 0
+        : TallowCli.parseTime(status, "sync_point");
+  }
+}

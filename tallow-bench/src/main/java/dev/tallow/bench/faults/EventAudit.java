@@ -1,0 +1,82 @@
+package dev.tallow.bench.faults;
+
+import dev.tallow.devcluster.client.TallowCli;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import com.fasterxml.jackson.databind.JsonNode;
+
+/** Collects Tallow's events, and requires an injected fault that justifies each reported loss. */
+final class EventAudit {
+  /** A gap starts at the last resolved time before its fault, which other faults may have held. */
+  private static final long SLACK_MILLIS = 30_000;
+
+  private static final Set<String> LOSS_TYPES =
+      Set.of("cap_breach", "capture_loss", "repository_loss", "corruption", "chain_mismatch", "rebaseline", "standby_data_loss");
+
+  private final CampaignLog log;
+  private final Map<String, Reported> events = new ConcurrentHashMap<>();
+
+  /** One event. Without a range, {@code gapFrom} is 0 and {@code gapTo} is its time. */
+  record Reported(long time, String type, String tenant, long gapFrom, long gapTo, String message) {
+    boolean isLoss() {
+      return LOSS_TYPES.contains(type);
+    }
+
+    boolean concerns(String name) {
+      return tenant.isEmpty() || tenant.equals(name);
+    }
+  }
+
+  EventAudit(CampaignLog log) {
+    this.log = log;
+  }
+
+  void pollEvents(TallowCli cli) throws IOException, InterruptedException {
+    for (JsonNode event : cli.runJson("events")) {
+      long time = TallowCli.parseTime(event, "time");
+      addEvent(
+          new Reported(time, event.path("type").asText(), event.path("tenant").asText(""),
+              TallowCli.parseTime(event, "gap_from"),
+              event.hasNonNull("gap_to") ? TallowCli.parseTime(event, "gap_to") : time,
+              event.path("message").asText()));
+    }
+  }
+
+  void addEvent(Reported event) {
+    String key = event.type() + " " + event.tenant() + " " + (event.gapFrom() > 0 ? event.gapFrom() : event.time());
+    if (events.put(key, event) == null) {
+      log.increment("events, " + event.type());
+      log.print("event " + event);
+      if (event.isLoss() && log.listFaults().stream().noneMatch(fault -> justifies(fault, event))) {
+        log.addFinding("no injected fault justifies " + event);
+      }
+    }
+  }
+
+  Stream<Reported> streamEvents(String tenant) {
+    return events.values().stream().filter(event -> event.concerns(tenant));
+  }
+
+  /** Tests whether a loss was reported at or before {@code time} that no full had repaired by then. */
+  boolean isGapReported(String tenant, long time, List<TallowCli.BackupStatus> backups) {
+    return streamEvents(tenant)
+        .filter(event -> event.isLoss() && event.gapFrom() <= time)
+        .anyMatch(event -> backups.stream().noneMatch(
+            backup -> backup.isComplete() && backup.type().equals("full") && backup.started() > event.gapTo() && backup.cut() <= time));
+  }
+
+  private static boolean justifies(CampaignLog.Fault fault, Reported event) {
+    boolean isConcurrent = fault.overlaps(event.gapFrom() - SLACK_MILLIS, event.gapTo() + SLACK_MILLIS);
+    return switch (fault.kind()) {
+      case SPOOL_FULL, TALLOW_DOWN -> isConcurrent && event.type().equals("capture_loss");
+      case OUTAGE_OVER_CAP -> event.type().equals("cap_breach") && event.tenant().equals(fault.target());
+      case SPOOL_BIT_FLIP, REPOSITORY_BIT_FLIP -> event.type().equals("corruption") && event.tenant().equals(fault.target());
+      case REPOSITORY_ROLLBACK -> event.type().equals("repository_loss") && fault.overlaps(event.gapFrom(), event.time());
+      default -> false;
+    };
+  }
+}

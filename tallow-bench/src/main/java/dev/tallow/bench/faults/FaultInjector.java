@@ -1,0 +1,115 @@
+package dev.tallow.bench.faults;
+
+import dev.tallow.devcluster.Node;
+import dev.tallow.devcluster.Role;
+import dev.tallow.devcluster.Site;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.apache.hadoop.fs.Path;
+
+/**
+ * Injects overlapping faults. Each thread owns one group of targets and has one fault active at a
+ * time, so no site loses two DataNodes at once.
+ */
+final class FaultInjector {
+  private static final List<FaultKind> PROCESS_FAULTS =
+      List.of(FaultKind.KILL, FaultKind.KILL, FaultKind.PAUSE, FaultKind.PAUSE, FaultKind.RESTART);
+  private static final List<FaultKind> REGION_FAULTS =
+      List.of(FaultKind.REGION_MOVE, FaultKind.REGION_MOVE, FaultKind.REGION_SPLIT, FaultKind.REGION_MERGE,
+          FaultKind.FLUSH, FaultKind.MAJOR_COMPACTION, FaultKind.WAL_ROLL);
+
+  private final Rig rig;
+  private final SplittableRandom seeds;
+  private final Set<FaultKind> kinds;
+  private final Loops loops;
+
+  private interface Injection {
+    void inject(FaultKind kind, SplittableRandom random) throws IOException, InterruptedException;
+  }
+
+  /** Faults of {@code kinds} are injected until {@code loops} is closed, which heals them. */
+  FaultInjector(Rig rig, SplittableRandom seeds, Set<FaultKind> kinds, Loops loops) {
+    this.rig = rig;
+    this.seeds = seeds;
+    this.kinds = kinds;
+    this.loops = loops;
+  }
+
+  void start() throws IOException {
+    startProcessGroup(Site.SOURCE, 4, Role.AGENT);
+    startProcessGroup(Site.REMOTE, 4, Role.SERVER);
+    for (Site site : Site.values()) {
+      startProcessGroup(site, 12, Role.REGIONSERVER, Role.MASTER);
+      startProcessGroup(site, 10, Role.DATANODE, Role.ZOOKEEPER);
+      startGroup(site + " regions", site == Site.SOURCE ? 2 : 8, REGION_FAULTS, rig.createRegionFaults(site)::injectFault);
+    }
+    startGroup("link", 8, List.of(FaultKind.LINK_DOWN, FaultKind.LINK_DOWN_TO_REMOTE, FaultKind.LINK_DOWN_TO_SOURCE), this::cutLink);
+    startGroup("quotas", 30, List.of(FaultKind.SPOOL_FULL, FaultKind.REPOSITORY_FULL), this::fillDisk);
+    startGroup("bit flips", 24, List.of(FaultKind.SPOOL_BIT_FLIP, FaultKind.REPOSITORY_BIT_FLIP, FaultKind.CATALOG_BIT_FLIP), this::flipBit);
+  }
+
+  private void startProcessGroup(Site site, int maxDelaySeconds, Role... roles) {
+    List<Node> nodes = rig.listNodes(site, roles);
+    startGroup(site + " " + List.of(roles), maxDelaySeconds, PROCESS_FAULTS,
+        (kind, random) -> rig.processes().injectFault(kind, nodes, random, loops));
+  }
+
+  private void startGroup(String name, int maxDelaySeconds, List<FaultKind> candidates, Injection injection) {
+    List<FaultKind> enabled = candidates.stream().filter(kinds::contains).toList();
+    SplittableRandom random = seeds.split();
+    if (!enabled.isEmpty()) {
+      loops.start(name, Duration.ZERO, () -> {
+        loops.sleep(random.nextLong(maxDelaySeconds * 1000L));
+        if (!loops.isClosed()) {
+          injection.inject(enabled.get(random.nextInt(enabled.size())), random);
+        }
+      });
+    }
+  }
+
+  private void cutLink(FaultKind kind, SplittableRandom random) throws IOException {
+    CampaignLog.Fault fault = rig.log().addFault(kind, "", "");
+    try {
+      rig.getCluster().updateLink(link -> link.withUp(kind == FaultKind.LINK_DOWN_TO_SOURCE, kind == FaultKind.LINK_DOWN_TO_REMOTE));
+      loops.sleep(random.nextInt(5) == 0 ? random.nextInt(15_000) : random.nextInt(3_000));
+    } finally {
+      rig.getCluster().setLinkUp(true);
+      fault.markHealed();
+    }
+  }
+
+  private void fillDisk(FaultKind kind, SplittableRandom random) throws IOException, InterruptedException {
+    SiteStorage storage = kind == FaultKind.SPOOL_FULL ? rig.spool() : rig.repository();
+    CampaignLog.Fault fault = rig.log().addFault(kind, "", "");
+    try {
+      storage.setFull(random.nextBoolean());
+      loops.sleep(random.nextInt(1_000, 14_000));
+    } finally {
+      storage.clearQuota();
+      fault.markHealed();
+    }
+  }
+
+  /** Spares the first half of the tenants, which must therefore never report corruption. */
+  private void flipBit(FaultKind kind, SplittableRandom random) throws IOException {
+    String tenant = rig.tenants().get(random.nextInt(rig.tenants().size() / 2, rig.tenants().size()));
+    SiteStorage storage = kind == FaultKind.SPOOL_BIT_FLIP ? rig.spool() : rig.repository();
+    String directory =
+        switch (kind) {
+          case SPOOL_BIT_FLIP -> "parts";
+          case CATALOG_BIT_FLIP -> "catalog";
+          default -> List.of("log", "fulls/*", "fulls/*/*").get(random.nextInt(3));
+        };
+    List<Path> files = storage.listFiles("tenants/" + tenant + "*/" + directory + "/*");
+    if (!files.isEmpty()) {
+      Path file = files.get(random.nextInt(files.size()));
+      Path copy = storage.createCorruptCopy(file, random);
+      rig.log().addFault(kind, "", tenant).markHealed();
+      rig.log().print("the flipped bit is in " + file.toUri().getPath());
+      storage.replaceFile(copy, file);
+    }
+  }
+}

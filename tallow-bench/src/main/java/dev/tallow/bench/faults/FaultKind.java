@@ -1,0 +1,35 @@
+package dev.tallow.bench.faults;
+
+import java.util.Locale;
+
+/** What the campaign does to a cluster. Process and region faults are counted per site and role. */
+enum FaultKind {
+  KILL,
+  PAUSE,
+  /** SIGTERM, then a start as soon as the process has exited. */
+  RESTART,
+  REGION_MOVE,
+  REGION_SPLIT,
+  REGION_MERGE,
+  FLUSH,
+  MAJOR_COMPACTION,
+  WAL_ROLL,
+  LINK_DOWN,
+  LINK_DOWN_TO_REMOTE,
+  LINK_DOWN_TO_SOURCE,
+  SPOOL_FULL,
+  REPOSITORY_FULL,
+  SPOOL_BIT_FLIP,
+  REPOSITORY_BIT_FLIP,
+  CATALOG_BIT_FLIP,
+  REPOSITORY_ROLLBACK,
+  /** A link outage in which one tenant writes more than {@code log.cap}. */
+  OUTAGE_OVER_CAP,
+  /** Every agent and server is dead and the spool is full. */
+  TALLOW_DOWN;
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,95 @@
+package dev.tallow.bench.faults;
+
+import dev.tallow.devcluster.DevCluster;
+import dev.tallow.devcluster.Node;
+import dev.tallow.devcluster.Role;
+import dev.tallow.devcluster.Site;
+import dev.tallow.devcluster.TemporaryCluster;
+import dev.tallow.devcluster.client.TallowCli;
+import dev.tallow.workload.CheckResult;
+import dev.tallow.workload.Cut;
+import dev.tallow.workload.Workload;
+import dev.tallow.workload.history.HistoryWorkload;
+import dev.tallow.workload.traffic.Shape;
+import dev.tallow.workload.traffic.TrafficPlan;
+import dev.tallow.workload.traffic.TrafficWorkload;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Connection;
+
+/**
+ * A running cluster with its workloads.
+ *
+ * @param tenants busiest first
+ */
+record Rig(
+    TemporaryCluster sites,
+    TallowCli cli,
+    List<String> tenants,
+    HistoryWorkload history,
+    TrafficWorkload traffic,
+    SiteStorage spool,
+    SiteStorage repository,
+    ProcessFaults processes,
+    CampaignLog log)
+    implements Closeable {
+  private static final int REQUESTS_PER_SECOND = 120;
+  private static final int WAL_BYTES_PER_SECOND = 40_000;
+  private static final int PRELOAD_BYTES = 8_000_000;
+
+  /** Creates the tenants and starts their writers. */
+  static Rig start(TemporaryCluster sites, int tenantCount, long seed, CampaignLog log) throws IOException {
+    DevCluster cluster = sites.getCluster();
+    Connection source = sites.getConnection(Site.SOURCE);
+    TrafficPlan plan = TrafficPlan.of(tenantCount, Shape.MIX, WAL_BYTES_PER_SECOND, seed);
+    TrafficWorkload traffic = new TrafficWorkload(source, plan);
+    HistoryWorkload history = new HistoryWorkload(source, seed, REQUESTS_PER_SECOND);
+    for (String tenant : plan.tenants()) {
+      history.addTable(tenant, "history");
+    }
+    traffic.preload(plan.tenants().get(0), PRELOAD_BYTES);
+    traffic.start();
+    history.start();
+    return new Rig(
+        sites,
+        new TallowCli(cluster.getConfigFile()),
+        plan.tenants(),
+        history,
+        traffic,
+        new SiteStorage(cluster.getSpoolUri(), cluster.loadConfiguration(Site.SOURCE)),
+        new SiteStorage(cluster.getRepositoryUri(), cluster.loadConfiguration(Site.REMOTE)),
+        new ProcessFaults(cluster, log),
+        log);
+  }
+
+  DevCluster getCluster() {
+    return sites.getCluster();
+  }
+
+  List<Node> listNodes(Site site, Role... roles) {
+    return Stream.of(roles).flatMap(role -> getCluster().getSpec().listNodes(site, role).stream()).toList();
+  }
+
+  RegionFaults createRegionFaults(Site site) throws IOException {
+    List<TableName> tables =
+        tenants.stream()
+            .flatMap(tenant -> Stream.of(TableName.valueOf(tenant, "history"), TableName.valueOf(tenant, "data")))
+            .toList();
+    return new RegionFaults(site, sites.getConnection(site), tables, log);
+  }
+
+  /** Compares a namespace of the remote site with what the clients of {@code tenant} recorded. */
+  CheckResult checkCopy(String tenant, String namespace, Cut cut) throws IOException {
+    return Workload.checkAll(List.of(history, traffic), tenant, sites.getConnection(Site.REMOTE), namespace, cut);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (spool; repository; history) {
+      traffic.close();
+    }
+  }
+}
