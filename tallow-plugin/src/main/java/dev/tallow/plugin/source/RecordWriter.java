@@ -44,6 +44,7 @@ final class RecordWriter implements Closeable {
   private final ExecutorService writeExecutor = createExecutor("tallow-records");
   private final ScheduledExecutorService pollExecutor = createExecutor("tallow-kill-switch");
   private volatile boolean disabled;
+  private volatile boolean flagOutdated;
   private int pendingCount;
   private boolean backlogged;
   private boolean overflowed;
@@ -59,7 +60,7 @@ final class RecordWriter implements Closeable {
     this.lossFactory = lossFactory;
     this.flags = new ClusterFlags(configuration);
     pollExecutor.scheduleWithFixedDelay(
-        this::pollKillSwitch, POLL_MILLIS, POLL_MILLIS, TimeUnit.MILLISECONDS);
+        this::pollFlags, POLL_MILLIS, POLL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   boolean isDisabled() {
@@ -156,27 +157,36 @@ final class RecordWriter implements Closeable {
       enqueue(lossFactory.apply("more than " + MAX_PENDING_WRITES + " records awaited the spool"));
     } else if (backlogged) {
       backlogged = false;
-      try {
-        flags.clearBacklogged(process);
-      } catch (IOException e) {
-        LOG.warn("Tallow cannot clear the backlog flag of {}", process, e);
-      }
+      updateBacklogFlag();
     }
   }
 
   private synchronized void markBacklogged() {
-    if (backlogged || pendingCount == 0) {
-      return;
-    }
-    backlogged = true;
-    try {
-      flags.markBacklogged(process);
-    } catch (IOException | RuntimeException e) {
-      LOG.error("Tallow cannot set the backlog flag of {}", process, e);
+    if (!backlogged && pendingCount > 0) {
+      backlogged = true;
+      updateBacklogFlag();
     }
   }
 
-  private void pollKillSwitch() {
+  /** A missing flag would hide a loss and a stale one would invent it, so a failure is retried. */
+  private synchronized void updateBacklogFlag() {
+    try {
+      if (backlogged) {
+        flags.markBacklogged(process);
+      } else {
+        flags.clearBacklogged(process);
+      }
+      flagOutdated = false;
+    } catch (IOException | RuntimeException e) {
+      flagOutdated = true;
+      LOG.error("Tallow cannot update the backlog flag of {} and will retry", process, e);
+    }
+  }
+
+  private void pollFlags() {
+    if (flagOutdated) {
+      updateBacklogFlag();
+    }
     try {
       boolean requested = flags.isDisabled();
       if (requested && !disabled) {
