@@ -7,12 +7,12 @@ import dev.tallow.workload.CheckResult;
 import dev.tallow.workload.Cut;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.EnumSet;
 import java.util.SplittableRandom;
-import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.HConstants;
 
 /** Alternates rounds of overlapping faults with recoveries, while the audits run throughout. */
 final class Campaign {
@@ -45,7 +45,10 @@ final class Campaign {
       try (Loops samplers = new Loops(log)) {
         startSamplers(samplers);
         long startNanos = System.nanoTime();
-        for (int round = 1; !options.isDone(log.listFaults().size(), Duration.ofNanos(System.nanoTime() - startNanos)); round++) {
+        for (int round = 1;
+            !options.isDone(
+                log.listFaults().size(), Duration.ofNanos(System.nanoTime() - startNanos));
+            round++) {
           runRound(round);
         }
         runOverloadPhases();
@@ -62,16 +65,23 @@ final class Campaign {
   }
 
   private void startAudits(Loops loops) {
-    Path archivedWals = new Path(rig.getCluster().loadConfiguration(Site.SOURCE).get(HConstants.HBASE_DIR), HConstants.HREGION_OLDLOGDIR_NAME);
+    Path archivedWals =
+        new Path(
+            rig.getCluster().loadConfiguration(Site.SOURCE).get(HConstants.HBASE_DIR),
+            HConstants.HREGION_OLDLOGDIR_NAME);
     loops.start("supervisor", Duration.ofSeconds(1), rig.processes()::restartExitedNodes);
-    loops.start("cap", Duration.ofMillis(500), () -> {
-      long retainedBytes = rig.spool().measureRetainedBytes(archivedWals);
-      log.increment("cap samples");
-      log.recordMaximum("peak retained bytes, cap " + CAP_BYTES, retainedBytes);
-      if (retainedBytes > CAP_BYTES) {
-        log.addFinding("the source retains " + retainedBytes + " bytes; log.cap is " + CAP_BYTES);
-      }
-    });
+    loops.start(
+        "cap",
+        Duration.ofMillis(500),
+        () -> {
+          long retainedBytes = rig.spool().measureRetainedBytes(archivedWals);
+          log.increment("cap samples");
+          log.recordMaximum("peak retained bytes, cap " + CAP_BYTES, retainedBytes);
+          if (retainedBytes > CAP_BYTES) {
+            log.addFinding(
+                "the source retains " + retainedBytes + " bytes; log.cap is " + CAP_BYTES);
+          }
+        });
     for (int index = 0; index < RESTORE_THREAD_COUNT; index++) {
       loops.start("restores " + index, Duration.ofMillis(200), copies::runNextCheck);
     }
@@ -83,8 +93,14 @@ final class Campaign {
     loops.start("events", Duration.ofSeconds(10), () -> events.pollEvents(rig.cli()));
     loops.start("backups", Duration.ofSeconds(8), copies::queueNewBackups);
     loops.start("times", Duration.ofSeconds(15), copies::queueSampledTime);
-    loops.start("sync points", Duration.ofSeconds(2), () -> copies.checkSyncPoint(drawTenant(standbyRandom)));
-    loops.start("fulls", Duration.ofSeconds(30), () -> rig.cli().startResendingFull(drawTenant(backupRandom)));
+    loops.start(
+        "sync points",
+        Duration.ofSeconds(2),
+        () -> copies.checkSyncPoint(drawTenant(standbyRandom)));
+    loops.start(
+        "fulls",
+        Duration.ofSeconds(30),
+        () -> rig.cli().startResendingFull(drawTenant(backupRandom)));
   }
 
   private String drawTenant(SplittableRandom generator) {
@@ -114,13 +130,20 @@ final class Campaign {
       waitForRecovery();
     }
     log.increment("rounds");
-    log.print("round " + round + " ended; " + copies.getPendingCount() + " restores pending; " + log.getCounters());
+    log.print(
+        "round "
+            + round
+            + " ended; "
+            + copies.getPendingCount()
+            + " restores pending; "
+            + log.getCounters());
   }
 
   private void rollBackRepository() throws IOException, InterruptedException {
     events.pollEvents(rig.cli());
     CampaignLog.Fault fault = log.addFault(FaultKind.REPOSITORY_ROLLBACK, "", "");
-    rig.processes().runWhileKilled(rig.listNodes(Site.REMOTE, Role.SERVER), rig.repository()::restoreSnapshot);
+    rig.processes()
+        .runWhileKilled(rig.listNodes(Site.REMOTE, Role.SERVER), rig.repository()::restoreSnapshot);
     fault.markHealed();
   }
 
@@ -156,7 +179,8 @@ final class Campaign {
     for (TallowCli.TenantStatus status : rig.cli().getStatus().values()) {
       String tenant = status.name();
       if (rig.tenants().contains(tenant)) {
-        for (String namespace : List.of(tenant, rig.cli().restoreTime(tenant, status.restorableTo()))) {
+        for (String namespace :
+            List.of(tenant, rig.cli().restoreTime(tenant, status.restorableTo()))) {
           CheckResult result = rig.checkCopy(tenant, namespace, Cut.at(status.restorableTo()));
           log.increment("final copies judged");
           if (!result.isValid()) {

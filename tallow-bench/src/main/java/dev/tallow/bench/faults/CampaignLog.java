@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
-import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The faults, counters and findings of one campaign. Thread-safe. */
 final class CampaignLog {
@@ -33,7 +33,9 @@ final class CampaignLog {
   }
 
   Fault addFault(FaultKind kind, String category, String target) {
-    Fault fault = new Fault(kind, category, target, System.currentTimeMillis(), new AtomicLong(Long.MAX_VALUE));
+    Fault fault =
+        new Fault(
+            kind, category, target, System.currentTimeMillis(), new AtomicLong(Long.MAX_VALUE));
     faults.add(fault);
     print("fault " + faults.size() + ": " + kind + " " + target);
     return fault;
@@ -45,7 +47,11 @@ final class CampaignLog {
 
   Map<String, Long> countFaults() {
     return faults.stream()
-        .collect(Collectors.groupingBy(fault -> (fault.category() + " " + fault.kind()).strip(), TreeMap::new, Collectors.counting()));
+        .collect(
+            Collectors.groupingBy(
+                fault -> (fault.category() + " " + fault.kind()).strip(),
+                TreeMap::new,
+                Collectors.counting()));
   }
 
   void increment(String counter) {

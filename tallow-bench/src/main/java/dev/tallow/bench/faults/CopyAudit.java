@@ -1,5 +1,6 @@
 package dev.tallow.bench.faults;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
 import dev.tallow.workload.CheckResult;
@@ -8,18 +9,17 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
+import org.jspecify.annotations.Nullable;
 
 /** Restores every completed backup and sampled times, and judges them and the standby. */
 final class CopyAudit {
@@ -38,7 +38,12 @@ final class CopyAudit {
   private final ReadWriteLock rollbackLock = new ReentrantReadWriteLock(true);
 
   /** A cut that Tallow reported restorable at {@code reportTime}; a sampled time has no backup. */
-  private record Check(String tenant, TallowCli.@Nullable BackupStatus backup, long cut, long reportTime, int attempt) {}
+  private record Check(
+      String tenant,
+      TallowCli.@Nullable BackupStatus backup,
+      long cut,
+      long reportTime,
+      int attempt) {}
 
   CopyAudit(Rig rig, EventAudit events, SplittableRandom random) {
     this.rig = rig;
@@ -82,7 +87,8 @@ final class CopyAudit {
     long firstCut = firstCuts.getOrDefault(tenant, Long.MAX_VALUE);
     if (status != null && status.restorableTo() >= firstCut) {
       long offset = random.nextBoolean() ? 0 : random.nextLong(SAMPLE_RANGE_MILLIS);
-      addCheck(new Check(tenant, null, Math.max(firstCut, status.restorableTo() - offset), time, 1));
+      addCheck(
+          new Check(tenant, null, Math.max(firstCut, status.restorableTo() - offset), time, 1));
     }
   }
 
@@ -104,7 +110,13 @@ final class CopyAudit {
       log.print(check + " failed: " + e.toString().lines().findFirst().orElseThrow());
       if (check.attempt() < MAX_ATTEMPT_COUNT) {
         Thread.sleep(check.attempt() * 2000L);
-        addCheck(new Check(check.tenant(), check.backup(), check.cut(), check.reportTime(), check.attempt() + 1));
+        addCheck(
+            new Check(
+                check.tenant(),
+                check.backup(),
+                check.cut(),
+                check.reportTime(),
+                check.attempt() + 1));
       } else {
         log.addFinding(check + " does not restore: " + e);
       }
@@ -119,7 +131,10 @@ final class CopyAudit {
     String subject = backup == null ? "sampled times" : "backups";
     String namespace;
     try {
-      namespace = backup == null ? rig.cli().restoreTime(check.tenant(), check.cut()) : rig.cli().restoreBackup(check.tenant(), backup);
+      namespace =
+          backup == null
+              ? rig.cli().restoreTime(check.tenant(), check.cut())
+              : rig.cli().restoreBackup(check.tenant(), backup);
     } catch (IOException e) {
       if (isLossReported(check)) {
         log.increment(subject + " refused after a reported loss");
@@ -145,8 +160,13 @@ final class CopyAudit {
     }
     String id = check.backup().id();
     return backups.stream().noneMatch(backup -> backup.id().equals(id) && backup.isComplete())
-        && events.streamEvents(check.tenant())
-            .anyMatch(event -> event.type().equals("corruption") || (event.type().equals("repository_loss") && event.time() > check.reportTime()));
+        && events
+            .streamEvents(check.tenant())
+            .anyMatch(
+                event ->
+                    event.type().equals("corruption")
+                        || (event.type().equals("repository_loss")
+                            && event.time() > check.reportTime()));
   }
 
   private void deleteNamespace(String namespace) {
@@ -161,7 +181,9 @@ final class CopyAudit {
     }
   }
 
-  /** Scans the standby at its reported sync point. A scan that meets a re-baseline is not judged. */
+  /**
+   * Scans the standby at its reported sync point. A scan that meets a re-baseline is not judged.
+   */
   void checkSyncPoint(String tenant) throws IOException, InterruptedException {
     rollbackLock.readLock().lock();
     try {
@@ -174,7 +196,11 @@ final class CopyAudit {
       if (!result.isValid()) {
         boolean isBaselining = readSyncPoint(tenant) == 0;
         events.pollEvents(rig.cli());
-        if (isBaselining || events.streamEvents(tenant).anyMatch(event -> event.type().startsWith("standby_") && event.time() >= startTime)) {
+        if (isBaselining
+            || events
+                .streamEvents(tenant)
+                .anyMatch(
+                    event -> event.type().startsWith("standby_") && event.time() >= startTime)) {
           log.increment("sync points whose scan met a re-baseline");
           return;
         }
@@ -189,8 +215,13 @@ final class CopyAudit {
   /** Returns 0 while the standby reports no sync point or is being re-baselined. */
   private long readSyncPoint(String tenant) throws IOException, InterruptedException {
     JsonNode status = rig.cli().runJson("status", tenant).path("tenants").path(0);
-    return status.path("consumers").valueStream()
-            .anyMatch(consumer -> consumer.path("name").asText().equals("standby") && BASELINE_STATES.contains(consumer.path("state").asText()))
+    return status
+            .path("consumers")
+            .valueStream()
+            .anyMatch(
+                consumer ->
+                    consumer.path("name").asText().equals("standby")
+                        && BASELINE_STATES.contains(consumer.path("state").asText()))
         ? 0
         : TallowCli.parseTime(status, "sync_point");
   }

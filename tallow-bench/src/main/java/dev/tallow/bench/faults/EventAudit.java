@@ -1,5 +1,6 @@
 package dev.tallow.bench.faults;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallow.devcluster.client.TallowCli;
 import java.io.IOException;
 import java.util.List;
@@ -7,7 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import com.fasterxml.jackson.databind.JsonNode;
 
 /** Collects Tallow's events, and requires an injected fault that justifies each reported loss. */
 final class EventAudit {
@@ -15,7 +15,14 @@ final class EventAudit {
   private static final long SLACK_MILLIS = 30_000;
 
   private static final Set<String> LOSS_TYPES =
-      Set.of("cap_breach", "capture_loss", "repository_loss", "corruption", "chain_mismatch", "rebaseline", "standby_data_loss");
+      Set.of(
+          "cap_breach",
+          "capture_loss",
+          "repository_loss",
+          "corruption",
+          "chain_mismatch",
+          "rebaseline",
+          "standby_data_loss");
 
   private final CampaignLog log;
   private final Map<String, Reported> events = new ConcurrentHashMap<>();
@@ -39,7 +46,10 @@ final class EventAudit {
     for (JsonNode event : cli.runJson("events")) {
       long time = TallowCli.parseTime(event, "time");
       addEvent(
-          new Reported(time, event.path("type").asText(), event.path("tenant").asText(""),
+          new Reported(
+              time,
+              event.path("type").asText(),
+              event.path("tenant").asText(""),
               TallowCli.parseTime(event, "gap_from"),
               event.hasNonNull("gap_to") ? TallowCli.parseTime(event, "gap_to") : time,
               event.path("message").asText()));
@@ -47,7 +57,12 @@ final class EventAudit {
   }
 
   void addEvent(Reported event) {
-    String key = event.type() + " " + event.tenant() + " " + (event.gapFrom() > 0 ? event.gapFrom() : event.time());
+    String key =
+        event.type()
+            + " "
+            + event.tenant()
+            + " "
+            + (event.gapFrom() > 0 ? event.gapFrom() : event.time());
     if (events.put(key, event) == null) {
       log.increment("events, " + event.type());
       log.print("event " + event);
@@ -61,21 +76,34 @@ final class EventAudit {
     return events.values().stream().filter(event -> event.concerns(tenant));
   }
 
-  /** Tests whether a loss was reported at or before {@code time} that no full had repaired by then. */
+  /**
+   * Tests whether a loss was reported at or before {@code time} that no full had repaired by then.
+   */
   boolean isGapReported(String tenant, long time, List<TallowCli.BackupStatus> backups) {
     return streamEvents(tenant)
         .filter(event -> event.isLoss() && event.gapFrom() <= time)
-        .anyMatch(event -> backups.stream().noneMatch(
-            backup -> backup.isComplete() && backup.type().equals("full") && backup.started() > event.gapTo() && backup.cut() <= time));
+        .anyMatch(
+            event ->
+                backups.stream()
+                    .noneMatch(
+                        backup ->
+                            backup.isComplete()
+                                && backup.type().equals("full")
+                                && backup.started() > event.gapTo()
+                                && backup.cut() <= time));
   }
 
   private static boolean justifies(CampaignLog.Fault fault, Reported event) {
-    boolean isConcurrent = fault.overlaps(event.gapFrom() - SLACK_MILLIS, event.gapTo() + SLACK_MILLIS);
+    boolean isConcurrent =
+        fault.overlaps(event.gapFrom() - SLACK_MILLIS, event.gapTo() + SLACK_MILLIS);
     return switch (fault.kind()) {
       case SPOOL_FULL, TALLOW_DOWN -> isConcurrent && event.type().equals("capture_loss");
-      case OUTAGE_OVER_CAP -> event.type().equals("cap_breach") && event.tenant().equals(fault.target());
-      case SPOOL_BIT_FLIP, REPOSITORY_BIT_FLIP -> event.type().equals("corruption") && event.tenant().equals(fault.target());
-      case REPOSITORY_ROLLBACK -> event.type().equals("repository_loss") && fault.overlaps(event.gapFrom(), event.time());
+      case OUTAGE_OVER_CAP ->
+          event.type().equals("cap_breach") && event.tenant().equals(fault.target());
+      case SPOOL_BIT_FLIP, REPOSITORY_BIT_FLIP ->
+          event.type().equals("corruption") && event.tenant().equals(fault.target());
+      case REPOSITORY_ROLLBACK ->
+          event.type().equals("repository_loss") && fault.overlaps(event.gapFrom(), event.time());
       default -> false;
     };
   }

@@ -18,8 +18,14 @@ final class FaultInjector {
   private static final List<FaultKind> PROCESS_FAULTS =
       List.of(FaultKind.KILL, FaultKind.KILL, FaultKind.PAUSE, FaultKind.PAUSE, FaultKind.RESTART);
   private static final List<FaultKind> REGION_FAULTS =
-      List.of(FaultKind.REGION_MOVE, FaultKind.REGION_MOVE, FaultKind.REGION_SPLIT, FaultKind.REGION_MERGE,
-          FaultKind.FLUSH, FaultKind.MAJOR_COMPACTION, FaultKind.WAL_ROLL);
+      List.of(
+          FaultKind.REGION_MOVE,
+          FaultKind.REGION_MOVE,
+          FaultKind.REGION_SPLIT,
+          FaultKind.REGION_MERGE,
+          FaultKind.FLUSH,
+          FaultKind.MAJOR_COMPACTION,
+          FaultKind.WAL_ROLL);
 
   private final Rig rig;
   private final SplittableRandom seeds;
@@ -44,36 +50,62 @@ final class FaultInjector {
     for (Site site : Site.values()) {
       startProcessGroup(site, 12, Role.REGIONSERVER, Role.MASTER);
       startProcessGroup(site, 10, Role.DATANODE, Role.ZOOKEEPER);
-      startGroup(site + " regions", site == Site.SOURCE ? 2 : 8, REGION_FAULTS, rig.createRegionFaults(site)::injectFault);
+      startGroup(
+          site + " regions",
+          site == Site.SOURCE ? 2 : 8,
+          REGION_FAULTS,
+          rig.createRegionFaults(site)::injectFault);
     }
-    startGroup("link", 8, List.of(FaultKind.LINK_DOWN, FaultKind.LINK_DOWN_TO_REMOTE, FaultKind.LINK_DOWN_TO_SOURCE), this::cutLink);
-    startGroup("quotas", 30, List.of(FaultKind.SPOOL_FULL, FaultKind.REPOSITORY_FULL), this::fillDisk);
-    startGroup("bit flips", 24, List.of(FaultKind.SPOOL_BIT_FLIP, FaultKind.REPOSITORY_BIT_FLIP, FaultKind.CATALOG_BIT_FLIP), this::flipBit);
+    startGroup(
+        "link",
+        8,
+        List.of(FaultKind.LINK_DOWN, FaultKind.LINK_DOWN_TO_REMOTE, FaultKind.LINK_DOWN_TO_SOURCE),
+        this::cutLink);
+    startGroup(
+        "quotas", 30, List.of(FaultKind.SPOOL_FULL, FaultKind.REPOSITORY_FULL), this::fillDisk);
+    startGroup(
+        "bit flips",
+        24,
+        List.of(
+            FaultKind.SPOOL_BIT_FLIP, FaultKind.REPOSITORY_BIT_FLIP, FaultKind.CATALOG_BIT_FLIP),
+        this::flipBit);
   }
 
   private void startProcessGroup(Site site, int maxDelaySeconds, Role... roles) {
     List<Node> nodes = rig.listNodes(site, roles);
-    startGroup(site + " " + List.of(roles), maxDelaySeconds, PROCESS_FAULTS,
+    startGroup(
+        site + " " + List.of(roles),
+        maxDelaySeconds,
+        PROCESS_FAULTS,
         (kind, random) -> rig.processes().injectFault(kind, nodes, random, loops));
   }
 
-  private void startGroup(String name, int maxDelaySeconds, List<FaultKind> candidates, Injection injection) {
+  private void startGroup(
+      String name, int maxDelaySeconds, List<FaultKind> candidates, Injection injection) {
     List<FaultKind> enabled = candidates.stream().filter(kinds::contains).toList();
     SplittableRandom random = seeds.split();
     if (!enabled.isEmpty()) {
-      loops.start(name, Duration.ZERO, () -> {
-        loops.sleep(random.nextLong(maxDelaySeconds * 1000L));
-        if (!loops.isClosed()) {
-          injection.inject(enabled.get(random.nextInt(enabled.size())), random);
-        }
-      });
+      loops.start(
+          name,
+          Duration.ZERO,
+          () -> {
+            loops.sleep(random.nextLong(maxDelaySeconds * 1000L));
+            if (!loops.isClosed()) {
+              injection.inject(enabled.get(random.nextInt(enabled.size())), random);
+            }
+          });
     }
   }
 
   private void cutLink(FaultKind kind, SplittableRandom random) throws IOException {
     CampaignLog.Fault fault = rig.log().addFault(kind, "", "");
     try {
-      rig.getCluster().updateLink(link -> link.withUp(kind == FaultKind.LINK_DOWN_TO_SOURCE, kind == FaultKind.LINK_DOWN_TO_REMOTE));
+      rig.getCluster()
+          .updateLink(
+              link ->
+                  link.withUp(
+                      kind == FaultKind.LINK_DOWN_TO_SOURCE,
+                      kind == FaultKind.LINK_DOWN_TO_REMOTE));
       loops.sleep(random.nextInt(5) == 0 ? random.nextInt(15_000) : random.nextInt(3_000));
     } finally {
       rig.getCluster().setLinkUp(true);
@@ -81,7 +113,8 @@ final class FaultInjector {
     }
   }
 
-  private void fillDisk(FaultKind kind, SplittableRandom random) throws IOException, InterruptedException {
+  private void fillDisk(FaultKind kind, SplittableRandom random)
+      throws IOException, InterruptedException {
     SiteStorage storage = kind == FaultKind.SPOOL_FULL ? rig.spool() : rig.repository();
     CampaignLog.Fault fault = rig.log().addFault(kind, "", "");
     try {
@@ -95,7 +128,8 @@ final class FaultInjector {
 
   /** Spares the first half of the tenants, which must therefore never report corruption. */
   private void flipBit(FaultKind kind, SplittableRandom random) throws IOException {
-    String tenant = rig.tenants().get(random.nextInt(rig.tenants().size() / 2, rig.tenants().size()));
+    String tenant =
+        rig.tenants().get(random.nextInt(rig.tenants().size() / 2, rig.tenants().size()));
     SiteStorage storage = kind == FaultKind.SPOOL_BIT_FLIP ? rig.spool() : rig.repository();
     String directory =
         switch (kind) {

@@ -12,13 +12,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import java.util.EnumSet;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,40 +26,73 @@ import picocli.CommandLine.Option;
 /** {@code tallow bench faults}. */
 @Command(
     name = "tallow bench faults",
-    description = "Inject overlapping faults into a temporary two-site cluster under load, and judge every backup.")
+    description =
+        "Inject overlapping faults into a temporary two-site cluster under load, and judge every backup.")
 public final class FaultsCommand implements Callable<Integer> {
   private static final int TENANT_COUNT = 6;
 
   @Mixin CommonOptions common;
   @Mixin TemporaryClusterOptions clusterOptions;
 
-  @Option(names = "--seed", description = "Seed of the workloads and faults (default ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--seed",
+      description = "Seed of the workloads and faults (default ${DEFAULT-VALUE}).")
   long seed = 1;
 
-  @Option(names = "--faults", paramLabel = "N", description = "Start no round after N faults (default ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--faults",
+      paramLabel = "N",
+      description = "Start no round after N faults (default ${DEFAULT-VALUE}).")
   int faultCount = 1000;
 
-  @Option(names = "--duration", paramLabel = "T", description = "Start no round after this time, such as 20m.")
+  @Option(
+      names = "--duration",
+      paramLabel = "T",
+      description = "Start no round after this time, such as 20m.")
   @Nullable String duration;
 
-  @Option(names = "--round", paramLabel = "T", description = "Time between two recoveries (default ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--round",
+      paramLabel = "T",
+      description = "Time between two recoveries (default ${DEFAULT-VALUE}).")
   String roundDuration = "2m";
 
-  @Option(names = "--exclude", paramLabel = "KIND", split = ",", description = "Leave out: ${COMPLETION-CANDIDATES}.")
+  @Option(
+      names = "--exclude",
+      paramLabel = "KIND",
+      split = ",",
+      description = "Leave out: ${COMPLETION-CANDIDATES}.")
   List<FaultKind> excludedKinds = new ArrayList<>();
 
-  @Option(names = "--wait-on-failure", description = "After a finding, keep the cluster running until Ctrl-C.")
+  @Option(
+      names = "--wait-on-failure",
+      description = "After a finding, keep the cluster running until Ctrl-C.")
   boolean waitOnFailure;
 
   /** What {@code --json} prints. */
-  record Result(long seed, long seconds, int faultCount, Map<String, Long> faults, Map<String, Long> checks, List<String> findings) {
+  record Result(
+      long seed,
+      long seconds,
+      int faultCount,
+      Map<String, Long> faults,
+      Map<String, Long> checks,
+      List<String> findings) {
     String formatText() {
       return "%d faults in %d s, seed %d%n%s%nChecks%n%s%n%d findings%n%s"
-          .formatted(faultCount, seconds, seed, formatCounts(faults), formatCounts(checks), findings.size(), String.join("\n", findings));
+          .formatted(
+              faultCount,
+              seconds,
+              seed,
+              formatCounts(faults),
+              formatCounts(checks),
+              findings.size(),
+              String.join("\n", findings));
     }
 
     private static String formatCounts(Map<String, Long> counts) {
-      return counts.entrySet().stream().map(entry -> "%10d  %s%n".formatted(entry.getValue(), entry.getKey())).collect(Collectors.joining());
+      return counts.entrySet().stream()
+          .map(entry -> "%10d  %s%n".formatted(entry.getValue(), entry.getKey()))
+          .collect(Collectors.joining());
     }
   }
 
@@ -74,7 +107,8 @@ public final class FaultsCommand implements Callable<Integer> {
   }
 
   boolean isDone(int injectedCount, Duration elapsed) {
-    return injectedCount >= faultCount || (duration != null && elapsed.compareTo(parseDuration("--duration", duration)) >= 0);
+    return injectedCount >= faultCount
+        || (duration != null && elapsed.compareTo(parseDuration("--duration", duration)) >= 0);
   }
 
   private static Duration parseDuration(String option, String text) {
@@ -102,7 +136,13 @@ public final class FaultsCommand implements Callable<Integer> {
         log.addFinding("the campaign ended early: " + e.getMessage());
       }
       Result result =
-          new Result(seed, Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(), log.listFaults().size(), log.countFaults(), log.getCounters(), log.listFindings());
+          new Result(
+              seed,
+              Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
+              log.listFaults().size(),
+              log.countFaults(),
+              log.getCounters(),
+              log.listFindings());
       common.print(result, result.formatText());
       if (result.findings().isEmpty()) {
         return 0;
@@ -129,7 +169,9 @@ public final class FaultsCommand implements Callable<Integer> {
             .withSetting("full.chunk-size", "1MiB")
             .withSetting("full.snapshot-pause", "5s");
     for (Site site : Site.values()) {
-      spec.withNodes(site, Role.DATANODE, 3).withNodes(site, Role.MASTER, 2).withNodes(site, Role.REGIONSERVER, 3);
+      spec.withNodes(site, Role.DATANODE, 3)
+          .withNodes(site, Role.MASTER, 2)
+          .withNodes(site, Role.REGIONSERVER, 3);
     }
     return spec;
   }

@@ -1,13 +1,13 @@
 package dev.tallow.bench.faults;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.CountDownLatch;
-import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.TimeUnit;
 
 /** Threads that each repeat one step. Closing waits for the running steps. */
 final class Loops implements AutoCloseable {
@@ -47,7 +47,11 @@ final class Loops implements AutoCloseable {
       } catch (IOException | UncheckedIOException e) {
         log.print(name + " failed: " + e.toString().lines().findFirst().orElseThrow());
       } catch (InterruptedException | RuntimeException e) {
-        log.addFinding("the campaign's thread " + name + " failed: " + com.google.common.base.Throwables.getStackTraceAsString(e));
+        log.addFinding(
+            "the campaign's thread "
+                + name
+                + " failed: "
+                + com.google.common.base.Throwables.getStackTraceAsString(e));
         return;
       }
       sleep(delay.toMillis());

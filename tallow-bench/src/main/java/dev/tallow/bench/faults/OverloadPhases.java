@@ -17,19 +17,30 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import org.apache.hadoop.hbase.client.Connection;
 
-/** The two faults that run alone: an outage that exceeds the cap, and Tallow down with a full spool. */
+/**
+ * The two faults that run alone: an outage that exceeds the cap, and Tallow down with a full spool.
+ */
 record OverloadPhases(Rig rig, EventAudit events, SplittableRandom random) {
   private static final String BURST_TENANT = "burst";
   private static final Duration BREACH_REPORT_TIMEOUT = Duration.ofMinutes(5);
   private static final List<FaultKind> REGION_FAULTS =
-      List.of(FaultKind.WAL_ROLL, FaultKind.REGION_MOVE, FaultKind.FLUSH, FaultKind.REGION_SPLIT, FaultKind.MAJOR_COMPACTION, FaultKind.REGION_MOVE);
+      List.of(
+          FaultKind.WAL_ROLL,
+          FaultKind.REGION_MOVE,
+          FaultKind.FLUSH,
+          FaultKind.REGION_SPLIT,
+          FaultKind.MAJOR_COMPACTION,
+          FaultKind.REGION_MOVE);
   private static final long WRITE_WINDOW_MILLIS = 5_000;
 
   /** The bursting tenant must get a breach and then an exact baseline; no other may lose log. */
-  void runOutageOverCap(long capBytes, Duration recoveryTimeout) throws IOException, InterruptedException {
+  void runOutageOverCap(long capBytes, Duration recoveryTimeout)
+      throws IOException, InterruptedException {
     Connection source = rig.sites().getConnection(Site.SOURCE);
     List<String> tenants = List.of(BURST_TENANT);
-    try (TrafficWorkload burst = new TrafficWorkload(source, new TrafficPlan(tenants, "data", List.of(Shape.BLOB), 1, random.nextLong()))) {
+    try (TrafficWorkload burst =
+        new TrafficWorkload(
+            source, new TrafficPlan(tenants, "data", List.of(Shape.BLOB), 1, random.nextLong()))) {
       rig.cli().waitUntilCurrent(tenants, System.currentTimeMillis(), recoveryTimeout);
       CampaignLog.Fault fault = rig.log().addFault(FaultKind.OUTAGE_OVER_CAP, "", BURST_TENANT);
       rig.getCluster().setLinkUp(false);
@@ -44,7 +55,9 @@ record OverloadPhases(Rig rig, EventAudit events, SplittableRandom random) {
       rig.cli().waitUntilCurrent(tenants, time, recoveryTimeout);
       time = Objects.requireNonNull(rig.cli().getStatus().get(BURST_TENANT)).restorableTo();
       for (String namespace : List.of(BURST_TENANT, rig.cli().restoreTime(BURST_TENANT, time))) {
-        CheckResult result = burst.check(BURST_TENANT, rig.sites().getConnection(Site.REMOTE), namespace, Cut.at(time));
+        CheckResult result =
+            burst.check(
+                BURST_TENANT, rig.sites().getConnection(Site.REMOTE), namespace, Cut.at(time));
         if (!result.isValid()) {
           rig.log().addFinding("wrong copy " + namespace + " after a cap breach: " + result);
         }
@@ -54,7 +67,9 @@ record OverloadPhases(Rig rig, EventAudit events, SplittableRandom random) {
 
   private void waitForBreach() throws IOException, InterruptedException {
     long deadline = System.nanoTime() + BREACH_REPORT_TIMEOUT.toNanos();
-    while (events.streamEvents(BURST_TENANT).noneMatch(event -> event.type().equals("cap_breach"))) {
+    while (events
+        .streamEvents(BURST_TENANT)
+        .noneMatch(event -> event.type().equals("cap_breach"))) {
       if (System.nanoTime() > deadline) {
         rig.log().addFinding("no cap_breach was reported within " + BREACH_REPORT_TIMEOUT);
         return;
@@ -69,18 +84,21 @@ record OverloadPhases(Rig rig, EventAudit events, SplittableRandom random) {
     List<Node> nodes = new ArrayList<>(rig.listNodes(Site.SOURCE, Role.AGENT));
     nodes.addAll(rig.listNodes(Site.REMOTE, Role.SERVER));
     CampaignLog.Fault fault = rig.log().addFault(FaultKind.TALLOW_DOWN, "", "");
-    rig.processes().runWhileKilled(nodes, () -> {
-      rig.spool().setFull(true);
-      try {
-        rig.history().addTable(rig.tenants().get(0), "late");
-        for (FaultKind kind : REGION_FAULTS) {
-          injectRegionFault(kind);
-          checkWritesProceed(kind);
-        }
-      } finally {
-        rig.spool().clearQuota();
-      }
-    });
+    rig.processes()
+        .runWhileKilled(
+            nodes,
+            () -> {
+              rig.spool().setFull(true);
+              try {
+                rig.history().addTable(rig.tenants().get(0), "late");
+                for (FaultKind kind : REGION_FAULTS) {
+                  injectRegionFault(kind);
+                  checkWritesProceed(kind);
+                }
+              } finally {
+                rig.spool().clearQuota();
+              }
+            });
     fault.markHealed();
   }
 
@@ -99,7 +117,12 @@ record OverloadPhases(Rig rig, EventAudit events, SplittableRandom random) {
     int acknowledgedCount = rig.history().countRequests(Outcome.ACKNOWLEDGED) - requestCount;
     rig.log().add("requests acknowledged with Tallow down", acknowledgedCount);
     if (acknowledgedCount == 0 || rig.traffic().getWalBytes() == walBytes) {
-      rig.log().addFinding("with Tallow down, no write was acknowledged for " + WRITE_WINDOW_MILLIS + " ms after a " + kind);
+      rig.log()
+          .addFinding(
+              "with Tallow down, no write was acknowledged for "
+                  + WRITE_WINDOW_MILLIS
+                  + " ms after a "
+                  + kind);
     }
   }
 }

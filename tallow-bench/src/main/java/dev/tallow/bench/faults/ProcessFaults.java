@@ -12,9 +12,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import java.util.SplittableRandom;
 
 /** Kills, pauses and restarts nodes, and starts the ones that exit by themselves. */
 final class ProcessFaults {
@@ -38,7 +38,8 @@ final class ProcessFaults {
       throws IOException, InterruptedException {
     Node node = nodes.get(random.nextInt(nodes.size()));
     String name = node.getName();
-    long holdMillis = random.nextInt(300, kind == FaultKind.PAUSE ? MAX_PAUSE_MILLIS : MAX_DOWNTIME_MILLIS);
+    long holdMillis =
+        random.nextInt(300, kind == FaultKind.PAUSE ? MAX_PAUSE_MILLIS : MAX_DOWNTIME_MILLIS);
     if (!lockedNodes.add(name)) {
       return;
     }
@@ -66,7 +67,8 @@ final class ProcessFaults {
     }
   }
 
-  private void terminate(String name, ProcessHandle process) throws IOException, InterruptedException {
+  private void terminate(String name, ProcessHandle process)
+      throws IOException, InterruptedException {
     process.destroy();
     long deadline = System.nanoTime() + SHUTDOWN_TIMEOUT.toNanos();
     while (findProcess(name).isPresent() && System.nanoTime() < deadline) {
@@ -75,7 +77,8 @@ final class ProcessFaults {
   }
 
   /** Runs {@code action} while every one of {@code nodes} is dead. */
-  void runWhileKilled(List<Node> nodes, Loops.Step action) throws IOException, InterruptedException {
+  void runWhileKilled(List<Node> nodes, Loops.Step action)
+      throws IOException, InterruptedException {
     for (Node node : nodes) {
       while (!lockedNodes.add(node.getName())) {
         Thread.sleep(100);
@@ -120,8 +123,10 @@ final class ProcessFaults {
   /** Reports every HBase process that aborted because a coprocessor threw. */
   void checkPluginAborts() throws IOException {
     for (Node node : cluster.getSpec().listNodes()) {
-      try (Stream<String> lines = Files.lines(cluster.getLogFile(node.getName()), StandardCharsets.ISO_8859_1)) {
-        lines.filter(line -> line.contains("The coprocessor dev.tallow."))
+      try (Stream<String> lines =
+          Files.lines(cluster.getLogFile(node.getName()), StandardCharsets.ISO_8859_1)) {
+        lines
+            .filter(line -> line.contains("The coprocessor dev.tallow."))
             .findFirst()
             .ifPresent(line -> log.addFinding(node.getName() + " aborted: " + line));
       }

@@ -4,9 +4,9 @@ import dev.tallow.devcluster.Site;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
@@ -20,7 +20,8 @@ record RegionFaults(Site site, Connection connection, List<TableName> tables, Ca
   private static final int MAX_REGION_COUNT = 10;
   private static final int TIMEOUT_SECONDS = 10;
 
-  void injectFault(FaultKind kind, SplittableRandom random) throws IOException, InterruptedException {
+  void injectFault(FaultKind kind, SplittableRandom random)
+      throws IOException, InterruptedException {
     TableName table = tables.get(random.nextInt(tables.size()));
     try (Admin admin = connection.getAdmin()) {
       List<RegionInfo> regions = admin.getRegions(table).stream().sorted().toList();
@@ -32,7 +33,8 @@ record RegionFaults(Site site, Connection connection, List<TableName> tables, Ca
     }
   }
 
-  private static boolean changeRegion(FaultKind kind, Admin admin, List<RegionInfo> regions, SplittableRandom random)
+  private static boolean changeRegion(
+      FaultKind kind, Admin admin, List<RegionInfo> regions, SplittableRandom random)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     int index = random.nextInt(regions.size());
     RegionInfo region = regions.get(index);
@@ -49,7 +51,8 @@ record RegionFaults(Site site, Connection connection, List<TableName> tables, Ca
       }
       case REGION_SPLIT -> {
         byte[] key = Bytes.toBytes(HexFormat.of().toHexDigits(random.nextInt()));
-        RegionInfo parent = regions.stream().filter(candidate -> candidate.containsRow(key)).findAny().orElse(null);
+        RegionInfo parent =
+            regions.stream().filter(candidate -> candidate.containsRow(key)).findAny().orElse(null);
         if (parent == null || regions.size() >= MAX_REGION_COUNT) {
           return false;
         }

@@ -41,7 +41,8 @@ record Rig(
   private static final int PRELOAD_BYTES = 8_000_000;
 
   /** Creates the tenants and starts their writers. */
-  static Rig start(TemporaryCluster sites, int tenantCount, long seed, CampaignLog log) throws IOException {
+  static Rig start(TemporaryCluster sites, int tenantCount, long seed, CampaignLog log)
+      throws IOException {
     DevCluster cluster = sites.getCluster();
     Connection source = sites.getConnection(Site.SOURCE);
     TrafficPlan plan = TrafficPlan.of(tenantCount, Shape.MIX, WAL_BYTES_PER_SECOND, seed);
@@ -70,25 +71,33 @@ record Rig(
   }
 
   List<Node> listNodes(Site site, Role... roles) {
-    return Stream.of(roles).flatMap(role -> getCluster().getSpec().listNodes(site, role).stream()).toList();
+    return Stream.of(roles)
+        .flatMap(role -> getCluster().getSpec().listNodes(site, role).stream())
+        .toList();
   }
 
   RegionFaults createRegionFaults(Site site) throws IOException {
     List<TableName> tables =
         tenants.stream()
-            .flatMap(tenant -> Stream.of(TableName.valueOf(tenant, "history"), TableName.valueOf(tenant, "data")))
+            .flatMap(
+                tenant ->
+                    Stream.of(
+                        TableName.valueOf(tenant, "history"), TableName.valueOf(tenant, "data")))
             .toList();
     return new RegionFaults(site, sites.getConnection(site), tables, log);
   }
 
   /** Compares a namespace of the remote site with what the clients of {@code tenant} recorded. */
   CheckResult checkCopy(String tenant, String namespace, Cut cut) throws IOException {
-    return Workload.checkAll(List.of(history, traffic), tenant, sites.getConnection(Site.REMOTE), namespace, cut);
+    return Workload.checkAll(
+        List.of(history, traffic), tenant, sites.getConnection(Site.REMOTE), namespace, cut);
   }
 
   @Override
   public void close() throws IOException {
-    try (spool; repository; history) {
+    try (spool;
+        repository;
+        history) {
       traffic.close();
     }
   }

@@ -7,21 +7,21 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import java.util.SplittableRandom;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants;
-import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.fs.Path;
+import org.jspecify.annotations.Nullable;
 
 /** The spool or the repository, as an administrator of its HDFS sees it. */
 final class SiteStorage implements Closeable {
@@ -91,7 +91,8 @@ final class SiteStorage implements Closeable {
     for (FileStatus status : fileSystem.listStatus(target)) {
       current.put(status.getPath().getName(), status);
     }
-    Stream.of(fileSystem.listStatus(source)).parallel()
+    Stream.of(fileSystem.listStatus(source))
+        .parallel()
         .forEach(old -> restoreEntry(old, current.remove(old.getPath().getName()), target));
     for (FileStatus added : current.values()) {
       fileSystem.delete(added.getPath(), true);

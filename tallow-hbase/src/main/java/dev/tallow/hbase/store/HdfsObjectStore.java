@@ -1,6 +1,7 @@
 package dev.tallow.hbase.store;
 
 import dev.tallow.storage.store.StagedObjectStore;
+import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
@@ -93,6 +94,8 @@ final class HdfsObjectStore extends StagedObjectStore {
   public byte[] read(String name) throws IOException {
     try (FSDataInputStream input = fileSystem.open(resolve(name))) {
       return input.readAllBytes();
+    } catch (EOFException e) {
+      throw convertConnectionFailure(name, e);
     }
   }
 
@@ -103,7 +106,17 @@ final class HdfsObjectStore extends StagedObjectStore {
       byte[] content = new byte[(int) Math.max(0, Math.min(maxLength, size - offset))];
       input.readFully(offset, content);
       return content;
+    } catch (EOFException e) {
+      throw convertConnectionFailure(name, e);
     }
+  }
+
+  /**
+   * Hadoop throws {@link EOFException} when a NameNode or DataNode closes the connection. Callers
+   * take that class for a truncated object, and give the object up for good.
+   */
+  private IOException convertConnectionFailure(String name, EOFException cause) {
+    return new IOException("HDFS closed the connection while reading " + resolve(name), cause);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.tallow.hbase.store;
 
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.store.ObjectStore;
+import dev.tallow.storage.log.RedundantLogStore;
 import dev.tallow.storage.store.FileObjectStore;
 import java.io.IOException;
 import java.net.URI;
@@ -17,10 +18,10 @@ public final class ObjectStores {
     String scheme = String.valueOf(uri.getScheme()).toLowerCase(Locale.ROOT);
     if (uri.getPath() != null && uri.getPath().startsWith("/")) {
       if (scheme.equals("hdfs")) {
-        return new HdfsObjectStore(uri, configuration);
+        return new RedundantLogStore(new HdfsObjectStore(uri, configuration));
       }
       if (scheme.equals("file") && uri.getAuthority() == null) {
-        return new FileObjectStore(Path.of(uri.getPath()));
+        return new RedundantLogStore(new FileObjectStore(Path.of(uri.getPath())));
       }
     }
     throw new ConfigException(

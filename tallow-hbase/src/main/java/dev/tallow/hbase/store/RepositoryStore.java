@@ -10,6 +10,7 @@ import dev.tallow.storage.Storages;
 import dev.tallow.storage.crypto.EncryptedObjectStore;
 import dev.tallow.storage.crypto.KeyRing;
 import dev.tallow.storage.crypto.MasterKeys;
+import dev.tallow.storage.log.RedundantLogStore;
 import dev.tallow.storage.store.S3ObjectStore;
 import java.io.IOException;
 import java.net.URI;
@@ -31,7 +32,7 @@ public record RepositoryStore(Storage storage, KeyRing keys) {
     URI uri = settings.get(SiteSettings.REPOSITORY);
     ObjectStore store =
         "s3".equalsIgnoreCase(uri.getScheme()) && uri.getAuthority() != null
-            ? new S3ObjectStore(uri, settings)
+            ? new RedundantLogStore(new S3ObjectStore(uri, settings))
             : ObjectStores.open(uri, configuration);
     KeyRing keys = new KeyRing(store, () -> MasterKeys.read(keyFile));
     return new RepositoryStore(Storages.open(new EncryptedObjectStore(store, keys)), keys);

@@ -46,6 +46,10 @@ record LogListing(
     return listing;
   }
 
+  static boolean isLogObject(String name) {
+    return NAME.matcher(name.substring(name.lastIndexOf('/') + 1)).matches();
+  }
+
   static String formatName(String directory, long version, String kind) {
     return String.format(Locale.ROOT, "%s/%016d.%s", directory, version, kind);
   }
