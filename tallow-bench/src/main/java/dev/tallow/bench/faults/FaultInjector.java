@@ -89,8 +89,7 @@ final class FaultInjector {
           name,
           Duration.ZERO,
           () -> {
-            loops.sleep(random.nextLong(maxDelaySeconds * 1000L));
-            if (!loops.isClosed()) {
+            if (!loops.sleep(random.nextLong(maxDelaySeconds * 1000L))) {
               injection.inject(enabled.get(random.nextInt(enabled.size())), random);
             }
           });

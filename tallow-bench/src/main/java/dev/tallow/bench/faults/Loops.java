@@ -31,17 +31,13 @@ final class Loops implements AutoCloseable {
     thread.start();
   }
 
-  /** Sleeps for {@code millis}, or until {@link #close} is called. */
-  void sleep(long millis) {
-    Uninterruptibles.awaitUninterruptibly(stopSignal, millis, TimeUnit.MILLISECONDS);
-  }
-
-  boolean isClosed() {
-    return stopSignal.getCount() == 0;
+  /** Sleeps for {@code millis}, or until {@link #close} is called; returns whether it was. */
+  boolean sleep(long millis) {
+    return Uninterruptibles.awaitUninterruptibly(stopSignal, millis, TimeUnit.MILLISECONDS);
   }
 
   private void repeatStep(String name, Duration delay, Step step) {
-    while (!isClosed()) {
+    do {
       try {
         step.run();
       } catch (IOException | UncheckedIOException e) {
@@ -54,8 +50,7 @@ final class Loops implements AutoCloseable {
                 + com.google.common.base.Throwables.getStackTraceAsString(e));
         return;
       }
-      sleep(delay.toMillis());
-    }
+    } while (!sleep(delay.toMillis()));
   }
 
   @Override
