@@ -37,6 +37,7 @@ public final class BenchMain implements Callable<Integer> {
   @Mixin CommonOptions common;
   @Mixin BenchOptions options;
   @Mixin TemporaryClusterOptions clusterOptions;
+  @Mixin AttachOptions attachOptions;
 
   @Option(
       names = "--csv",
@@ -55,11 +56,16 @@ public final class BenchMain implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ScenarioPlan plan = options.buildPlan();
     ClusterSpec spec = options.buildSpec(plan);
-    clusterOptions.requireFreeSpace(
-        plan.tableBytes() * TABLE_COPY_COUNT, "pass a smaller --table-size or another --dir");
+
     Path csvPath =
         Objects.requireNonNullElse(
             csvFile, Path.of("bench-" + options.profile.name().toLowerCase(Locale.ROOT) + ".csv"));
+    if (attachOptions.directory != null) {
+      return printReport(
+          plan, attachOptions.runScenario(attachOptions.directory, plan, csvPath), csvPath);
+    }
+    clusterOptions.requireFreeSpace(
+        plan.tableBytes() * TABLE_COPY_COUNT, "pass a smaller --table-size or another --dir");
     System.err.println("Starting " + spec.listNodes().size() + " nodes");
     try (Writer csv = Files.newBufferedWriter(csvPath);
         TemporaryCluster sites = clusterOptions.startCluster(spec)) {
@@ -73,22 +79,27 @@ public final class BenchMain implements Callable<Integer> {
       Report report =
           sites.keepLogsOnFailure(
               () -> new Scenario(plan, new LocalTestbed(sites), system).runPhases(csv));
-      common.print(
-          report,
-          "%n%d tenants, shapes %s, table of %s, link of %d Mbps, target %d s, seed %d%n%s%nTime series: %s"
-              .formatted(
-                  plan.traffic().tenants().size(),
-                  plan.traffic().shapes(),
-                  Units.formatSize(plan.tableBytes()),
-                  plan.linkMbps(),
-                  plan.target().toSeconds(),
-                  plan.traffic().seed(),
-                  report.formatTable(),
-                  csvPath));
       if (!report.violations().isEmpty()) {
         sites.keepLogs();
       }
-      return report.violations().isEmpty() ? 0 : 1;
+      return printReport(plan, report, csvPath);
     }
+  }
+
+  /** Prints the report, and returns the exit code. */
+  private int printReport(ScenarioPlan plan, Report report, Path csvPath) throws IOException {
+    common.print(
+        report,
+        "%n%d tenants, shapes %s, table of %s, link of %d Mbps, target %d s, seed %d%n%s%nTime series: %s"
+            .formatted(
+                plan.traffic().tenants().size(),
+                plan.traffic().shapes(),
+                Units.formatSize(plan.tableBytes()),
+                plan.linkMbps(),
+                plan.target().toSeconds(),
+                plan.traffic().seed(),
+                report.formatTable(),
+                csvPath));
+    return report.violations().isEmpty() ? 0 : 1;
   }
 }

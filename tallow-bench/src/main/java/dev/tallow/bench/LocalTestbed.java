@@ -18,6 +18,11 @@ record LocalTestbed(TemporaryCluster sites) implements Testbed {
   }
 
   @Override
+  public boolean isLinkDown() throws IOException {
+    return !sites.getCluster().getLinkStatus().up();
+  }
+
+  @Override
   public void setLinkMbps(int mbps) throws IOException {
     sites.getCluster().setLinkMbps(mbps);
   }

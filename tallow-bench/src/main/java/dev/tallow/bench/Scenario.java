@@ -60,7 +60,11 @@ public final class Scenario {
       traffic.start();
       system.startFull(plan.getLargeTenant());
       boolean fullComplete =
-          recorder.recordUntil(Phase.FULL, plan.fullWindow(), sample -> system.isFullComplete());
+          recorder.recordUntil(
+                  Phase.FULL,
+                  plan.fullWindow(),
+                  sample -> testbed.isLinkDown() || system.isFullComplete())
+              && !testbed.isLinkDown();
 
       // Restoring while the link is down proves that the remote site held the sampled points.
       testbed.setLinkUp(false);
@@ -71,7 +75,7 @@ public final class Scenario {
       Thread checkThread = new Thread(outageChecks, "restore-checks");
       checkThread.setDaemon(true);
       checkThread.start();
-      recorder.recordUntil(Phase.OUTAGE, plan.outage(), sample -> false);
+      recorder.recordUntil(Phase.OUTAGE, plan.outage(), sample -> !testbed.isLinkDown());
 
       testbed.setLinkUp(true);
       long caughtUpAge = Report.getCaughtUpAgeMillis(recorder.getSamples());
@@ -129,14 +133,19 @@ public final class Scenario {
       String tenant = traffic.getTenants().get(tenantIndex);
       long recoveryPoint = sample.progress().get(tenantIndex).recoveryPoint();
       long syncPoint = system.getProgress(List.of(tenant)).get(0).syncPoint();
-      CheckResult standby = traffic.check(tenant, remote, tenant, Cut.atLeast(syncPoint));
+      CheckResult standby =
+          traffic.check(
+              tenant,
+              remote,
+              tenant,
+              Cut.atLeast(syncPoint).withClockUncertainty(testbed.getClockUncertainty()));
       results.add(
           standby.merge(
               traffic.check(
                   tenant,
                   remote,
                   system.restoreTenant(tenant, recoveryPoint),
-                  Cut.at(recoveryPoint))));
+                  Cut.at(recoveryPoint).withClockUncertainty(testbed.getClockUncertainty()))));
     }
     return results;
   }

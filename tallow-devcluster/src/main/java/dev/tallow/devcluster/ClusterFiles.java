@@ -19,6 +19,7 @@ import org.apache.hadoop.conf.Configuration;
 /** The layout of a cluster's directory, and the configuration files in it. */
 record ClusterFiles(Path directory, ClusterSpec spec) {
   static final String HOST = "127.0.0.1";
+  static final String DEFAULT_CAP = "10GB";
   static final String SPEC_FILE = "spec.json";
 
   Path getConfigFile() {
@@ -54,11 +55,11 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
   }
 
   String getZooKeeperAddress(Site site) {
-    return HOST + ":" + spec.getPort(site, Role.ZOOKEEPER);
+    return spec.getAddress(site, Role.ZOOKEEPER);
   }
 
   String getHdfsUri(Site site) {
-    return "hdfs://" + HOST + ":" + spec.getPort(site, Role.NAMENODE);
+    return "hdfs://" + spec.getAddress(site, Role.NAMENODE);
   }
 
   String getSpoolUri() {
@@ -72,10 +73,15 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
   }
 
   /** Joins one address for each Tallow process of {@code site} with commas. */
-  String joinAddresses(Site site, String scheme, Function<Node, Integer> port) {
+  String joinAddresses(Site site, String scheme, Function<Node, String> address) {
     return spec.listNodes(site, site == Site.SOURCE ? Role.AGENT : Role.SERVER).stream()
-        .map(node -> scheme + HOST + ":" + port.apply(node))
+        .map(node -> scheme + address.apply(node))
         .collect(Collectors.joining(","));
+  }
+
+  /** Returns the address of {@code port} on the link emulator's host. */
+  String getProxyAddress(int port) {
+    return spec.getHost(Site.SOURCE, Role.LINK) + ":" + port;
   }
 
   private Path getKeyFile() {
@@ -130,14 +136,16 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
     values.put(
         "link.bandwidth",
         BigDecimal.valueOf(spec.getLinkMbps()).stripTrailingZeros().toPlainString() + "Mbps");
-    values.put("link.servers", joinAddresses(Site.REMOTE, "", Node::getProxiedLinkPort));
+    values.put(
+        "link.servers",
+        joinAddresses(Site.REMOTE, "", node -> getProxyAddress(node.getProxiedLinkPort())));
     values.put("link.tls-directory", getTlsDirectory().toString());
-    values.put("api.source", joinAddresses(Site.SOURCE, "http://", Node::port));
-    values.put("api.remote", joinAddresses(Site.REMOTE, "http://", Node::port));
+    values.put("api.source", joinAddresses(Site.SOURCE, "http://", Node::getAddress));
+    values.put("api.remote", joinAddresses(Site.REMOTE, "http://", Node::getAddress));
     values.put("repository.key-file", getKeyFile().toString());
     values.put("api.token-file", getTokenFile().toString());
     values.put("api.source-token-file", getSourceTokenFile().toString());
-    values.put("log.cap", "10GB");
+    values.put("log.cap", DEFAULT_CAP);
     values.put("capture.interval", "500ms");
     values.put("log.seal-interval", "2s");
     values.put("node.session-timeout", "6s");
@@ -169,7 +177,7 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
         List.of(
             "dataDir=" + getDataDirectory(zooKeeper),
             "clientPort=" + zooKeeper.port(),
-            "clientPortAddress=" + HOST,
+            "clientPortAddress=" + spec.getBindAddress(),
             "admin.enableServer=false",
             "tickTime=500",
             "maxSessionTimeout=120000",

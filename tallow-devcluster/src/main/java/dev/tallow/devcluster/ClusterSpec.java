@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The shape of a dev cluster. Setters return this object. Stored as {@code spec.json}. */
@@ -16,6 +17,8 @@ public final class ClusterSpec {
   private double linkMbps = 800;
   private boolean pluginEnabled = true;
   private final Map<Site, Map<Role, Integer>> nodeCounts = new TreeMap<>();
+  private final Map<Site, Map<Role, List<String>>> hosts = new TreeMap<>();
+  private String localHost = ClusterFiles.HOST;
   private final Map<Role, String> heaps = new TreeMap<>();
   private final Map<Site, Map<String, String>> siteProperties = new TreeMap<>();
   private final Map<String, String> settings = new TreeMap<>();
@@ -41,6 +44,28 @@ public final class ClusterSpec {
               .formatted(site, role, count, minCount, role.maxNodeCount));
     }
     Objects.requireNonNull(nodeCounts.get(site)).put(role, count);
+    return this;
+  }
+
+  /** Replaces the nodes of a role by one on each of {@code hostNames}. */
+  public ClusterSpec withHosts(Site site, Role role, List<String> hostNames) {
+    if (hostNames.isEmpty() || Set.copyOf(hostNames).size() < hostNames.size()) {
+      throw new ConfigException(
+          "the hosts of %s-%s are %s; expected at least one, and no duplicate"
+              .formatted(site, role, hostNames));
+    }
+    if (role == Role.DATANODE || role == Role.REGIONSERVER) {
+      Objects.requireNonNull(nodeCounts.get(site)).put(role, hostNames.size());
+    } else {
+      withNodes(site, role, hostNames.size());
+    }
+    hosts.computeIfAbsent(site, key -> new TreeMap<>()).put(role, List.copyOf(hostNames));
+    return this;
+  }
+
+  /** Names this machine in a multi-host cluster. Only its nodes are started and signalled. */
+  public ClusterSpec withLocalHost(String hostName) {
+    localHost = hostName;
     return this;
   }
 
@@ -107,8 +132,17 @@ public final class ClusterSpec {
             counts.forEach(
                 (role, count) -> {
                   int firstPort = portBase + site.ordinal() * PORT_COUNT / 2 + role.portOffset;
+                  List<String> names = hosts.getOrDefault(site, Map.of()).get(role);
                   for (int index = 0; index < count; index++) {
-                    nodes.add(new Node(site, role, index + 1, firstPort + index * role.portCount));
+                    nodes.add(
+                        names == null
+                            ? new Node(
+                                site,
+                                role,
+                                index + 1,
+                                ClusterFiles.HOST,
+                                firstPort + index * role.portCount)
+                            : new Node(site, role, index + 1, names.get(index), firstPort));
                   }
                 }));
     return nodes;
@@ -116,6 +150,31 @@ public final class ClusterSpec {
 
   public List<Node> listNodes(Site site, Role role) {
     return listNodes().stream().filter(node -> node.site() == site && node.role() == role).toList();
+  }
+
+  List<Node> listLocalNodes() {
+    return listNodes().stream().filter(node -> node.host().equals(localHost)).toList();
+  }
+
+  boolean isMultiHost() {
+    return !hosts.isEmpty();
+  }
+
+  String getLocalHost() {
+    return localHost;
+  }
+
+  /** Returns the address on which this machine's nodes listen. */
+  String getBindAddress() {
+    return isMultiHost() ? "0.0.0.0" : ClusterFiles.HOST;
+  }
+
+  String getHost(Site site, Role role) {
+    return listNodes(site, role).get(0).host();
+  }
+
+  String getAddress(Site site, Role role) {
+    return getHost(site, role) + ":" + getPort(site, role);
   }
 
   int getPort(Site site, Role role) {

@@ -21,7 +21,7 @@ record ClusterStarter(DevCluster cluster, NodeCommands commands, ClusterFiles fi
   private static final Logger LOG = LoggerFactory.getLogger(ClusterStarter.class);
 
   static void checkPortsAreFree(ClusterSpec spec) throws IOException {
-    for (Node node : spec.listNodes()) {
+    for (Node node : spec.listLocalNodes()) {
       for (int port = node.port(); port < node.port() + node.role().portCount; port++) {
         try (ServerSocket socket = new ServerSocket()) {
           socket.bind(new InetSocketAddress(ClusterFiles.HOST, port));
@@ -51,20 +51,27 @@ record ClusterStarter(DevCluster cluster, NodeCommands commands, ClusterFiles fi
     }
     startNodes(Role.NAMENODE);
     waitForPorts(Role.ZOOKEEPER, Role.NAMENODE, Role.DATANODE, Role.LINK);
-    for (Site site : Site.values()) {
+    for (Site site : listSitesToAwait(Role.MASTER, Role.REGIONSERVER)) {
       waitForHdfs(site);
     }
     startNodes(Role.MASTER, Role.REGIONSERVER);
     waitForPorts(Role.MASTER, Role.REGIONSERVER);
-    for (Site site : Site.values()) {
+    for (Site site : listSitesToAwait(Role.AGENT, Role.SERVER)) {
       NodeProcess.waitUntil("start HBase at the " + site + " site", () -> isHBaseReady(site));
     }
     startNodes(Role.SERVER, Role.AGENT);
     waitForPorts(Role.SERVER, Role.AGENT);
   }
 
+  /** A host of a multi-host cluster waits only for the sites at which it runs one of the roles. */
+  private List<Site> listSitesToAwait(Role... roles) {
+    return files.spec().isMultiHost()
+        ? listNodes(roles).stream().map(Node::site).distinct().toList()
+        : List.of(Site.values());
+  }
+
   private List<Node> listNodes(Role... roles) {
-    return files.spec().listNodes().stream()
+    return files.spec().listLocalNodes().stream()
         .filter(node -> List.of(roles).contains(node.role()))
         .toList();
   }
@@ -88,6 +95,9 @@ record ClusterStarter(DevCluster cluster, NodeCommands commands, ClusterFiles fi
   }
 
   private void waitForHdfs(Site site) throws IOException, InterruptedException {
+    Node nameNode = files.spec().listNodes(site, Role.NAMENODE).get(0);
+    NodeProcess.waitUntil(
+        "reach " + nameNode.getAddress(), () -> NodeProcess.isListening(nameNode));
     int expectedCount = files.spec().listNodes(site, Role.DATANODE).size();
     try (DistributedFileSystem hdfs =
         (DistributedFileSystem) FileSystem.newInstance(cluster.loadConfiguration(site))) {

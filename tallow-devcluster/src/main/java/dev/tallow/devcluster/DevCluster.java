@@ -1,6 +1,7 @@
 package dev.tallow.devcluster;
 
 import dev.tallow.core.config.ConfigException;
+import dev.tallow.core.config.Units;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -136,12 +137,13 @@ public final class DevCluster {
   /** Returns the emulator's state; the link is down and the counters are zero without it. */
   public ClusterStatus.LinkStatus getLinkStatus() throws IOException {
     Node emulator = files.spec().listNodes(Site.SOURCE, Role.LINK).get(0);
-    if (new NodeProcess(files, emulator).findProcess().isEmpty()) {
+    if (files.spec().listLocalNodes().contains(emulator)
+        && new NodeProcess(files, emulator).findProcess().isEmpty()) {
       LinkConditions conditions = readLinkConditions();
       return new ClusterStatus.LinkStatus(false, conditions.mbps(), conditions.rttMs(), 0, 0);
     }
     URLConnection control =
-        URI.create("http://" + ClusterFiles.HOST + ":" + emulator.port())
+        URI.create("http://" + emulator.getAddress())
             .toURL()
             .openConnection(java.net.Proxy.NO_PROXY);
     control.setReadTimeout(CONTROL_TIMEOUT_MILLIS);
@@ -152,7 +154,7 @@ public final class DevCluster {
 
   public List<ClusterStatus.NodeStatus> listNodes() throws IOException {
     List<ClusterStatus.NodeStatus> nodes = new ArrayList<>();
-    for (Node node : files.spec().listNodes()) {
+    for (Node node : files.spec().listLocalNodes()) {
       Long pid = new NodeProcess(files, node).findProcess().map(ProcessHandle::pid).orElse(null);
       nodes.add(
           new ClusterStatus.NodeStatus(
@@ -162,7 +164,7 @@ public final class DevCluster {
   }
 
   public Node getNode(String name) {
-    List<Node> nodes = files.spec().listNodes();
+    List<Node> nodes = files.spec().listLocalNodes();
     return nodes.stream()
         .filter(node -> node.getName().equals(name))
         .findFirst()
@@ -207,6 +209,12 @@ public final class DevCluster {
 
   public URI getRepositoryUri() {
     return URI.create(files.getRepositoryUri());
+  }
+
+  /** Returns {@code log.cap}. */
+  public long getCapBytes() {
+    return Units.parseSize(
+        files.spec().getSettings().getOrDefault("log.cap", ClusterFiles.DEFAULT_CAP));
   }
 
   public ClusterSpec getSpec() {

@@ -4,6 +4,7 @@ import dev.tallow.core.config.Units;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -21,7 +22,7 @@ final class DevCommand {
   void startCluster(@Mixin DirectoryOption directory, @Mixin SpecOptions options)
       throws IOException, InterruptedException {
     ClusterSpec spec = options.buildSpec();
-    System.err.println("Starting " + spec.listNodes().size() + " nodes in " + directory.path);
+    System.err.println("Starting " + spec.listLocalNodes().size() + " nodes in " + directory.path);
     DevCluster cluster = DevCluster.start(directory.path, spec);
     try {
       JsonFiles.replaceFile(
@@ -31,7 +32,7 @@ final class DevCommand {
           "Pass --config to other commands: the default cluster was not recorded: " + e);
     }
     root.print(
-        cluster.getStatus(),
+        getLocalStatus(cluster),
         """
         Ready.
           configuration     %s
@@ -52,7 +53,8 @@ final class DevCommand {
         && Files.readString(defaultFile).equals(cluster.getDirectory().toString())) {
       Files.deleteIfExists(defaultFile);
     }
-    root.print(cluster.getStatus(), "Stopped. Data and logs remain in " + cluster.getDirectory());
+    root.print(
+        getLocalStatus(cluster), "Stopped. Data and logs remain in " + cluster.getDirectory());
   }
 
   @Command(name = "link", description = "Change the link between the sites.")
@@ -105,6 +107,13 @@ final class DevCommand {
         root.print(node, verb + " " + name);
       }
     }
+  }
+
+  /** Leaves out the link of a multi-host cluster, since its host may not be running. */
+  private static Object getLocalStatus(DevCluster cluster) throws IOException {
+    return cluster.getSpec().isMultiHost()
+        ? Map.of("nodes", cluster.listNodes())
+        : cluster.getStatus();
   }
 
   private static String formatLink(ClusterStatus.LinkStatus link) {

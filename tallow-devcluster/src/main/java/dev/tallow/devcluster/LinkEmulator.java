@@ -26,15 +26,26 @@ public final class LinkEmulator {
   private void start() throws IOException {
     applyConditions();
     for (Node server : files.spec().listNodes(Site.REMOTE, Role.SERVER)) {
-      new LinkProxy(server.getProxiedLinkPort(), server.getLinkPort(), toRemote, toSource);
-      new LinkProxy(server.getProxiedApiPort(), server.port(), toRemote, toSource);
+      new LinkProxy(
+          getListenAddress(server.getProxiedLinkPort()),
+          new InetSocketAddress(server.host(), server.getLinkPort()),
+          toRemote,
+          toSource);
+      new LinkProxy(
+          getListenAddress(server.getProxiedApiPort()),
+          new InetSocketAddress(server.host(), server.port()),
+          toRemote,
+          toSource);
     }
     for (Node agent : files.spec().listNodes(Site.SOURCE, Role.AGENT)) {
-      new LinkProxy(agent.getProxiedApiPort(), agent.port(), toSource, toRemote);
+      new LinkProxy(
+          getListenAddress(agent.getProxiedApiPort()),
+          new InetSocketAddress(agent.host(), agent.port()),
+          toSource,
+          toRemote);
     }
     int controlPort = files.spec().getPort(Site.SOURCE, Role.LINK);
-    HttpServer control =
-        HttpServer.create(new InetSocketAddress(ClusterFiles.HOST, controlPort), 0);
+    HttpServer control = HttpServer.create(getListenAddress(controlPort), 0);
     control.createContext(
         "/",
         exchange -> {
@@ -45,6 +56,10 @@ public final class LinkEmulator {
           }
         });
     control.start();
+  }
+
+  private InetSocketAddress getListenAddress(int port) {
+    return new InetSocketAddress(files.spec().getBindAddress(), port);
   }
 
   private ClusterStatus.LinkStatus applyConditions() throws IOException {

@@ -27,20 +27,34 @@ public final class LinkProxy implements Closeable {
 
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final ServerSocket listener = new ServerSocket();
-  private final int targetPort;
+  private final InetSocketAddress targetAddress;
   private final Bottleneck forward;
   private final Bottleneck backward;
 
   /** Empty {@code bytes} mark the end of the stream. */
   private record Chunk(byte[] bytes, long arrivalNanos) {}
 
+  /** Forwards between two loopback ports. */
   public LinkProxy(int port, int targetPort, Bottleneck forward, Bottleneck backward)
       throws IOException {
-    this.targetPort = targetPort;
+    this(
+        new InetSocketAddress(ClusterFiles.HOST, port),
+        new InetSocketAddress(ClusterFiles.HOST, targetPort),
+        forward,
+        backward);
+  }
+
+  LinkProxy(
+      InetSocketAddress address,
+      InetSocketAddress targetAddress,
+      Bottleneck forward,
+      Bottleneck backward)
+      throws IOException {
+    this.targetAddress = targetAddress;
     this.forward = forward;
     this.backward = backward;
     listener.setReceiveBufferSize(SOCKET_BUFFER_BYTES);
-    listener.bind(new InetSocketAddress(ClusterFiles.HOST, port));
+    listener.bind(address);
     submit(
         () -> {
           while (!listener.isClosed()) {
@@ -60,7 +74,7 @@ public final class LinkProxy implements Closeable {
       forward.waitUntilUp();
       backward.waitUntilUp();
       target.setReceiveBufferSize(SOCKET_BUFFER_BYTES);
-      target.connect(new InetSocketAddress(ClusterFiles.HOST, targetPort));
+      target.connect(targetAddress);
       client.setTcpNoDelay(true);
       target.setTcpNoDelay(true);
       CountDownLatch openDirections = new CountDownLatch(2);
@@ -123,7 +137,7 @@ public final class LinkProxy implements Closeable {
           try {
             task.run();
           } catch (IOException | InterruptedException e) {
-            LOG.debug("forwarding to port {} ended", targetPort, e);
+            LOG.debug("forwarding to {} ended", targetAddress, e);
           }
         });
   }

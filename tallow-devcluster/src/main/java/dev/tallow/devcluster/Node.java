@@ -6,14 +6,18 @@ package dev.tallow.devcluster;
  * @param number starts at 1
  * @param port the first of the node's ports: its RPC port, or the HTTP API of a Tallow process
  */
-public record Node(Site site, Role role, int number, int port) {
+public record Node(Site site, Role role, int number, String host, int port) {
   public String getName() {
     return site + "-" + role + "-" + number;
   }
 
+  String getAddress() {
+    return host + ":" + port;
+  }
+
   /** Returns the port at which the other site reaches a Tallow process's HTTP API. */
   int getProxiedApiPort() {
-    return port + 1;
+    return getProxyBasePort() + 1;
   }
 
   /** Returns the port on which a server accepts agents. */
@@ -23,6 +27,11 @@ public record Node(Site site, Role role, int number, int port) {
 
   /** Returns the port at which the agents reach a server. */
   int getProxiedLinkPort() {
-    return port + 3;
+    return getProxyBasePort() + 3;
+  }
+
+  /** Nodes on separate hosts have equal ports, but their proxies share the emulator's host. */
+  private int getProxyBasePort() {
+    return host.equals(ClusterFiles.HOST) ? port : port + (number - 1) * role.portCount;
   }
 }

@@ -32,12 +32,13 @@ record NodeCommands(Installation installation, ClusterFiles files) {
     command.add("-Xms32m");
     command.add("-XX:+ExitOnOutOfMemoryError");
     command.add("-XX:-UsePerfData");
-    if (isTallow || role == Role.REGIONSERVER) {
+    boolean hasOwnHost = files.spec().isMultiHost();
+    if (isTallow || role == Role.REGIONSERVER || hasOwnHost) {
       command.addAll(List.of("-XX:+UseParallelGC", "-XX:ParallelGCThreads=4"));
     } else {
       command.add("-XX:+UseSerialGC");
     }
-    if (role == Role.ZOOKEEPER || role == Role.MASTER) {
+    if (!hasOwnHost && (role == Role.ZOOKEEPER || role == Role.MASTER)) {
       command.add("-XX:TieredStopAtLevel=1");
     }
     command.add(
@@ -84,7 +85,7 @@ record NodeCommands(Installation installation, ClusterFiles files) {
   }
 
   private List<String> getMainArguments(Node node) {
-    String host = ClusterFiles.HOST + ":";
+    String host = files.spec().getBindAddress() + ":";
     return switch (node.role()) {
       case LINK -> List.of(LinkEmulator.class.getName(), files.directory().toString());
       case ZOOKEEPER ->
@@ -122,11 +123,12 @@ record NodeCommands(Installation installation, ClusterFiles files) {
         node.role().toString(),
         "--config=" + files.getConfigFile(),
         "--set=node.name=" + node.getName(),
-        "--set=api.listen=" + ClusterFiles.HOST + ":" + node.port(),
-        "--set=link.listen=" + ClusterFiles.HOST + ":" + node.getLinkPort(),
+        "--set=api.listen=" + files.spec().getBindAddress() + ":" + node.port(),
+        "--set=link.listen=" + files.spec().getBindAddress() + ":" + node.getLinkPort(),
         "--set=api."
             + otherSite
             + "="
-            + files.joinAddresses(otherSite, "http://", Node::getProxiedApiPort));
+            + files.joinAddresses(
+                otherSite, "http://", peer -> files.getProxyAddress(peer.getProxiedApiPort())));
   }
 }

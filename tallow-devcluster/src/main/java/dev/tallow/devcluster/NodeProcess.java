@@ -69,7 +69,7 @@ record NodeProcess(ClusterFiles files, Node node) {
   void waitUntilStopped() throws IOException, InterruptedException {
     waitUntil("stop " + node.getName(), () -> findProcess().isEmpty());
     // The kernel closes sockets after it discards the command line.
-    for (int attempt = 0; attempt < 40 && isListening(node.port()); attempt++) {
+    for (int attempt = 0; attempt < 40 && isListening(node); attempt++) {
       Thread.sleep(50);
     }
   }
@@ -77,7 +77,7 @@ record NodeProcess(ClusterFiles files, Node node) {
   void waitUntilListening() throws IOException, InterruptedException {
     waitUntil(
         "start " + node.getName() + "; see " + files.getLogFile(node),
-        () -> getProcess().isAlive() && isListening(node.port()));
+        () -> getProcess().isAlive() && isListening(node));
   }
 
   static void waitUntil(String action, Condition condition)
@@ -97,9 +97,9 @@ record NodeProcess(ClusterFiles files, Node node) {
         && info.commandLine().orElse("").contains("-Dtallow.node=");
   }
 
-  private static boolean isListening(int port) {
+  static boolean isListening(Node node) {
     try (Socket socket = new Socket()) {
-      socket.connect(new InetSocketAddress(ClusterFiles.HOST, port), 1000);
+      socket.connect(new InetSocketAddress(node.host(), node.port()), 1000);
       return true;
     } catch (IOException refused) {
       return false;

@@ -20,7 +20,12 @@ final class SiteProperties {
     properties.put("fs.defaultFS", files.getHdfsUri(site));
     properties.put("hadoop.tmp.dir", files.directory().resolve("tmp/" + site).toString());
     properties.put("dfs.namenode.name.dir", files.getDataDirectory(nameNode).toUri().toString());
-    properties.put("dfs.namenode.http-address", ClusterFiles.HOST + ":" + (nameNode.port() + 1));
+    properties.put(
+        "dfs.namenode.http-address", spec.getBindAddress() + ":" + (nameNode.port() + 1));
+    if (spec.isMultiHost()) {
+      properties.put("dfs.namenode.rpc-bind-host", spec.getBindAddress());
+      properties.put("dfs.datanode.hostname", spec.getLocalHost());
+    }
     properties.put("dfs.replication", "" + Math.min(3, spec.listNodes(site, Role.DATANODE).size()));
     properties.putAll(spec.getSiteProperties(site));
     return properties;
@@ -32,7 +37,13 @@ final class SiteProperties {
     Map<String, String> properties = loadDefaults("hbase.properties");
     properties.put("hbase.rootdir", files.getHdfsUri(site) + "/hbase");
     properties.put("hbase.tmp.dir", files.directory().resolve("tmp/" + site).toString());
-    properties.put("hbase.zookeeper.quorum", ClusterFiles.HOST);
+    properties.put("hbase.zookeeper.quorum", spec.getHost(site, Role.ZOOKEEPER));
+    if (spec.isMultiHost()) {
+      properties.put("hbase.master.ipc.address", spec.getBindAddress());
+      properties.put("hbase.regionserver.ipc.address", spec.getBindAddress());
+      properties.put("hbase.master.hostname", spec.getLocalHost());
+      properties.put("hbase.unsafe.regionserver.hostname", spec.getLocalHost());
+    }
     properties.put("hbase.zookeeper.property.clientPort", "" + spec.getPort(site, Role.ZOOKEEPER));
     if (spec.isPluginEnabled()) {
       properties.putAll(getPluginProperties(files, site));

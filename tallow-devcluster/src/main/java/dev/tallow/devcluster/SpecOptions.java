@@ -1,7 +1,10 @@
 package dev.tallow.devcluster;
 
+import com.google.common.base.Splitter;
+import dev.tallow.core.config.ConfigException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -64,6 +67,18 @@ final class SpecOptions {
   @Option(names = "--no-plugin", description = "Run HBase without Tallow's plugin.")
   boolean noPlugin;
 
+  @Option(
+      names = "--hosts",
+      paramLabel = "SITE-ROLE=HOST,...",
+      description = "The machines of a role in a multi-host cluster, such as source-agent=a1,a2.")
+  Map<String, String> hosts = new LinkedHashMap<>();
+
+  @Option(
+      names = "--local-host",
+      paramLabel = "HOST",
+      description = "This machine's name in --hosts. Only its nodes are started.")
+  @Nullable String localHost;
+
   ClusterSpec buildSpec() {
     ClusterSpec spec =
         new ClusterSpec()
@@ -82,6 +97,29 @@ final class SpecOptions {
     }
     settings.forEach(spec::withSetting);
     heaps.forEach(spec::withHeap);
+    if (!hosts.isEmpty() || localHost != null) {
+      assignHosts(spec);
+    }
     return noPlugin ? spec.withoutPlugin() : spec;
+  }
+
+  private void assignHosts(ClusterSpec spec) {
+    Map<String, Node> roles = new TreeMap<>();
+    spec.listNodes().forEach(node -> roles.put(node.site() + "-" + node.role(), node));
+    if (localHost == null || !hosts.keySet().equals(roles.keySet())) {
+      throw new ConfigException(
+          "--hosts names %s and --local-host is %s; a multi-host cluster needs --local-host and the hosts of exactly %s"
+              .formatted(hosts.keySet(), localHost, roles.keySet()));
+    }
+    spec.withLocalHost(localHost);
+    roles.forEach(
+        (name, node) ->
+            spec.withHosts(
+                node.site(),
+                node.role(),
+                Splitter.on(',')
+                    .trimResults()
+                    .omitEmptyStrings()
+                    .splitToList(hosts.getOrDefault(name, ""))));
   }
 }

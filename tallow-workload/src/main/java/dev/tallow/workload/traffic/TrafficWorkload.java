@@ -35,6 +35,8 @@ import org.slf4j.LoggerFactory;
 public final class TrafficWorkload implements Workload {
   private static final Logger LOG = LoggerFactory.getLogger(TrafficWorkload.class);
   private static final int WRITER_COUNT = 16;
+  private static final int MAX_WRITER_COUNT = 64;
+  private static final long WRITER_BYTES_PER_SECOND = 1_250_000;
   private static final int BATCHES_PER_SECOND = 200;
   private static final int MAX_BATCH_BYTES = 256 * 1024;
   private static final int PRELOAD_BATCH_BYTES = 1024 * 1024;
@@ -130,7 +132,7 @@ public final class TrafficWorkload implements Workload {
   public void start() {
     writers.start(
         "traffic",
-        WRITER_COUNT,
+        getWriterCount(plan),
         seeds,
         (writerIndex, random) -> {
           int position =
@@ -146,7 +148,7 @@ public final class TrafficWorkload implements Workload {
                 table.table().getName(),
                 e.toString());
           }
-          return (long) (1e9 * byteCount * WRITER_COUNT / walBytesPerSecond);
+          return (long) (1e9 * byteCount * getWriterCount(plan) / walBytesPerSecond);
         });
   }
 
@@ -205,6 +207,14 @@ public final class TrafficWorkload implements Workload {
     return byteCount;
   }
 
+  /** Writers wait for each batch, so a high rate needs more of them to absorb slow requests. */
+  private static int getWriterCount(TrafficPlan plan) {
+    return (int)
+        Math.max(
+            WRITER_COUNT,
+            Math.min(MAX_WRITER_COUNT, plan.walBytesPerSecond() / WRITER_BYTES_PER_SECOND));
+  }
+
   private static TenantTable createTable(
       Connection source, TrafficPlan plan, int index, Shape shape, double share, long seed)
       throws IOException {
@@ -224,7 +234,7 @@ public final class TrafficWorkload implements Workload {
                 Math.min(MAX_BATCH_BYTES, plan.walBytesPerSecond() / BATCHES_PER_SECOND)
                     / rowBytes);
     List<RowStream> streams =
-        IntStream.range(0, WRITER_COUNT)
+        IntStream.range(0, getWriterCount(plan))
             .mapToObj(writer -> new RowStream(shape, seed, writer, rowsPerBatch, true))
             .toList();
     return new TenantTable(
