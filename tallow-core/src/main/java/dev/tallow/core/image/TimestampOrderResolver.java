@@ -150,8 +150,7 @@ final class TimestampOrderResolver implements FamilyResolver {
   /** Returns the sequence id up to which the first compaction that saw the tombstone applied it. */
   private long findPurgeLimit(Cell tombstone) {
     for (Operation.PurgeTombstones purge : purges) {
-      if (purge.maxSequenceId() >= tombstone.sequenceId()
-          && purge.range().contains(tombstone.row())) {
+      if (purge.drops(tombstone)) {
         return purge.maxSequenceId();
       }
     }

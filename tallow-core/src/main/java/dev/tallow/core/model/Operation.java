@@ -2,6 +2,7 @@ package dev.tallow.core.model;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A change to a tenant that is not a cell. Operations may be recorded more than once, so applying
@@ -34,9 +35,38 @@ public sealed interface Operation {
    * A compaction of all of a store's files dropped the tombstones with sequence ids up to {@code
    * maxSequenceId}, with the cells up to that id that they masked. Those tombstones do not mask
    * puts with greater sequence ids.
+   *
+   * @param retained the exceptions; null if there are none
    */
-  record PurgeTombstones(String table, KeyRange range, byte[] family, long maxSequenceId)
-      implements Operation {}
+  record PurgeTombstones(
+      String table,
+      KeyRange range,
+      byte[] family,
+      long maxSequenceId,
+      @Nullable RetainedTombstones retained)
+      implements Operation {
+    public PurgeTombstones(String table, KeyRange range, byte[] family, long maxSequenceId) {
+      this(table, range, family, maxSequenceId, null);
+    }
+
+    /** Whether the compaction dropped {@code tombstone}, which belongs to its family. */
+    public boolean drops(Cell tombstone) {
+      return tombstone.sequenceId() <= maxSequenceId
+          && range.contains(tombstone.row())
+          && (retained == null || !retained.contains(tombstone));
+    }
+  }
+
+  /**
+   * The tombstones that a compaction kept for an open scanner or under HBase's purge delay: those
+   * that reach either bound. {@link Long#MAX_VALUE} is no bound.
+   */
+  record RetainedTombstones(long minSequenceId, long minTimestamp) {
+    boolean contains(Cell tombstone) {
+      return tombstone.sequenceId() >= minSequenceId
+          || (minTimestamp != Long.MAX_VALUE && tombstone.timestamp() >= minTimestamp);
+    }
+  }
 
   /**
    * The table changed in a way that the log cannot reproduce. No later cut is restorable from an

@@ -39,8 +39,9 @@ final class RowRepair {
       List<Cell> visibleCells = visible.getOrDefault(change, List.of());
       writer.trackTombstones(expectedCells);
       List<Cell> stored = raw.getOrDefault(change, List.of());
-      firstWrites.addAll(writer.deleteExtraPuts(stored, expectedCells, ordered));
-      secondWrites.addAll(TableWriter.listMissing(visibleCells, expectedCells));
+      List<Cell> deletes = writer.deleteExtraPuts(stored, expectedCells, ordered);
+      firstWrites.addAll(deletes);
+      secondWrites.addAll(TableWriter.listMissing(visibleCells, expectedCells, deletes));
       secondWrites.addAll(writer.deleteExtraPuts(stored, expectedCells, ordered.negate()));
     }
     writer.writeCells(firstWrites);

@@ -130,8 +130,9 @@ final class TableStep {
       batch.addAll(change.listKeptDeletedPuts(stored));
       if (visibleCells != null) {
         List<Cell> expected = resolveOrderedCells(change, visibleCells);
-        firstWrites.addAll(writer.deleteExtraPuts(stored, expected, change::isOrdered));
-        batch.addAll(TableWriter.listMissing(visibleCells, expected));
+        List<Cell> deletes = writer.deleteExtraPuts(stored, expected, change::isOrdered);
+        firstWrites.addAll(deletes);
+        batch.addAll(TableWriter.listMissing(visibleCells, expected, deletes));
       }
       batch.subList(rowStart, batch.size()).sort(Cell.ORDER);
     }

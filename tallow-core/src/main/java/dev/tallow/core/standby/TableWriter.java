@@ -74,10 +74,19 @@ final class TableWriter {
     return deletes;
   }
 
-  /** Returns the {@code expected} cells that {@code stored} lacks or has with other content. */
-  static List<Cell> listMissing(List<Cell> stored, List<Cell> expected) {
+  /**
+   * Returns the {@code expected} cells to write after {@code orderedDeletes}: those that {@code
+   * stored} lacks or has with other content, and all of a column with such a delete. HBase counts
+   * overwritten puts against a version that precedes a tombstone, but not against one that follows.
+   */
+  static List<Cell> listMissing(List<Cell> stored, List<Cell> expected, List<Cell> orderedDeletes) {
+    Set<Cell> rewrittenColumns = new TreeSet<>(TombstoneIndex.BY_COLUMN);
+    rewrittenColumns.addAll(orderedDeletes);
     Set<Cell> present = new HashSet<>(stored);
-    return expected.stream().filter(cell -> !present.contains(cell.withPosition(0, 0))).toList();
+    return expected.stream()
+        .filter(
+            cell -> rewrittenColumns.contains(cell) || !present.contains(cell.withPosition(0, 0)))
+        .toList();
   }
 
   static Set<Cell> toKeySet(List<Cell> cells) {

@@ -205,6 +205,10 @@ public final class HBaseWalSource implements WalSource, Closeable {
         losses.add(SourceCluster.createLoss(intent.fileName(), tenant, message));
       }
     }
+    for (String tenant : records.listPurgingTenants()) {
+      String message = server + " stopped while it committed a major compaction";
+      losses.add(SourceCluster.createLoss(server + "/purge/" + tenant, Set.of(tenant), message));
+    }
     Map<String, WalPosition> ends = new TreeMap<>();
     for (WalFileName file : new TreeSet<>(records.listWalFiles())) {
       ends.put(file.stream(), new WalPosition(file.toString(), END_OF_FILE));

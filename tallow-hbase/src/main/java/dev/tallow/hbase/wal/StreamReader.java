@@ -216,7 +216,12 @@ final class StreamReader implements Closeable {
           epoch ->
               new WalEntry.Change(
                   new Operation.PurgeTombstones(
-                      table, epoch.range(), purge.get().family(), purge.get().maxSequenceId())));
+                      table,
+                      epoch.range(),
+                      purge.get().family(),
+                      purge.get().maxSequenceId(),
+                      new Operation.RetainedTombstones(
+                          purge.get().retainedSequenceId(), purge.get().retainedTimestamp()))));
     }
   }
 

@@ -22,9 +22,10 @@ import org.apache.hadoop.hbase.wal.WALEdit;
 import org.apache.hadoop.hbase.wal.WALKey;
 
 /**
- * The puts of one column that exist at the source just before a version delete. The source may have
- * discarded older versions, which a replay of the delete would expose. Resets are an attribute of
- * the delete's WAL key, so they are durable with it.
+ * The puts of one column that exist at the source just before a version delete, or as {@link
+ * OrderedColumns} computes them. The source may have discarded older versions, which a replay of
+ * the delete would expose. Resets are an attribute of the delete's WAL key, so they are durable
+ * with it.
  */
 public record ColumnReset(byte[] row, byte[] family, byte[] qualifier, List<Cell> survivors) {
   private static final String ATTRIBUTE = "tallow.resets";
@@ -38,18 +39,48 @@ public record ColumnReset(byte[] row, byte[] family, byte[] qualifier, List<Cell
         : RecordCodec.decode(attribute, input -> RecordCodec.readList(input, ColumnReset::read));
   }
 
+  /** Collects the resets of one WAL entry. */
+  static final class Attribute {
+    private final List<ColumnReset> resets = new ArrayList<>();
+    private long byteCount;
+
+    void add(ColumnReset reset) throws IOException {
+      resets.add(reset);
+      byteCount += reset.row.length + reset.family.length + reset.qualifier.length;
+      byteCount += reset.survivors.stream().mapToLong(Cell::getSerializedSize).sum();
+      if (byteCount > MAX_ATTRIBUTE_BYTES) {
+        throw new IOException("one batch resets more than " + MAX_ATTRIBUTE_BYTES + " bytes");
+      }
+    }
+
+    void attachTo(WALKey key) throws IOException {
+      if (!resets.isEmpty()) {
+        key.addExtendedAttribute(
+            ATTRIBUTE,
+            RecordCodec.encode(
+                output -> {
+                  output.writeInt(resets.size());
+                  for (ColumnReset reset : resets) {
+                    reset.write(output);
+                  }
+                }));
+      }
+    }
+  }
+
   /** Whether deleting {@code cell}'s target can expose a version beyond the family's limit. */
-  static boolean isVersionDelete(Cell cell, TableDescriptor table) {
+  static boolean isVersionDelete(Cell cell) {
     Cell.Type type = cell.getType();
-    return (type == Cell.Type.Delete || type == Cell.Type.DeleteFamilyVersion)
-        && !table.getColumnFamily(CellUtil.cloneFamily(cell)).isNewVersionBehavior();
+    return type == Cell.Type.Delete || type == Cell.Type.DeleteFamilyVersion;
   }
 
   /** Adds the resets for {@code edit}. No other write to the region may be in progress. */
-  static void addTo(WALKey key, WALEdit edit, HRegion region) throws IOException {
+  static void addResets(WALEdit edit, HRegion region, Attribute resets) throws IOException {
+    TableDescriptor table = region.getTableDescriptor();
     Map<KeyValue, Integer> deleteCounts = new TreeMap<>(region.getCellComparator());
     for (Cell cell : edit.getCells()) {
-      if (isVersionDelete(cell, region.getTableDescriptor())) {
+      if (isVersionDelete(cell)
+          && !table.getColumnFamily(CellUtil.cloneFamily(cell)).isNewVersionBehavior()) {
         for (Cell target : listTargets(cell, region)) {
           KeyValue column =
               new KeyValue(
@@ -62,22 +93,9 @@ public record ColumnReset(byte[] row, byte[] family, byte[] qualifier, List<Cell
         }
       }
     }
-    if (deleteCounts.isEmpty()) {
-      return;
+    for (Map.Entry<KeyValue, Integer> column : deleteCounts.entrySet()) {
+      resets.add(readColumn(region, column.getKey(), column.getValue()));
     }
-    key.addExtendedAttribute(
-        ATTRIBUTE,
-        RecordCodec.encode(
-            output -> {
-              output.writeInt(deleteCounts.size());
-              for (Map.Entry<KeyValue, Integer> column : deleteCounts.entrySet()) {
-                readColumn(region, column.getKey(), column.getValue()).write(output);
-                if (output.size() > MAX_ATTRIBUTE_BYTES) {
-                  throw new IOException(
-                      "version deletes affect more than " + MAX_ATTRIBUTE_BYTES + " bytes");
-                }
-              }
-            }));
   }
 
   private static List<Cell> listTargets(Cell delete, HRegion region) throws IOException {

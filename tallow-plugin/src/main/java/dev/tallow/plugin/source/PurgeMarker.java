@@ -11,8 +11,12 @@ import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.wal.WALEdit;
 import org.apache.hadoop.hbase.wal.WALKeyImpl;
 
-/** A WAL marker: a compaction dropped a store's tombstones up to {@code maxSequenceId}. */
-public record PurgeMarker(byte[] family, long maxSequenceId) {
+/**
+ * A WAL marker: a compaction dropped a store's tombstones up to {@code maxSequenceId}, except those
+ * from {@code retainedSequenceId} or {@code retainedTimestamp} on.
+ */
+public record PurgeMarker(
+    byte[] family, long maxSequenceId, long retainedSequenceId, long retainedTimestamp) {
   private static final byte[] QUALIFIER = Bytes.toBytes("TALLOW::PURGE");
 
   /** Returns empty for any other cell of the WAL's marker family. */
@@ -23,7 +27,12 @@ public record PurgeMarker(byte[] family, long maxSequenceId) {
     return Optional.of(
         RecordCodec.decode(
             CellUtil.cloneValue(cell),
-            input -> new PurgeMarker(RecordCodec.readBytes(input), input.readLong())));
+            input ->
+                new PurgeMarker(
+                    RecordCodec.readBytes(input),
+                    input.readLong(),
+                    input.readLong(),
+                    input.readLong())));
   }
 
   /** Appends the marker to the region's WAL and syncs it. HBase's recovery skips it. */
@@ -35,6 +44,8 @@ public record PurgeMarker(byte[] family, long maxSequenceId) {
             output -> {
               RecordCodec.writeBytes(output, family);
               output.writeLong(maxSequenceId);
+              output.writeLong(retainedSequenceId);
+              output.writeLong(retainedTimestamp);
             });
     WALEdit edit = new WALEdit();
     edit.add(

@@ -1,9 +1,11 @@
 package dev.tallow.plugin.source;
 
+import dev.tallow.plugin.CompactionOptions;
 import dev.tallow.plugin.source.ServerRecords.LoadIntent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -12,8 +14,6 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.Cell;
-import org.apache.hadoop.hbase.HConstants;
-import org.apache.hadoop.hbase.KeepDeletedCells;
 import org.apache.hadoop.hbase.NotServingRegionException;
 import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
@@ -29,9 +29,12 @@ import org.apache.hadoop.hbase.coprocessor.ObserverContext;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
 import org.apache.hadoop.hbase.coprocessor.RegionObserver;
 import org.apache.hadoop.hbase.regionserver.HRegion;
-import org.apache.hadoop.hbase.regionserver.HStoreFile;
+import org.apache.hadoop.hbase.regionserver.HStore;
+import org.apache.hadoop.hbase.regionserver.InternalScanner;
 import org.apache.hadoop.hbase.regionserver.MiniBatchOperationInProgress;
 import org.apache.hadoop.hbase.regionserver.RegionServerServices;
+import org.apache.hadoop.hbase.regionserver.ScanOptions;
+import org.apache.hadoop.hbase.regionserver.ScanType;
 import org.apache.hadoop.hbase.regionserver.Store;
 import org.apache.hadoop.hbase.regionserver.StoreFile;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionLifeCycleTracker;
@@ -51,21 +54,25 @@ final class RegionHooks implements RegionObserver {
   private volatile @Nullable ServerRecorder recorder;
 
   /**
-   * Shared by writes, and exclusive for a batch with version deletes, so that a {@link ColumnReset}
+   * Shared by writes, and exclusive for a batch that needs one, so that a {@link ColumnReset}
    * reflects every write with a smaller sequence id. HBase's row locks are shared among writers.
    */
   private final ReentrantReadWriteLock batchLock = new ReentrantReadWriteLock();
 
-  private final Map<Thread, List<LoadIntent>> runningLoads = new ConcurrentHashMap<>();
+  private final Map<Thread, RunningLoad> runningLoads = new ConcurrentHashMap<>();
+  private final Map<Store, PurgeRecorder> runningPurges = new ConcurrentHashMap<>();
+  private final OrderedColumns orderedColumns;
 
   RegionHooks(HRegion region, RegionServerServices services) {
     this.region = region;
     this.services = services;
+    this.orderedColumns = new OrderedColumns(region);
   }
 
   @Override
   public void postOpen(ObserverContext<RegionCoprocessorEnvironment> context) {
     Hook.runGuarded(() -> getRecorder().recordOpening(region), this::recordLoss);
+    Hook.runGuarded(orderedColumns::trackStoreFiles, this::recordLoss);
   }
 
   @Override
@@ -98,7 +105,14 @@ final class RegionHooks implements RegionObserver {
       ObserverContext<RegionCoprocessorEnvironment> context,
       MiniBatchOperationInProgress<Mutation> batch) {
     runIfEnabled(
-        () -> acquireLock(hasVersionDelete(batch) ? batchLock.writeLock() : batchLock.readLock()));
+        () -> {
+          // The shared lock keeps a concurrent delete from changing the decision.
+          acquireLock(batchLock.readLock());
+          if (needsResets(batch)) {
+            batchLock.readLock().unlock();
+            acquireLock(batchLock.writeLock());
+          }
+        });
   }
 
   /**
@@ -109,14 +123,18 @@ final class RegionHooks implements RegionObserver {
   public void preWALAppend(
       ObserverContext<RegionCoprocessorEnvironment> context, WALKey key, WALEdit edit)
       throws NotServingRegionException {
-    if (!batchLock.isWriteLockedByCurrentThread()) {
-      return;
-    }
     AtomicReference<@Nullable NotServingRegionException> refusal = new AtomicReference<>();
     runIfEnabled(
         () -> {
           try {
-            ColumnReset.addTo(key, edit, region);
+            if (batchLock.isWriteLockedByCurrentThread()) {
+              ColumnReset.Attribute resets = new ColumnReset.Attribute();
+              ColumnReset.addResets(edit, region, resets);
+              orderedColumns.addResets(edit, resets);
+              resets.attachTo(key);
+            }
+            orderedColumns.trackEdit(edit);
+            runningLoads.values().forEach(load -> load.trackEdit(edit));
           } catch (NotServingRegionException e) {
             refusal.set(e);
           }
@@ -135,6 +153,43 @@ final class RegionHooks implements RegionObserver {
     releaseLock(batchLock);
   }
 
+  @Override
+  public void preCompactScannerOpen(
+      ObserverContext<RegionCoprocessorEnvironment> context,
+      Store store,
+      ScanType type,
+      ScanOptions options,
+      CompactionLifeCycleTracker tracker,
+      CompactionRequest request) {
+    runIfEnabled(
+        () -> {
+          if (PurgeRecorder.mustKeepTombstones((HStore) store)) {
+            CompactionOptions.keepTombstones(options);
+          }
+        });
+  }
+
+  @Override
+  public InternalScanner preCompact(
+      ObserverContext<RegionCoprocessorEnvironment> context,
+      Store store,
+      InternalScanner scanner,
+      ScanType type,
+      CompactionLifeCycleTracker tracker,
+      @Nullable CompactionRequest request) {
+    AtomicReference<InternalScanner> result = new AtomicReference<>(scanner);
+    runIfEnabled(
+        () -> {
+          if (request != null && PurgeRecorder.isNeeded((HStore) store, request)) {
+            PurgeRecorder purge =
+                new PurgeRecorder((HStore) store, request, scanner, getRecorder());
+            runningPurges.put(store, purge);
+            result.set(purge);
+          }
+        });
+    return Objects.requireNonNull(result.get());
+  }
+
   /** Runs after the output is complete and before it replaces the input files. */
   @Override
   public void postCompact(
@@ -145,12 +200,18 @@ final class RegionHooks implements RegionObserver {
       @Nullable CompactionRequest request) {
     runIfEnabled(
         () -> {
-          if (request != null && mayHavePurgedTombstones(store, request, output)) {
-            long maxSequenceId = getPurgeLimit(store, request);
-            new PurgeMarker(store.getColumnFamilyDescriptor().getName(), maxSequenceId)
-                .appendTo(region);
+          PurgeRecorder purge = runningPurges.get(store);
+          if (purge != null && request != null && purge.observes(request)) {
+            runningPurges.remove(store, purge);
+            purge.logPurge();
           }
         });
+  }
+
+  @Override
+  public void preBulkLoadHFile(
+      ObserverContext<RegionCoprocessorEnvironment> context, List<Pair<byte[], String>> files) {
+    runIfEnabled(() -> runningLoads.put(Thread.currentThread(), new RunningLoad(region)));
   }
 
   @Override
@@ -169,7 +230,8 @@ final class RegionHooks implements RegionObserver {
                     info.getTable(), info.getEncodedName(), Bytes.toString(family), name));
           }
           runningLoads
-              .computeIfAbsent(Thread.currentThread(), thread -> new ArrayList<>())
+              .computeIfAbsent(Thread.currentThread(), thread -> new RunningLoad(region))
+              .getIntents()
               .addAll(intents);
           getRecorder().beginLoad(intents);
         });
@@ -180,17 +242,21 @@ final class RegionHooks implements RegionObserver {
       ObserverContext<RegionCoprocessorEnvironment> context,
       List<Pair<byte[], String>> stagedFiles,
       @Nullable Map<byte[], List<Path>> loadedFiles) {
-    List<LoadIntent> intents = runningLoads.remove(Thread.currentThread());
-    if (intents != null) {
-      Hook.runGuarded(
-          () -> {
-            if (loadedFiles == null) {
-              recordLoss("a bulk load failed after its files may have become visible");
-            }
-            getRecorder().endLoad(intents);
-          },
-          this::recordLoss);
+    RunningLoad load = runningLoads.remove(Thread.currentThread());
+    if (load == null || load.getIntents().isEmpty()) {
+      return;
     }
+    Hook.runGuarded(
+        () -> {
+          orderedColumns.trackStoreFiles();
+          if (loadedFiles == null) {
+            recordLoss("a bulk load failed after its files may have become visible");
+          } else {
+            load.findConflict().ifPresent(this::recordLoss);
+          }
+        },
+        this::recordLoss);
+    Hook.runGuarded(() -> getRecorder().endLoad(load.getIntents()), this::recordLoss);
   }
 
   /** Must precede {@link #preBatchMutate}, by which time HBase has chosen not to sync. */
@@ -204,58 +270,21 @@ final class RegionHooks implements RegionObserver {
     }
   }
 
-  private boolean hasVersionDelete(MiniBatchOperationInProgress<Mutation> batch) {
+  /** A Put can carry tombstones too. */
+  private boolean needsResets(MiniBatchOperationInProgress<Mutation> batch) {
     TableDescriptor table = region.getTableDescriptor();
     for (int index = 0; index < batch.size(); index++) {
-      if (batch.getOperation(index) instanceof Delete delete) {
-        for (Map.Entry<byte[], List<Cell>> family : delete.getFamilyCellMap().entrySet()) {
-          if (table.hasColumnFamily(family.getKey())
-              && family.getValue().stream()
-                  .anyMatch(cell -> ColumnReset.isVersionDelete(cell, table))) {
+      for (var family : batch.getOperation(index).getFamilyCellMap().entrySet()) {
+        ColumnFamilyDescriptor descriptor = table.getColumnFamily(family.getKey());
+        boolean ordered = descriptor != null && descriptor.isNewVersionBehavior();
+        for (Cell cell : descriptor == null ? List.<Cell>of() : family.getValue()) {
+          if (ordered ? orderedColumns.needsReset(cell) : ColumnReset.isVersionDelete(cell)) {
             return true;
           }
         }
       }
     }
     return false;
-  }
-
-  /** A compaction that wrote as many cells as it read dropped no tombstone. */
-  private static boolean mayHavePurgedTombstones(
-      Store store, CompactionRequest request, StoreFile output) {
-    ColumnFamilyDescriptor family = store.getColumnFamilyDescriptor();
-    return request.isAllFiles()
-        && !family.isNewVersionBehavior()
-        && family.getKeepDeletedCells() == KeepDeletedCells.FALSE
-        && request.getFiles().stream().mapToLong(RegionHooks::countCells).sum()
-            != countCells(output);
-  }
-
-  /**
-   * Returns a sequence id that covers the compaction's input and nothing else in the store. Loaded
-   * cells are logged under their marker's id, which exceeds the id of their file.
-   */
-  private long getPurgeLimit(Store store, CompactionRequest request) {
-    long inputLimit =
-        request.getFiles().stream().mapToLong(StoreFile::getMaxSequenceId).max().orElse(0);
-    // Cells move from the memstore to files, so the memstore is examined first.
-    long limit = region.getMVCC().getReadPoint();
-    long firstUnflushed =
-        region
-            .getWAL()
-            .getEarliestMemStoreSeqNum(
-                region.getRegionInfo().getEncodedNameAsBytes(),
-                store.getColumnFamilyDescriptor().getName());
-    if (firstUnflushed != HConstants.NO_SEQNUM) {
-      limit = Math.min(limit, firstUnflushed - 1);
-    }
-    return request.getFiles().containsAll(store.getStorefiles())
-        ? Math.max(inputLimit, limit)
-        : inputLimit;
-  }
-
-  private static long countCells(StoreFile file) {
-    return ((HStoreFile) file).getReader().getEntries();
   }
 
   private static void acquireLock(Lock lock) throws InterruptedException, TimeoutException {

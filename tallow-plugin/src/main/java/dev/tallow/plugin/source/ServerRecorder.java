@@ -20,6 +20,7 @@ import org.apache.hadoop.hbase.regionserver.Region;
 import org.apache.hadoop.hbase.regionserver.RegionServerServices;
 import org.apache.hadoop.hbase.regionserver.wal.AbstractFSWAL;
 import org.apache.hadoop.hbase.regionserver.wal.WALActionsListener;
+import org.apache.hadoop.hbase.security.visibility.VisibilityController;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.wal.WAL;
 import org.apache.hadoop.hbase.wal.WALSplitUtil;
@@ -131,6 +132,14 @@ final class ServerRecorder {
     intents.forEach(loadIntents::remove);
   }
 
+  void beginPurge(String tenant, String store) {
+    writer.write(control -> control.getServer(server).addPurgeIntent(tenant, store));
+  }
+
+  void endPurge(String tenant, String store) {
+    writer.write(control -> control.getServer(server).removePurgeIntent(tenant, store));
+  }
+
   /** Records that a change of {@code tenant} is in no WAL. */
   void recordLoss(String tenant, String cause) {
     synchronized (losses) {
@@ -152,6 +161,13 @@ final class ServerRecorder {
         trackWal(((HRegion) region).getWAL());
         heldTenants.add(region.getRegionInfo().getTable().getNamespaceAsString());
         faults.add("SourceRegionObserver is not in hbase.coprocessor.region.classes");
+      }
+      // Labels decide which cells a tombstone masks, and their ordinals are local to the cluster.
+      if (isProtected(region.getRegionInfo())
+          && ((HRegion) region).getCoprocessorHost().findCoprocessor(VisibilityController.class)
+              != null) {
+        heldTenants.add(region.getRegionInfo().getTable().getNamespaceAsString());
+        faults.add("VisibilityController is loaded, and Tallow cannot restore visibility labels");
       }
     }
     List<WalOffset> ends = new ArrayList<>();

@@ -80,7 +80,11 @@ public final class ServerRecords {
 
   /** Lists the namespaces with a presence record. */
   public Set<String> listTenants() throws IOException {
-    return listPresenceNames().stream()
+    return parseTenants(listPresenceNames());
+  }
+
+  private static Set<String> parseTenants(Set<String> names) {
+    return names.stream()
         .map(name -> name.substring(0, name.indexOf('.')))
         .collect(Collectors.toCollection(TreeSet::new));
   }
@@ -99,6 +103,19 @@ public final class ServerRecords {
       records.findRecord(directory + "intents/" + name, LoadIntent::read).ifPresent(intents::add);
     }
     return intents;
+  }
+
+  void addPurgeIntent(String tenant, String store) throws IOException {
+    records.createMarker(directory + "purges/" + tenant + "." + store);
+  }
+
+  void removePurgeIntent(String tenant, String store) throws IOException {
+    records.delete(directory + "purges/" + tenant + "." + store);
+  }
+
+  /** Lists the namespaces with a compaction whose commit and purge marker may disagree. */
+  public Set<String> listPurgingTenants() throws IOException {
+    return parseTenants(records.listNames(directory + "purges"));
   }
 
   /** Deletes the records. A marker remains, so that the server's WALs are not claimed again. */

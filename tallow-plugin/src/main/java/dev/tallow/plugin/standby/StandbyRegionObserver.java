@@ -1,5 +1,6 @@
 package dev.tallow.plugin.standby;
 
+import dev.tallow.plugin.CompactionOptions;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -89,9 +90,7 @@ public final class StandbyRegionObserver implements RegionCoprocessor, RegionObs
       CompactionRequest request)
       throws IOException {
     if (keepsTombstones(context, store, type)) {
-      options.setTimeToPurgeDeletes(Long.MAX_VALUE);
-      // HBase ignores that option unless one of the older ones is set as well.
-      options.setMaxVersions(options.getMaxVersions());
+      CompactionOptions.keepTombstones(options);
     }
   }
 

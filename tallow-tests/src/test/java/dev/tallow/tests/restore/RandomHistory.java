@@ -2,6 +2,10 @@ package dev.tallow.tests.restore;
 
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.hbase.HBaseSite;
@@ -9,6 +13,7 @@ import dev.tallow.hbase.restore.TableLoader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,9 +31,11 @@ import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.regionserver.compactions.CompactionConfiguration;
 import org.apache.hadoop.hbase.util.Bytes;
 
 /**
@@ -49,8 +56,15 @@ final class RandomHistory {
   /** What was done to each row and family, for failure messages. */
   private final Map<String, List<String>> traces = new HashMap<>();
 
-  private final Map<String, Set<Long>> writtenTimestamps = new HashMap<>();
-  private final Map<String, Set<Long>> deletedTimestamps = new HashMap<>();
+  /** The source's cells by column, as of the last scan. */
+  private final SetMultimap<String, String> columns = HashMultimap.create();
+
+  /** The other answers that the source gave for a column since its last write. */
+  private final SetMultimap<String, Set<String>> earlierAnswers = HashMultimap.create();
+
+  /** Rows and families with such a column. They take no more writes, so both answers stay known. */
+  private final Set<String> unstableStores = new HashSet<>();
+
   private int valueCount;
 
   RandomHistory(Connection connection, TableName name, long seed) {
@@ -65,7 +79,10 @@ final class RandomHistory {
   }
 
   TableDescriptor createDescriptor() {
+    // Only requested compactions run, so that none coincides with a write.
     return TableDescriptorBuilder.newBuilder(name)
+        .setValue(CompactionConfiguration.HBASE_HSTORE_COMPACTION_MIN_KEY, "100")
+        .setValue(CompactionConfiguration.HBASE_HSTORE_COMPACTION_MAX_KEY, "100")
         .setColumnFamilies(
             Stream.of(
                     createFamily("one", 1),
@@ -73,6 +90,14 @@ final class RandomHistory {
                     createFamily("keep", TIMESTAMP_COUNT)
                         .setKeepDeletedCells(KeepDeletedCells.TRUE),
                     createFamily("ordered", 2).setNewVersionBehavior(true),
+                    createFamily("ordered3", 3)
+                        .setNewVersionBehavior(true)
+                        .setMobEnabled(true)
+                        .setMobThreshold(3),
+                    createFamily("delayed", 2)
+                        .setConfiguration(
+                            "hbase.hstore.time.to.purge.deletes",
+                            "" + Duration.ofDays(1).toMillis()),
                     createFamily("mob", 2).setMobEnabled(true).setMobThreshold(3),
                     createFamily("ttl", 3).setTimeToLive(TTL_SECONDS),
                     createFamily("minimum", 3).setTimeToLive(TTL_SECONDS).setMinVersions(1))
@@ -81,16 +106,11 @@ final class RandomHistory {
         .build();
   }
 
-  /** Returns a timestamp with half of the chosen timestamps below it. */
-  long getMiddleTimestamp() {
-    return baseTimestamp + TIMESTAMP_COUNT / 2;
-  }
-
   List<String> getTrace(String rowAndFamily) {
     return traces.getOrDefault(rowAndFamily, List.of());
   }
 
-  void recordStep(String step) {
+  private void recordStep(String step) {
     traces.values().forEach(trace -> trace.add(step));
   }
 
@@ -101,12 +121,15 @@ final class RandomHistory {
         for (ColumnFamilyDescriptor family : table.getDescriptor().getColumnFamilies()) {
           List<Mutation> batch = new ArrayList<>();
           for (int row = 0; row < ROW_COUNT; row++) {
-            batch.add(createMutation(formatRow(row), family));
+            if (!unstableStores.contains(formatRow(row) + "/" + family.getNameAsString())) {
+              batch.add(createMutation(formatRow(row), family));
+            }
           }
           table.batch(batch, new Object[batch.size()]);
         }
       }
     }
+    recordWrite();
   }
 
   /** Bulk-loads one put into some rows of {@code family}. */
@@ -114,30 +137,87 @@ final class RandomHistory {
     List<Cell> cells = new ArrayList<>();
     for (int row = 0; row < ROW_COUNT; row += 1 + random.nextInt(3)) {
       long timestamp = baseTimestamp + random.nextInt(TIMESTAMP_COUNT);
-      String store = formatRow(row) + family;
-      if (deletedTimestamps.getOrDefault(store, Set.of()).contains(timestamp)) {
+      if (unstableStores.contains(formatRow(row) + "/" + family)) {
         continue;
       }
-      writtenTimestamps.computeIfAbsent(store, key -> new HashSet<>()).add(timestamp);
       String value = "load" + valueCount++;
       cells.add(
           ChainBuilder.createPut(formatRow(row), family, "a", timestamp, Bytes.toBytes(value)));
       trace(formatRow(row), family, "load a", timestamp);
     }
     new TableLoader(site).load(name, CellCursor.of(cells));
+    recordWrite();
   }
 
   void flush(Admin admin) throws IOException {
     admin.flush(name);
     recordStep("FLUSH");
+    recordChangesWithoutWrite();
   }
 
   void truncate(Admin admin) throws IOException {
     admin.disableTable(name);
     admin.truncateTable(name, true);
     traces.clear();
-    writtenTimestamps.clear();
-    deletedTimestamps.clear();
+    earlierAnswers.clear();
+    unstableStores.clear();
+    recordWrite();
+  }
+
+  /** Drops family "one" and adds it again, and lowers the VERSIONS of family "two" to 1. */
+  void alter(Admin admin) throws IOException {
+    flush(admin);
+    admin.deleteColumnFamily(name, Bytes.toBytes("one"));
+    admin.addColumnFamily(name, createFamily("one", 1).build());
+    admin.modifyColumnFamily(name, createFamily("two", 1).build());
+    recordStep("ALTER");
+    earlierAnswers.keySet().removeIf(column -> column.contains("/one:"));
+    for (String column : List.copyOf(earlierAnswers.keySet())) {
+      if (column.contains("/two:")) {
+        earlierAnswers.replaceValues(
+            column,
+            earlierAnswers.get(column).stream()
+                .map(
+                    cells ->
+                        cells.stream().max(Comparator.naturalOrder()).map(Set::of).orElse(Set.of()))
+                .toList());
+      }
+    }
+    recordWrite();
+  }
+
+  /** Returns the answers besides the current one that are valid for each column. */
+  SetMultimap<String, Set<String>> getEarlierAnswers() {
+    return ImmutableSetMultimap.copyOf(earlierAnswers);
+  }
+
+  /** Returns every visible version, and what a time-range scan sees behind later tombstones. */
+  SetMultimap<String, String> scanColumns(Connection site, TableName table) throws IOException {
+    List<String> cells = RestoreClient.scanCells(site, table, new Scan());
+    Scan past =
+        new Scan()
+            .addFamily(Bytes.toBytes("keep"))
+            .setTimeRange(0, baseTimestamp + TIMESTAMP_COUNT / 2);
+    RestoreClient.scanCells(site, table, past).forEach(cell -> cells.add(cell + " (past)"));
+    SetMultimap<String, String> result = HashMultimap.create();
+    cells.forEach(cell -> result.put(cell.substring(0, cell.lastIndexOf('/')), cell));
+    return result;
+  }
+
+  private void recordWrite() throws IOException {
+    columns.clear();
+    columns.putAll(scanColumns(connection, name));
+  }
+
+  private void recordChangesWithoutWrite() throws IOException {
+    SetMultimap<String, String> before = ImmutableSetMultimap.copyOf(columns);
+    recordWrite();
+    for (String column : Sets.union(before.keySet(), columns.keySet())) {
+      if (!before.get(column).equals(columns.get(column))) {
+        earlierAnswers.put(column, before.get(column));
+        unstableStores.add(column.substring(0, column.indexOf(':')));
+      }
+    }
   }
 
   void compact(Admin admin) throws IOException {
@@ -147,6 +227,7 @@ final class RandomHistory {
         .during(Duration.ofMillis(500))
         .until(() -> admin.getCompactionState(name) == CompactionState.NONE);
     recordStep("MAJOR");
+    recordChangesWithoutWrite();
   }
 
   static String formatRow(int index) {
@@ -159,55 +240,26 @@ final class RandomHistory {
     String column = QUALIFIERS.get(random.nextInt(QUALIFIERS.size()));
     byte[] qualifier = Bytes.toBytes(column);
     int offset = random.nextInt(TIMESTAMP_COUNT);
-    boolean expired = descriptor.getTimeToLive() == TTL_SECONDS && offset < TIMESTAMP_COUNT / 2;
+    boolean expired =
+        (descriptor.getTimeToLive() == TTL_SECONDS
+                || descriptor.getNameAsString().equals("delayed"))
+            && offset < TIMESTAMP_COUNT / 2;
     long timestamp = baseTimestamp + offset - (expired ? 2000L * TTL_SECONDS : 0);
-    // HBase's version counting is inconsistent when a range tombstone lies below a version
-    // tombstone.
-    long rangeEnd = descriptor.isNewVersionBehavior() ? baseTimestamp + TIMESTAMP_COUNT : timestamp;
     Mutation mutation =
         switch (random.nextInt(20)) {
-          case 0 -> new Delete(row).addFamily(family, rangeEnd);
+          case 0 -> new Delete(row).addFamily(family, timestamp);
           case 1 -> new Delete(row).addFamilyVersion(family, timestamp);
-          case 2 -> new Delete(row).addColumns(family, qualifier, rangeEnd);
+          case 2 -> new Delete(row).addColumns(family, qualifier, timestamp);
           case 3, 4 -> new Delete(row).addColumn(family, qualifier, timestamp);
           case 5 -> new Delete(row).addColumn(family, qualifier);
           default ->
               new Put(row)
                   .addColumn(family, qualifier, timestamp, Bytes.toBytes("v" + valueCount++));
         };
-    if (!trackVersions(rowText + descriptor.getNameAsString(), mutation, descriptor)) {
-      mutation = new Delete(row).addColumn(family, qualifier, timestamp);
-    }
     var cell = mutation.getFamilyCellMap().get(family).get(0);
     trace(
         rowText, descriptor.getNameAsString(), cell.getType() + " " + column, cell.getTimestamp());
     return mutation;
-  }
-
-  /**
-   * Returns false for a put that a version tombstone may mask. A flush that does not see the
-   * tombstone counts that put and drops a visible one, so the source's answer changes without a
-   * write. Under NEW_VERSION_BEHAVIOR, an overwrite after a version delete brings back a discarded
-   * version unless a major compaction came between.
-   */
-  private boolean trackVersions(String store, Mutation mutation, ColumnFamilyDescriptor family) {
-    var cell = mutation.getFamilyCellMap().get(family.getName()).get(0);
-    Set<Long> written = writtenTimestamps.computeIfAbsent(store, key -> new HashSet<>());
-    Set<Long> deleted = deletedTimestamps.computeIfAbsent(store, key -> new HashSet<>());
-    long timestamp = cell.getTimestamp();
-    switch (cell.getType()) {
-      case Put -> {
-        written.add(timestamp);
-        return !deleted.contains(timestamp);
-      }
-      case Delete, DeleteFamilyVersion ->
-          deleted.addAll(
-              timestamp == Long.MAX_VALUE || family.isNewVersionBehavior()
-                  ? written
-                  : Set.of(timestamp));
-      default -> {}
-    }
-    return true;
   }
 
   private void trace(String row, String family, String operation, long timestamp) {

@@ -3,6 +3,7 @@ package dev.tallow.tests.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.Catalog;
@@ -23,13 +24,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Connection;
-import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
@@ -55,7 +54,11 @@ class RestoreDifferentialIT {
   private RestoreClient client;
   private TenantCatalog catalog;
 
-  private record Cut(String name, long time, Set<String> cells) {}
+  private record Cut(
+      String name,
+      long time,
+      SetMultimap<String, String> columns,
+      SetMultimap<String, Set<String>> earlierAnswers) {}
 
   @Test
   void restoresAndStandbyEqualTheSourceAtEachCut() throws Exception {
@@ -70,7 +73,7 @@ class RestoreDifferentialIT {
       admin.createNamespace(NamespaceDescriptor.create(TENANT).build());
       admin.createTable(
           history.createDescriptor(), new byte[][] {Bytes.toBytes(RandomHistory.formatRow(60))});
-      history.mutate(4);
+      history.mutate(1);
       Catalog repository = client.getContext().catalog();
       catalog =
           repository.open(
@@ -86,7 +89,7 @@ class RestoreDifferentialIT {
   }
 
   private void runHistory(Admin admin, HBaseSite sourceSite) throws Exception {
-    history.mutate(4);
+    history.mutate(7);
     history.flush(admin);
     history.mutate(4);
     recordCut("flushed");
@@ -96,25 +99,25 @@ class RestoreDifferentialIT {
     history.mutate(4);
     recordCut("compacted");
 
+    history.flush(admin);
     history.bulkLoad(sourceSite, "two");
     history.mutate(2);
     recordCut("loaded");
 
+    // The flush of the snapshot sees one mutation of each row, which cannot change an answer.
+    history.flush(admin);
     String full = catalog.startFull(Backup.Reason.OPERATOR, false).id();
-    history.mutate(2);
+    history.mutate(1);
     await()
         .atMost(RestoreClient.TIMEOUT)
         .until(
             () ->
                 catalog.refresh().findBackup(full).orElseThrow().state() == Backup.State.COMPLETE);
     history.compact(admin);
-    history.mutate(4);
+    history.mutate(5);
     recordCut("second_full");
 
-    admin.deleteColumnFamily(TABLE, Bytes.toBytes("one"));
-    admin.addColumnFamily(TABLE, RandomHistory.createFamily("one", 1).build());
-    admin.modifyColumnFamily(TABLE, RandomHistory.createFamily("two", 1).build());
-    history.recordStep("ALTER");
+    history.alter(admin);
     history.mutate(2);
     recordCut("altered");
 
@@ -125,9 +128,10 @@ class RestoreDifferentialIT {
 
   /** Scans the quiescent source, and compares the standby once it has reached that time. */
   private void recordCut(String name) throws IOException {
-    Set<String> cells = scanTable(Site.SOURCE, TABLE);
-    Cut cut = new Cut(name, System.currentTimeMillis(), cells);
-    assertThat(cells).hasSizeGreaterThan(500);
+    SetMultimap<String, String> columns = scanTable(Site.SOURCE, TABLE);
+    Cut cut = new Cut(name, System.currentTimeMillis(), columns, history.getEarlierAnswers());
+    assertThat(columns.values()).hasSizeGreaterThan(500);
+    assertThat(cut.earlierAnswers().keySet()).hasSizeLessThan(columns.keySet().size() / 10);
     cuts.add(cut);
     waitUntilRestorable(cut.time());
     await()
@@ -159,32 +163,28 @@ class RestoreDifferentialIT {
                     .isPresent());
   }
 
-  /** Returns every visible version, and what a time-range scan sees behind later tombstones. */
-  private Set<String> scanTable(Site site, TableName table) throws IOException {
-    Connection connection = FIXTURE.getConnection(site);
-    Set<String> cells = new TreeSet<>(RestoreClient.scanCells(connection, table, new Scan()));
-    Scan past =
-        new Scan().addFamily(Bytes.toBytes("keep")).setTimeRange(0, history.getMiddleTimestamp());
-    RestoreClient.scanCells(connection, table, past).forEach(cell -> cells.add(cell + " (past)"));
-    return cells;
+  private SetMultimap<String, String> scanTable(Site site, TableName table) throws IOException {
+    return history.scanColumns(FIXTURE.getConnection(site), table);
   }
 
-  /** Reports the number of differences in each family, and the history of the first. */
-  private void compare(String copy, Cut cut, Set<String> actual) {
+  /** Reports the number of wrong columns in each family, and the history of the first. */
+  private void compare(String copy, Cut cut, SetMultimap<String, String> actual) {
     List<String> reports = new ArrayList<>();
-    Sets.symmetricDifference(cut.cells(), actual).stream()
+    Sets.union(cut.columns().keySet(), actual.keySet()).stream()
+        .filter(column -> !cut.columns().get(column).equals(actual.get(column)))
+        .filter(column -> !cut.earlierAnswers().containsEntry(column, actual.get(column)))
         .collect(
-            Collectors.groupingBy(cell -> cell.substring(cell.indexOf('/') + 1, cell.indexOf(':'))))
+            Collectors.groupingBy(name -> name.substring(name.indexOf('/') + 1, name.indexOf(':'))))
         .forEach(
-            (family, cells) -> {
-              String first = cells.get(0);
+            (family, columns) -> {
+              String first = columns.get(0);
               reports.add(
-                  "%n%s: %d cells differ; %s %s after %s"
+                  "%n%s: %d columns differ; expected %s but found %s after %s"
                       .formatted(
                           family,
-                          cells.size(),
-                          actual.contains(first) ? "extra" : "missing",
-                          first,
+                          columns.size(),
+                          cut.columns().get(first),
+                          actual.get(first),
                           history.getTrace(first.substring(0, first.indexOf(':')))));
             });
     softly.assertThat(reports).as("%s at cut %s, seed %d", copy, cut.name(), SEED).isEmpty();

@@ -1,0 +1,229 @@
+package dev.tallow.plugin.source;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.KeyValue;
+import org.apache.hadoop.hbase.KeyValueUtil;
+import org.apache.hadoop.hbase.PrivateCellUtil;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
+import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.mob.MobCell;
+import org.apache.hadoop.hbase.mob.MobUtils;
+import org.apache.hadoop.hbase.regionserver.HMobStore;
+import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.regionserver.HStore;
+import org.apache.hadoop.hbase.regionserver.KeyValueHeap;
+import org.apache.hadoop.hbase.regionserver.KeyValueScanner;
+import org.apache.hadoop.hbase.regionserver.querymatcher.ScanQueryMatcher;
+import org.apache.hadoop.hbase.regionserver.querymatcher.ScanQueryMatcher.MatchCode;
+import org.apache.hadoop.hbase.regionserver.querymatcher.UserScanQueryMatcher;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.CollectionBackedScanner;
+import org.apache.hadoop.hbase.wal.WALEdit;
+
+/**
+ * The families of one region that have NEW_VERSION_BEHAVIOR.
+ *
+ * <p>After a delete, and after an overwrite of a put that precedes a delete, HBase's count of
+ * versions depends on which dead cells are still stored. For those writes the resulting versions
+ * are logged. HBase's own matcher computes them from the store and the edit.
+ */
+final class OrderedColumns {
+  /** Bounds the time from HBase's choice of an increment's timestamp to its batch's hooks. */
+  private static final long INCREMENT_AGE_MS = 1_000;
+
+  private final HRegion region;
+  private final List<byte[]> families;
+  private final AtomicLong maxTimestamp = new AtomicLong(-1);
+
+  /** No put that precedes a delete has a greater timestamp. */
+  private volatile long maxTimestampAtDelete = -1;
+
+  OrderedColumns(HRegion region) {
+    this.region = region;
+    this.families =
+        Stream.of(region.getTableDescriptor().getColumnFamilies())
+            .filter(ColumnFamilyDescriptor::isNewVersionBehavior)
+            .map(ColumnFamilyDescriptor::getName)
+            .toList();
+  }
+
+  /** Accounts for the store files, after an opening or a bulk load. */
+  void trackStoreFiles() {
+    for (HStore store : region.getStores()) {
+      if (store.getColumnFamilyDescriptor().isNewVersionBehavior()) {
+        store
+            .getStorefiles()
+            .forEach(
+                file ->
+                    maxTimestamp.accumulateAndGet(
+                        file.getMaximumTimestamp().orElse(Long.MAX_VALUE), Math::max));
+      }
+    }
+    maxTimestampAtDelete = maxTimestamp.get();
+  }
+
+  /** Accounts for an edit. An edit with a delete must exclude other writes. */
+  void trackEdit(WALEdit edit) {
+    boolean hasDelete = false;
+    for (Cell cell : edit.getCells()) {
+      if (isOrdered(cell)) {
+        hasDelete |= CellUtil.isDelete(cell);
+        maxTimestamp.accumulateAndGet(cell.getTimestamp(), Math::max);
+      }
+    }
+    if (hasDelete) {
+      maxTimestampAtDelete = maxTimestamp.get();
+    }
+  }
+
+  private boolean isOrdered(Cell cell) {
+    for (byte[] family : families) {
+      if (CellUtil.matchingFamily(cell, family)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether the result of writing {@code cell}, of one of these families, must be logged. */
+  boolean needsReset(Cell cell) {
+    long timestamp =
+        cell.getTimestamp() == HConstants.LATEST_TIMESTAMP
+            ? System.currentTimeMillis() - INCREMENT_AGE_MS
+            : cell.getTimestamp();
+    return CellUtil.isDelete(cell) || timestamp <= maxTimestampAtDelete;
+  }
+
+  /** Passes on the columns as {@code edit} leaves them. No other write may be in progress. */
+  void addResets(WALEdit edit, ColumnReset.Attribute resets) throws IOException {
+    Map<Cell, List<Cell>> cellsByStoreRow = new TreeMap<>(region.getCellComparator());
+    for (Cell cell : edit.getCells()) {
+      if (isOrdered(cell)) {
+        cellsByStoreRow
+            .computeIfAbsent(createFirstKey(cell, new byte[0]), key -> new ArrayList<>())
+            .add(cell);
+      }
+    }
+    for (Map.Entry<Cell, List<Cell>> entry : cellsByStoreRow.entrySet()) {
+      if (entry.getValue().stream().anyMatch(this::needsReset)) {
+        HStore store = region.getStore(CellUtil.cloneFamily(entry.getKey()));
+        try (KeyValueHeap heap = openRow(store, entry.getKey(), entry.getValue())) {
+          for (var column : matchRow(store, heap, entry.getValue()).entrySet()) {
+            resets.add(
+                new ColumnReset(
+                    CellUtil.cloneRow(entry.getKey()),
+                    CellUtil.cloneFamily(entry.getKey()),
+                    column.getKey(),
+                    column.getValue()));
+          }
+        }
+      }
+    }
+  }
+
+  /** A raw scan would omit overwritten puts, which HBase counts. */
+  private static KeyValueHeap openRow(HStore store, Cell firstKey, List<Cell> written)
+      throws IOException {
+    TreeSet<Cell> pending = new TreeSet<>(store.getComparator());
+    // Among equal keys, the edit's last cell wins.
+    for (int index = written.size() - 1; index >= 0; index--) {
+      KeyValue copy = KeyValueUtil.copyToNewKeyValue(written.get(index));
+      copy.setSequenceId(Long.MAX_VALUE - 1);
+      pending.add(copy);
+    }
+    byte[] row = CellUtil.cloneRow(firstKey);
+    List<KeyValueScanner> scanners =
+        store.getScanners(true, true, false, null, row, true, row, true, Long.MAX_VALUE, false);
+    try {
+      scanners.add(new CollectionBackedScanner(pending, store.getComparator()));
+      for (KeyValueScanner scanner : scanners) {
+        scanner.seek(firstKey);
+      }
+      return new KeyValueHeap(scanners, store.getComparator());
+    } catch (IOException | RuntimeException e) {
+      scanners.forEach(KeyValueScanner::close);
+      throw e;
+    }
+  }
+
+  /** Returns the visible puts of each column that {@code written} may leave with any. */
+  private static Map<byte[], List<Cell>> matchRow(
+      HStore store, KeyValueHeap heap, List<Cell> written) throws IOException {
+    Cell first = written.get(0);
+    NavigableSet<byte[]> qualifiers = new TreeSet<>(Bytes.BYTES_COMPARATOR);
+    boolean wholeFamily = false;
+    long deletedTimestamp = -1;
+    for (Cell cell : written) {
+      qualifiers.add(CellUtil.cloneQualifier(cell));
+      wholeFamily |= PrivateCellUtil.isDeleteFamilyVersion(cell);
+      if (PrivateCellUtil.isDeleteFamily(cell)) {
+        wholeFamily = true;
+        deletedTimestamp = Math.max(deletedTimestamp, cell.getTimestamp());
+      }
+    }
+    ScanQueryMatcher matcher =
+        UserScanQueryMatcher.create(
+            new Scan().readAllVersions(),
+            store.getScanInfo(),
+            null,
+            0,
+            System.currentTimeMillis(),
+            null);
+    matcher.setToNewRow(first);
+    Map<byte[], List<Cell>> columns = new TreeMap<>(Bytes.BYTES_COMPARATOR);
+    for (Cell cell = heap.peek();
+        cell != null && CellUtil.matchingRows(cell, first);
+        cell = heap.peek()) {
+      byte[] qualifier = CellUtil.cloneQualifier(cell);
+      // Family tombstones have the empty qualifier.
+      if (!wholeFamily && qualifier.length > 0 && !qualifiers.contains(qualifier)) {
+        byte[] next = qualifiers.higher(qualifier);
+        if (next == null) {
+          break;
+        }
+        heap.reseek(createFirstKey(first, next));
+        continue;
+      }
+      MatchCode code = matcher.match(cell);
+      if (!CellUtil.isDelete(cell)
+          && cell.getTimestamp() > deletedTimestamp
+          && (wholeFamily || qualifiers.contains(qualifier))) {
+        List<Cell> survivors = columns.computeIfAbsent(qualifier, key -> new ArrayList<>());
+        if (code == MatchCode.INCLUDE || code == MatchCode.INCLUDE_AND_SEEK_NEXT_COL) {
+          survivors.add(copyWithValue(store, cell));
+        }
+      }
+      if (code == MatchCode.INCLUDE_AND_SEEK_NEXT_COL && qualifier.length > 0) {
+        heap.reseek(PrivateCellUtil.createLastOnRowCol(cell));
+      } else {
+        heap.next();
+      }
+    }
+    return columns;
+  }
+
+  private static Cell copyWithValue(HStore store, Cell cell) throws IOException {
+    if (store instanceof HMobStore mobStore && MobUtils.isMobReferenceCell(cell)) {
+      try (MobCell resolved = mobStore.resolve(cell, false, false)) {
+        return KeyValueUtil.copyToNewKeyValue(resolved.getCell());
+      }
+    }
+    return KeyValueUtil.copyToNewKeyValue(cell);
+  }
+
+  private static Cell createFirstKey(Cell cell, byte[] qualifier) {
+    return KeyValueUtil.createFirstOnRow(
+        CellUtil.cloneRow(cell), CellUtil.cloneFamily(cell), qualifier);
+  }
+}
