@@ -19,6 +19,7 @@
     <module>tallow-workload</module>
     <module>tallow-devcluster</module>
     <module>tallow-bench</module>
+    <module>tallow-dist</module>
     <module>tallow-tests</module>
   </modules>
 

@@ -26,6 +26,14 @@
       <artifactId>tallow-devcluster</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- InstallationIT needs the archive to be built first. -->
+    <dependency>
+      <groupId>dev.tallow</groupId>
+      <artifactId>tallow-dist</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>

@@ -24,7 +24,7 @@ import java.time.InstantSource;
 import java.util.concurrent.Executor;
 import org.apache.hadoop.conf.Configuration;
 
-/** Reads the spool or the repository in this process. Only this class loads Hadoop's. */
+/** Reads the spool or the repository in this process. Online commands do not load it, or Hadoop. */
 final class OfflineSites {
   private static final int THREAD_COUNT = 32;
 
@@ -55,11 +55,7 @@ final class OfflineSites {
   }
 
   private static Configuration loadConfiguration(Settings settings, Setting<String> hbaseConfig) {
-    Configuration configuration = HBaseSite.load(settings, hbaseConfig).getConfiguration();
-    configuration.setInt("ipc.client.connect.max.retries", 0);
-    configuration.setInt("ipc.client.connect.max.retries.on.timeouts", 0);
-    configuration.setInt("ipc.client.connect.timeout", 3_000);
-    return configuration;
+    return HBaseSite.loadInteractive(settings, hbaseConfig).getConfiguration();
   }
 
   private static Executor newExecutor() {

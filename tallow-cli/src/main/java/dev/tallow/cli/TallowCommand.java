@@ -65,7 +65,7 @@ public final class TallowCommand {
     System.exit(buildCommandLine(arguments).execute(arguments));
   }
 
-  private static CommandLine buildCommandLine(String[] arguments) {
+  static CommandLine buildCommandLine(String[] arguments) {
     Map<String, Class<?>> commands = new LinkedHashMap<>();
     commands.put("status", StatusCommand.class);
     commands.put("explain", ExplainCommand.class);
@@ -80,6 +80,13 @@ public final class TallowCommand {
     commands.put("standby", StandbyCommand.class);
     commands.put("token", TokenCommand.class);
     commands.put("audit", AuditCommand.class);
+    commands.put("init", InitCommand.class);
+    commands.put("check", CheckCommand.class);
+    commands.put("keys", KeysCommand.class);
+    commands.put("certificates", CertificatesCommand.class);
+    commands.put("plugin", PluginCommand.class);
+    commands.put("uninstall", UninstallCommand.class);
+    commands.put("completion", CompletionCommand.class);
     commands.put("agent", AgentCommand.class);
     commands.put("server", ServerCommand.class);
     // Building one command's model instead of all shortens start-up.

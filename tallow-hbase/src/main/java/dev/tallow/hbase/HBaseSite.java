@@ -41,7 +41,22 @@ public final class HBaseSite implements Closeable {
         configuration.addResource(new org.apache.hadoop.fs.Path(directory.resolve(name).toUri()));
       }
     }
+    KerberosLogin.logIn(settings, configuration);
     return new HBaseSite(configuration, Map.of());
+  }
+
+  /** Like {@link #load}, but an unreachable cluster fails a call in seconds. */
+  public static HBaseSite loadInteractive(Settings settings, Setting<String> setting) {
+    return load(settings, setting)
+        .deriveSite(
+            Map.of(
+                "ipc.client.connect.max.retries", "0",
+                "ipc.client.connect.max.retries.on.timeouts", "0",
+                "ipc.client.connect.timeout", "3000",
+                "zookeeper.recovery.retry", "1",
+                "hbase.client.retries.number", "3",
+                "hbase.client.operation.timeout", "30000"),
+            Map.of());
   }
 
   /** Returns the same cluster with a separate connection, which sends {@code attributes}. */

@@ -3,6 +3,7 @@ package dev.tallow.server;
 import com.google.common.io.Closer;
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.config.ConfigException;
+import dev.tallow.core.config.RepositorySettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SiteSettings;
 import dev.tallow.core.store.Storage;
@@ -18,8 +19,10 @@ import dev.tallow.server.link.LinkServer;
 import dev.tallow.server.restore.RestoreService;
 import dev.tallow.server.standby.StandbyService;
 import dev.tallow.storage.config.SettingsFile;
+import dev.tallow.storage.crypto.MasterKeys;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 
@@ -47,7 +50,8 @@ public final class Server implements Closeable {
     Settings settings = file.get();
     InstantSource clock = InstantSource.system();
     HBaseSite site = resources.register(HBaseSite.load(settings, SiteSettings.REMOTE_HBASE_CONFIG));
-    Storage storage = RepositoryStore.open(settings, site.getConfiguration()).storage();
+    RepositoryStore store = RepositoryStore.open(settings, site.getConfiguration());
+    Storage storage = store.storage();
     Ownership ownership =
         resources.register(new ZooKeeperOwnership(site.getZooKeeperQuorum(), "servers", settings));
     TaskRunner tasks = resources.register(new TaskRunner());
@@ -56,6 +60,11 @@ public final class Server implements Closeable {
         new ServerContext(file, clock, ownership, tasks, site, storage, repository);
 
     tasks.repeat("configuration", () -> RELOAD_INTERVAL, file::reload);
+    Path keyFile = Path.of(settings.get(RepositorySettings.KEY_FILE));
+    tasks.repeat(
+        "key-holder",
+        () -> RELOAD_INTERVAL,
+        () -> store.keyHolders().publishKeys(ownership.getSelf(), MasterKeys.read(keyFile)));
     ChainService.start(context, repository);
     resources.register(StandbyService.start(context));
     RestoreService restores = resources.register(RestoreService.start(context));

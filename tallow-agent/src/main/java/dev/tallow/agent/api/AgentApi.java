@@ -5,6 +5,7 @@ import dev.tallow.agent.capture.CaptureService;
 import dev.tallow.agent.full.FullService;
 import dev.tallow.core.access.Tokens;
 import dev.tallow.core.config.ApiSettings;
+import dev.tallow.core.config.SelectionSettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.model.Gap;
 import dev.tallow.core.model.RefusedException;
@@ -84,7 +85,9 @@ public final class AgentApi {
 
   private List<String> listNamespaces() throws IOException {
     try (org.apache.hadoop.hbase.client.Admin admin = context.site().getConnection().getAdmin()) {
-      return Stream.of(admin.listNamespaces()).filter(name -> !name.equals("hbase")).toList();
+      return Stream.of(admin.listNamespaces())
+          .filter(name -> SelectionSettings.isIncluded(context.settings().get(), name))
+          .toList();
     }
   }
 
@@ -96,6 +99,10 @@ public final class AgentApi {
     TenantSpool queue = context.spool().open(tenant);
     SpoolState state = queue.refresh();
     boolean isRebaseline = action == TenantChange.Action.REBASELINE;
+    if (state.mode() == SpoolState.Mode.EXCLUDED) {
+      throw new RefusedException(
+          "namespace " + tenant + " is excluded; change namespaces.include or namespaces.exclude");
+    }
     if (state.mode() == SpoolState.Mode.REMOVED
         && (isRebaseline || action == TenantChange.Action.PAUSE)) {
       throw new RefusedException(

@@ -40,11 +40,11 @@ public record Setting<T>(
   /** A YAML list, or values separated by commas. */
   public static Setting<List<String>> ofList(
       String key, @Nullable String defaultValue, String description) {
-    return new Setting<>(
-        key,
-        defaultValue,
-        text ->
-            Stream.of(text.split(",")).map(String::strip).filter(item -> !item.isEmpty()).toList(),
-        description);
+    return new Setting<>(key, defaultValue, Setting::splitList, description);
+  }
+
+  /** Splits at commas, and drops empty items. */
+  public static List<String> splitList(String text) {
+    return Stream.of(text.split(",")).map(String::strip).filter(item -> !item.isEmpty()).toList();
   }
 }

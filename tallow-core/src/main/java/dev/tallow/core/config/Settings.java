@@ -20,6 +20,8 @@ public final class Settings {
   private static final Map<String, Setting<?>> KNOWN =
       collectSettings(
           SiteSettings.class,
+          SelectionSettings.class,
+          KerberosSettings.class,
           PolicySettings.class,
           CaptureSettings.class,
           SpoolSettings.class,

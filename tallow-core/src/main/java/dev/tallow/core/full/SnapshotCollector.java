@@ -1,7 +1,6 @@
 package dev.tallow.core.full;
 
 import dev.tallow.core.config.FullSettings;
-import dev.tallow.core.spool.SpoolState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,7 +62,7 @@ public final class SnapshotCollector {
   }
 
   private Set<String> listNeededSnapshots(String tenant) throws IOException, InterruptedException {
-    return context.spool().open(tenant).getState().mode() == SpoolState.Mode.REMOVED
+    return !context.spool().open(tenant).getState().mode().isProtected()
         ? Set.of()
         : context.remote().listNeededSnapshots(tenant).names();
   }

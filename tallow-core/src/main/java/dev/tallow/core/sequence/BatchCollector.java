@@ -11,6 +11,7 @@ import dev.tallow.core.capture.Shards;
 import dev.tallow.core.capture.Slice;
 import dev.tallow.core.capture.WalSource;
 import dev.tallow.core.config.CaptureSettings;
+import dev.tallow.core.config.SelectionSettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.model.Gap;
 import dev.tallow.core.spool.Spool;
@@ -133,6 +134,12 @@ public final class BatchCollector {
     long interval = settings.get().get(CaptureSettings.SEAL_INTERVAL).toMillis();
     try {
       TenantSpool queue = spool.open(tenant);
+      if (!SelectionSettings.isIncluded(settings.get(), tenant)) {
+        // Read first: a later registration's baseline then holds every change up to this time.
+        long resolvedTime = shards.getView().getProgress(tenant).time();
+        SpoolState state = queue.refresh();
+        return state.tenant() == null ? Math.max(state.sealedTo(), resolvedTime) : state.sealedTo();
+      }
       if (!pressure && Math.abs(now - refreshTimes.computeIfAbsent(tenant, t -> now)) < interval) {
         return queue.getState().sealedTo();
       }

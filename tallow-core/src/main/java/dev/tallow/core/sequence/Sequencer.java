@@ -7,6 +7,7 @@ import dev.tallow.core.capture.Shards;
 import dev.tallow.core.capture.Slice;
 import dev.tallow.core.capture.WalSource;
 import dev.tallow.core.config.CaptureSettings;
+import dev.tallow.core.config.SelectionSettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SpoolSettings;
 import dev.tallow.core.model.Gap;
@@ -115,6 +116,11 @@ public final class Sequencer implements CaptureClock {
     long requestedTime = request == null ? 0 : request.poll().orElse(0);
 
     TenantSpool queue = spool.open(tenant);
+    if (!applySelection(tenant, queue, newTick)) {
+      memory.sealedTick = tick;
+      requests.remove(tenant);
+      return;
+    }
     CaptureView view = shards.getView();
     Timeline timeline = new Timeline(view.listSlices(tenant));
     long limit = findSealableTime(tenant, view, timeline, memory);
@@ -137,6 +143,27 @@ public final class Sequencer implements CaptureClock {
     if (requestedTime > 0 && limit >= requestedTime) {
       requests.remove(tenant, request);
     }
+  }
+
+  /**
+   * Returns whether the namespace has log to seal or discard. Excluding a registered tenant is a
+   * commit that leaves a gap, so agents whose configurations differ cannot hide a loss.
+   */
+  private boolean applySelection(String tenant, TenantSpool queue, boolean newTick)
+      throws IOException {
+    boolean included = SelectionSettings.isIncluded(settings.get(), tenant);
+    SpoolState state = newTick && !included ? queue.refresh() : queue.getState();
+    if (state.tenant() == null) {
+      return included;
+    }
+    if (ownership.owns(tenant)) {
+      if (!included && state.mode().isProtected()) {
+        queue.setMode(SpoolState.Mode.EXCLUDED);
+      } else if (included && state.mode() == SpoolState.Mode.EXCLUDED) {
+        queue.setMode(SpoolState.Mode.ACTIVE);
+      }
+    }
+    return true;
   }
 
   /**
@@ -172,6 +199,9 @@ public final class Sequencer implements CaptureClock {
   private boolean register(String tenant, TenantSpool queue, Timeline timeline) throws IOException {
     if (queue.getState().tenant() != null) {
       return true;
+    }
+    if (!SelectionSettings.isIncluded(settings.get(), tenant)) {
+      return false;
     }
     long sealedTo = queue.getState().sealedTo();
     boolean droppedLater =

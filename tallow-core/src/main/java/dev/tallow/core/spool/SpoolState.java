@@ -39,7 +39,14 @@ public record SpoolState(
     /** Log is kept under the cap, and nothing is shipped. */
     PAUSED,
     /** Log is discarded. Backups stay until their retention ends. */
-    REMOVED
+    REMOVED,
+    /** Like {@link #REMOVED}, but only while the configuration excludes the namespace. */
+    EXCLUDED;
+
+    /** Whether the tenant's log is kept and its fulls may run. */
+    public boolean isProtected() {
+      return this == ACTIVE || this == PAUSED;
+    }
   }
 
   /**

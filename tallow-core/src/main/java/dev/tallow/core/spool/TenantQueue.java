@@ -228,7 +228,7 @@ public final class TenantQueue implements TenantSpool {
         state ->
             Evictions.listEvictionChanges(
                 state,
-                state.mode() == SpoolState.Mode.REMOVED
+                !state.mode().isProtected()
                     ? Objects.requireNonNullElse(state.eviction(), gap)
                     : gap,
                 clock.millis()));
@@ -246,16 +246,19 @@ public final class TenantQueue implements TenantSpool {
   public SpoolState admitBaseline() throws IOException {
     return commit(
         state ->
-            state.isDiscarding() && state.mode() != SpoolState.Mode.REMOVED
+            state.isDiscarding() && state.mode().isProtected()
                 ? List.of(new SpoolChange.SetEviction(null))
                 : List.of());
   }
 
   @Override
   public void setMode(SpoolState.Mode mode) throws IOException {
-    if (mode == SpoolState.Mode.REMOVED) {
-      Gap gap =
-          new Gap(Gap.Cause.TENANT_REMOVED, "an operator removed the tenant; its log is not kept");
+    if (!mode.isProtected()) {
+      String cause =
+          mode == SpoolState.Mode.EXCLUDED
+              ? "the configuration excludes the namespace"
+              : "an operator removed the tenant";
+      Gap gap = new Gap(Gap.Cause.TENANT_REMOVED, cause + "; its log is not kept");
       commitAndDeleteOrphans(
           state -> {
             List<SpoolChange> changes =
@@ -279,7 +282,7 @@ public final class TenantQueue implements TenantSpool {
                         name,
                         "an operator " + type + " the tenant")));
           }
-          if (state.mode() == SpoolState.Mode.REMOVED) {
+          if (!state.mode().isProtected()) {
             changes.add(
                 new SpoolChange.SetEviction(
                     new Gap(

@@ -46,9 +46,7 @@ record TenantView(
   }
 
   boolean isRemoved() {
-    return source != null
-        ? source.mode() == SpoolState.Mode.REMOVED
-        : remote != null && remote.removed();
+    return source != null ? !source.mode().isProtected() : remote != null && remote.removed();
   }
 
   Status.Tenant buildStatus() {

@@ -1,5 +1,6 @@
 package dev.tallow.hbase.restore;
 
+import dev.tallow.core.config.SelectionSettings;
 import dev.tallow.core.image.TenantImage;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.NamespaceSettings;
@@ -40,7 +41,6 @@ import org.apache.hadoop.hbase.util.Bytes;
  * files.
  */
 public final class HBaseRestoreTarget implements RestoreTarget {
-  private static final String STAGING_PREFIX = "tallow_restore_";
 
   private final HBaseSite site;
   private final TableLoader loader;
@@ -61,7 +61,7 @@ public final class HBaseRestoreTarget implements RestoreTarget {
   @Override
   public boolean checkTarget(String namespace, List<String> tables) throws IOException {
     if (namespace.equals(NamespaceDescriptor.SYSTEM_NAMESPACE_NAME_STR)
-        || namespace.startsWith(STAGING_PREFIX)) {
+        || namespace.startsWith(SelectionSettings.STAGING_PREFIX)) {
       throw new RefusedException("the namespace " + namespace + " is reserved; choose another");
     }
     List<TableName> names;
@@ -275,7 +275,7 @@ public final class HBaseRestoreTarget implements RestoreTarget {
   }
 
   private static String getStagingNamespace(RestoreSpec spec) {
-    return STAGING_PREFIX + spec.id();
+    return SelectionSettings.STAGING_PREFIX + spec.id();
   }
 
   private static TableName getStagingName(RestoreSpec spec, int index) {

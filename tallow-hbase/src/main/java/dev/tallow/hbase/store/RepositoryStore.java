@@ -8,6 +8,7 @@ import dev.tallow.core.store.ObjectStore;
 import dev.tallow.core.store.Storage;
 import dev.tallow.storage.Storages;
 import dev.tallow.storage.crypto.EncryptedObjectStore;
+import dev.tallow.storage.crypto.KeyHolders;
 import dev.tallow.storage.crypto.KeyRing;
 import dev.tallow.storage.crypto.MasterKeys;
 import dev.tallow.storage.log.RedundantLogStore;
@@ -22,19 +23,25 @@ import org.apache.hadoop.conf.Configuration;
  *
  * @param storage encrypts what it writes
  */
-public record RepositoryStore(Storage storage, KeyRing keys) {
+public record RepositoryStore(Storage storage, KeyRing keys, KeyHolders keyHolders) {
 
   /** Opens the repository, or throws {@link ConfigException} if its key file is unusable. */
   public static RepositoryStore open(Settings settings, Configuration configuration)
       throws IOException {
     Path keyFile = Path.of(settings.get(RepositorySettings.KEY_FILE));
     MasterKeys.read(keyFile);
-    URI uri = settings.get(SiteSettings.REPOSITORY);
-    ObjectStore store =
-        "s3".equalsIgnoreCase(uri.getScheme()) && uri.getAuthority() != null
-            ? new RedundantLogStore(new S3ObjectStore(uri, settings))
-            : ObjectStores.open(uri, configuration);
+    ObjectStore store = openUnencrypted(settings, configuration);
     KeyRing keys = new KeyRing(store, () -> MasterKeys.read(keyFile));
-    return new RepositoryStore(Storages.open(new EncryptedObjectStore(store, keys)), keys);
+    return new RepositoryStore(
+        Storages.open(new EncryptedObjectStore(store, keys)), keys, new KeyHolders(store));
+  }
+
+  /** Opens the objects below the encryption layer. */
+  public static ObjectStore openUnencrypted(Settings settings, Configuration configuration)
+      throws IOException {
+    URI uri = settings.get(SiteSettings.REPOSITORY);
+    return "s3".equalsIgnoreCase(uri.getScheme()) && uri.getAuthority() != null
+        ? new RedundantLogStore(new S3ObjectStore(uri, settings))
+        : ObjectStores.open(uri, configuration);
   }
 }

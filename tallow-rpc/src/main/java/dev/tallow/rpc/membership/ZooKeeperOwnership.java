@@ -4,6 +4,8 @@ import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SiteSettings;
 import dev.tallow.core.work.Ownership;
 import java.io.Closeable;
+import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -11,12 +13,14 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.framework.recipes.nodes.GroupMember;
 import org.apache.curator.retry.RetryNTimes;
+import org.apache.zookeeper.KeeperException;
 
 /**
  * Membership through ephemeral ZooKeeper nodes. While ZooKeeper is unreachable, each process keeps
  * the members that it last saw, so work goes on.
  */
 public final class ZooKeeperOwnership implements Ownership, Closeable {
+  private static final String ROOT = "/tallow/";
   private static final int RETRY_COUNT = 3;
   private static final int RETRY_DELAY_MILLIS = 500;
   private static final int CONNECT_TIMEOUT_SECONDS = 10;
@@ -36,8 +40,25 @@ public final class ZooKeeperOwnership implements Ownership, Closeable {
     client.start();
     client.blockUntilConnected(CONNECT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     // The suffix keeps a restarted process's node apart from the one its old session still holds.
-    group = new GroupMember(client, "/tallow/" + groupName, self + "#" + UUID.randomUUID());
+    group = new GroupMember(client, ROOT + groupName, self + "#" + UUID.randomUUID());
     group.start();
+  }
+
+  /** Lists a group's live members without joining it. */
+  public static List<String> listMembers(String quorum, String groupName)
+      throws IOException, InterruptedException {
+    try (CuratorFramework reader =
+        CuratorFrameworkFactory.newClient(quorum, new RetryNTimes(0, RETRY_DELAY_MILLIS))) {
+      reader.start();
+      return listNames(reader.getChildren().forPath(ROOT + groupName));
+    } catch (KeeperException.NoNodeException e) {
+      return List.of();
+    } catch (InterruptedException e) {
+      throw e;
+    } catch (Exception e) {
+      throw new IOException(
+          "cannot list the " + groupName + " in ZooKeeper " + quorum + ": " + e, e);
+    }
   }
 
   @Override
@@ -47,7 +68,11 @@ public final class ZooKeeperOwnership implements Ownership, Closeable {
 
   @Override
   public List<String> getMembers() {
-    return group.getCurrentMembers().keySet().stream()
+    return listNames(group.getCurrentMembers().keySet());
+  }
+
+  private static List<String> listNames(Collection<String> memberIds) {
+    return memberIds.stream()
         .map(id -> id.substring(0, id.lastIndexOf('#')))
         .distinct()
         .sorted()

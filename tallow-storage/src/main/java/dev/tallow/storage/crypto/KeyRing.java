@@ -1,5 +1,6 @@
 package dev.tallow.storage.crypto;
 
+import com.google.common.collect.Lists;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.store.CachedValue;
 import dev.tallow.core.store.ObjectStore;
@@ -61,11 +62,33 @@ public final class KeyRing {
       getOrCreateKey(SHARED_SCOPE);
     }
     // Copy 0 elects the key. A stale creator loses to the copies with greater indexes.
-    store.create(formatName(scope, 0), masterKeys.get().wrap(MasterKeys.newKey(), scope));
+    MasterKeys activeKey = findActiveKey();
+    store.create(formatName(scope, 0), activeKey.wrap(MasterKeys.newKey(), scope));
     byte[] key =
         findKey(scope).orElseThrow(() -> new IOException("the key of " + scope + " was erased"));
-    store.create(formatName(scope, 1), masterKeys.get().wrap(key, scope));
+    store.create(formatName(scope, 1), activeKey.wrap(key, scope));
     return key;
+  }
+
+  /**
+   * Returns the master key that wraps the shared key. A newer one in this process's file may not
+   * have reached the other servers yet.
+   */
+  private MasterKeys findActiveKey() throws IOException {
+    MasterKeys keys = masterKeys.get();
+    List<ObjectStore.Entry> copies = listCopies(SHARED_SCOPE);
+    for (ObjectStore.Entry copy : Lists.reverse(copies)) {
+      Optional<MasterKeys> key =
+          keys.findWrappingKey(
+              store.read(DIRECTORY + "/" + SHARED_SCOPE + "/" + copy.name()), SHARED_SCOPE);
+      if (key.isPresent()) {
+        return key.get();
+      }
+    }
+    if (!copies.isEmpty()) {
+      throw createUnwrapFailure(SHARED_SCOPE);
+    }
+    return keys;
   }
 
   /** Lists the scopes whose key the master keys cannot unwrap. */
@@ -84,27 +107,33 @@ public final class KeyRing {
    * Wraps every key with the first master key, then deletes the older copies. Returns the count.
    */
   public int rewrapKeys() throws IOException {
-    int keyCount = 0;
+    // The shared key comes first, so that keys created from now on get the new master key.
+    int keyCount = rewrapKey(SHARED_SCOPE) ? 1 : 0;
     for (ObjectStore.Entry entry : store.list(DIRECTORY)) {
-      String scope = entry.name();
-      List<ObjectStore.Entry> copies = listCopies(scope);
-      Optional<byte[]> key = loadKey(scope);
-      if (key.isPresent()) {
-        int newestIndex = Integer.parseInt(copies.get(copies.size() - 1).name());
-        for (int copy = 1; copy <= COPY_COUNT; copy++) {
-          if (!store.create(
-              formatName(scope, newestIndex + copy), masterKeys.get().wrap(key.get(), scope))) {
-            throw new IOException(
-                "another process is wrapping the key of " + scope + "; try again");
-          }
-        }
-        for (ObjectStore.Entry copy : copies) {
-          store.delete(DIRECTORY + "/" + scope + "/" + copy.name());
-        }
+      if (!entry.name().equals(SHARED_SCOPE) && rewrapKey(entry.name())) {
         keyCount++;
       }
     }
     return keyCount;
+  }
+
+  private boolean rewrapKey(String scope) throws IOException {
+    List<ObjectStore.Entry> copies = listCopies(scope);
+    Optional<byte[]> key = loadKey(scope);
+    if (copies.isEmpty() || key.isEmpty()) {
+      return false;
+    }
+    int newestIndex = Integer.parseInt(copies.get(copies.size() - 1).name());
+    for (int copy = 1; copy <= COPY_COUNT; copy++) {
+      if (!store.create(
+          formatName(scope, newestIndex + copy), masterKeys.get().wrap(key.get(), scope))) {
+        throw new IOException("another process is wrapping the key of " + scope + "; try again");
+      }
+    }
+    for (ObjectStore.Entry copy : copies) {
+      store.delete(DIRECTORY + "/" + scope + "/" + copy.name());
+    }
+    return true;
   }
 
   /** Deletes a tenant's key, which makes every object that it encrypted unreadable. */
@@ -117,10 +146,7 @@ public final class KeyRing {
     List<ObjectStore.Entry> copies = listCopies(scope);
     Optional<byte[]> key = unwrapNewest(scope, copies);
     if (key.isEmpty() && !copies.isEmpty()) {
-      throw new IOException(
-          "no master key in repository.key-file unwraps the key of "
-              + scope
-              + "; add the repository's keys with 'tallow keys import'");
+      throw createUnwrapFailure(scope);
     }
     return key;
   }
@@ -145,5 +171,12 @@ public final class KeyRing {
 
   private static String formatName(String scope, int index) {
     return String.format(Locale.ROOT, "%s/%s/%06d", DIRECTORY, scope, index);
+  }
+
+  private static IOException createUnwrapFailure(String scope) {
+    return new IOException(
+        "no master key in repository.key-file unwraps the key of "
+            + scope
+            + "; add the repository's keys with 'tallow keys import'");
   }
 }

@@ -1,5 +1,6 @@
 package dev.tallow.storage.crypto;
 
+import com.google.common.hash.Hashing;
 import com.google.crypto.tink.subtle.AesGcmJce;
 import dev.tallow.core.config.ConfigException;
 import java.io.IOException;
@@ -16,8 +17,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The keys that wrap the tenants' keys. The first wraps, and all of them unwrap. Their file is a
- * version line followed by one Base64 key per line.
+ * The keys that wrap the tenants' keys. The first is the newest, and all of them unwrap. Their file
+ * is a version line followed by one Base64 key per line.
  */
 public final class MasterKeys {
   static final int KEY_BYTES = 32;
@@ -81,6 +82,9 @@ public final class MasterKeys {
         staged,
         VERSION_LINE + "\n" + String.join("\n", encodedKeys) + "\n",
         StandardOpenOption.SYNC);
+    if (Files.exists(file)) {
+      Files.setOwner(staged, Files.getOwner(file));
+    }
     Files.move(staged, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
@@ -88,6 +92,33 @@ public final class MasterKeys {
   public MasterKeys concat(MasterKeys other) {
     return new MasterKeys(
         Stream.concat(encodedKeys.stream(), other.encodedKeys.stream()).distinct().toList());
+  }
+
+  /** Adds imported keys. They come first unless their newest is already among these. */
+  public MasterKeys merge(MasterKeys imported) {
+    return encodedKeys.contains(imported.encodedKeys.get(0))
+        ? concat(imported)
+        : imported.concat(this);
+  }
+
+  /** Lists a hash of each key, which identifies it without revealing it. */
+  public List<String> listFingerprints() {
+    return encodedKeys.stream()
+        .map(
+            key ->
+                Hashing.sha256()
+                    .hashString(key, StandardCharsets.UTF_8)
+                    .toString()
+                    .substring(0, 16))
+        .toList();
+  }
+
+  /** Returns the one key that unwraps {@code wrapped}. */
+  Optional<MasterKeys> findWrappingKey(byte[] wrapped, String scope) {
+    return encodedKeys.stream()
+        .filter(key -> unwrap(key, wrapped, scope).isPresent())
+        .findFirst()
+        .map(key -> new MasterKeys(List.of(key)));
   }
 
   public MasterKeys retainFirst() {

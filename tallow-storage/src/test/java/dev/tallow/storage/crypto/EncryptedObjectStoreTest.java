@@ -109,4 +109,30 @@ class EncryptedObjectStoreTest {
     assertThatThrownBy(() -> open(masterKeys).read(NAME)).hasMessageContaining("no key");
     assertThat(open(masterKeys).read("tenants/other@1/a")).isEqualTo(SECRET);
   }
+
+  @Test
+  void aNewMasterKeyWrapsNothingUntilTheKeysAreRewrapped() throws IOException {
+    open(masterKeys).create(NAME, SECRET);
+    MasterKeys rotated = MasterKeys.generate().concat(masterKeys);
+
+    open(rotated).create("tenants/before@1/a", SECRET);
+    assertThat(open(masterKeys).read("tenants/before@1/a")).isEqualTo(SECRET);
+
+    new KeyRing(files, () -> rotated).rewrapKeys();
+    open(masterKeys.concat(rotated)).create("tenants/after@1/a", SECRET);
+    assertThat(new KeyRing(files, rotated::retainFirst).listUnreadableScopes()).isEmpty();
+  }
+
+  @Test
+  void aServerLacksTheNewKeyUntilItPublishesIt() throws IOException {
+    MasterKeys rotated = MasterKeys.generate().concat(masterKeys);
+    KeyHolders server = new KeyHolders(files);
+    server.publishKeys("backup1.example", masterKeys);
+    assertThat(server.listServersLackingFirst(rotated)).containsExactly("backup1.example");
+
+    server.publishKeys("backup1.example", masterKeys.merge(rotated));
+
+    assertThat(server.listServersLackingFirst(rotated)).isEmpty();
+    assertThat(rotated.merge(masterKeys).listFingerprints()).isEqualTo(rotated.listFingerprints());
+  }
 }

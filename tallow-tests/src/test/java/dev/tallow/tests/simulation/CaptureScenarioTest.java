@@ -1,5 +1,13 @@
 package dev.tallow.tests.simulation;
 
+import java.time.InstantSource;
+import dev.tallow.core.capture.Shards;
+import dev.tallow.core.capture.CaptureView;
+import dev.tallow.core.spool.CappedSpool;
+import dev.tallow.core.spool.SpoolState;
+import dev.tallow.core.spool.Spool;
+import dev.tallow.storage.Storages;
+import dev.tallow.core.store.Storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.core.catalog.CatalogState;
@@ -62,6 +70,38 @@ class CaptureScenarioTest {
     Map<String, Long> counts = Simulation.run(Scenario.createCalm(seed, 3_600_000, false));
 
     assertThat(counts.get("synced write")).isGreaterThan(2200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void anExcludedNamespaceHoldsNoLogAndGetsABaselineWhenIncluded(long seed) {
+    Simulation.run(
+        Scenario.createCalm(seed, 0, false),
+        simulation -> {
+          Scheduler scheduler = simulation.scheduler;
+          simulation.setExcluded("n1");
+          scheduler.schedule(60_000, () -> simulation.setExcluded("n1", "n2"));
+          scheduler.schedule(
+              150_000,
+              () -> {
+                Storage storage = Storages.open(simulation.spoolDisk);
+                Spool spool = new CappedSpool(storage, () -> simulation.settings, InstantSource.system());
+                CaptureView view = Shards.open(storage, () -> simulation.settings).refresh();
+                assertThat(spool.listTenants()).contains("n0").doesNotContain("n1");
+                assertThat(simulation.repository.findTenant("n1")).isEmpty();
+                assertThat(spool.open("n2").refresh().mode()).isEqualTo(SpoolState.Mode.EXCLUDED);
+                assertThat(spool.open("n2").refresh().getRetainedBytes()).isZero();
+                assertThat(view.getCollectedTo("n1")).isGreaterThan(scheduler.getTime() - 15_000);
+                simulation.setExcluded();
+              });
+          scheduler.schedule(
+              299_000,
+              () -> {
+                List.of("n1", "n2").forEach(name -> assertCurrent(simulation, name));
+                assertThat(Chains.listWindows(getCatalog(simulation, "n1"))).hasSize(1);
+                assertThat(Chains.listWindows(getCatalog(simulation, "n2"))).hasSize(2);
+              });
+        });
   }
 
   private static void assertCurrent(Simulation simulation, String name) {

@@ -39,6 +39,9 @@ final class FreshRecoveryPoint extends Invariant {
     }
     long target = simulation.settings.get(PolicySettings.TARGET).toMillis();
     for (String name : simulation.cluster.listTenants()) {
+      if (simulation.onceExcluded.contains(name)) {
+        continue;
+      }
       TenantId tenant = simulation.repository.findTenant(name).orElse(null);
       require(tenant != null, "namespace %s is not protected", name);
       CatalogState state = simulation.peekCatalog(tenant);

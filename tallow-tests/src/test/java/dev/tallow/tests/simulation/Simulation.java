@@ -1,5 +1,7 @@
 package dev.tallow.tests.simulation;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.Repository;
@@ -24,6 +26,10 @@ final class Simulation {
   Settings settings;
   final SimulatedCluster cluster;
   final Map<String, SimulatedStandby.Copy> standbyCopies = new HashMap<>();
+
+  /** Namespaces that a script excluded at some time. They may have gaps and fall behind. */
+  final Set<String> onceExcluded = new HashSet<>();
+
   final MemoryObjectStore spoolDisk = new MemoryObjectStore();
   final MemoryObjectStore repositoryDisk = new MemoryObjectStore();
 
@@ -107,6 +113,13 @@ final class Simulation {
   void stopAgents(long millis) {
     List.copyOf(agentProcesses).forEach(SimulatedProcess::crash);
     agentsDownUntil = scheduler.getTime() + millis;
+  }
+
+  void setExcluded(String... namespaces) {
+    onceExcluded.addAll(List.of(namespaces));
+    Map<String, String> values = new HashMap<>(scenario.settings());
+    values.put("namespaces.exclude", String.join(",", namespaces));
+    settings = new Settings(values);
   }
 
   private void startProcesses() {

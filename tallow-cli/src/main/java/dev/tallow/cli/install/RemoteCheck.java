@@ -1,0 +1,103 @@
+package dev.tallow.cli.install;
+
+import dev.tallow.core.config.RepositorySettings;
+import dev.tallow.core.config.Setting;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.config.SiteSettings;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.store.RepositoryStore;
+import dev.tallow.plugin.standby.StandbyMasterObserver;
+import dev.tallow.plugin.standby.StandbyPluginSettings;
+import dev.tallow.plugin.standby.StandbyRegionObserver;
+import dev.tallow.storage.crypto.MasterKeys;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.hadoop.hbase.ClusterMetrics;
+import org.apache.hadoop.hbase.ServerMetrics;
+
+/** Tests the remote site with nothing from the source. It needs no server. */
+public final class RemoteCheck extends SiteCheck {
+  static final List<Setting<?>> REQUIRED_KEYS =
+      List.of(
+          SiteSettings.REMOTE_HBASE_CONFIG, SiteSettings.REPOSITORY, RepositorySettings.KEY_FILE);
+
+  public RemoteCheck(Settings settings) {
+    super(settings, "remote", SiteSettings.REMOTE_HBASE_CONFIG);
+  }
+
+  @Override
+  void runTests(HBaseSite site) {
+    runTest("configuration", output -> checkRequiredKeys(output, REQUIRED_KEYS));
+    runTest("hbase", output -> checkVersion(output, site));
+    runTest(
+        "hbase-site",
+        output ->
+            checkProperties(
+                output, site.getConfiguration(), StandbyPluginSettings.getProperties()));
+    runTest("plugin", output -> checkPlugin(output, readClusterMetrics(site)));
+    runTest("repository", output -> checkRepository(output, site));
+    runTest("keys", output -> checkKeys(output, site));
+    runTest("certificate", output -> checkCertificate(output, "server"));
+  }
+
+  private static void checkPlugin(Findings output, ClusterMetrics metrics) {
+    List<String> lacking = new ArrayList<>();
+    if (!metrics
+        .getMasterCoprocessorNames()
+        .contains(StandbyMasterObserver.class.getSimpleName())) {
+      lacking.add("the master");
+    }
+    for (ServerMetrics server : metrics.getLiveServerMetrics().values()) {
+      // HBase loads a region's coprocessors with the region, so an empty server proves nothing.
+      if (!server.getRegionMetrics().isEmpty()
+          && !server.getCoprocessorNames().contains(StandbyRegionObserver.class.getSimpleName())) {
+        lacking.add(server.getServerName().toString());
+      }
+    }
+    output.addFaults(
+        lacking.stream()
+            .map(server -> server + " lacks the standby plugin; install it and restart the server")
+            .toList(),
+        "runs on the master and every RegionServer that has regions");
+  }
+
+  private void checkRepository(Findings output, HBaseSite site) throws IOException {
+    URI uri = settings.get(SiteSettings.REPOSITORY);
+    checkStore(output, uri, RepositoryStore.openUnencrypted(settings, site.getConfiguration()));
+    if (uri.getAuthority() != null
+        && settings
+            .find(SiteSettings.SPOOL)
+            .map(URI::getAuthority)
+            .equals(Optional.of(uri.getAuthority()))) {
+      output.add(
+          Finding.Result.WARNING,
+          "the repository and the spool both name %s; unless that is a different file system at each site, losing the source loses the backups"
+              .formatted(uri.getAuthority()));
+    }
+  }
+
+  private void checkKeys(Findings output, HBaseSite site) throws IOException {
+    String keyFile = settings.get(RepositorySettings.KEY_FILE);
+    RepositoryStore repository = RepositoryStore.open(settings, site.getConfiguration());
+    List<String> unreadable = repository.keys().listUnreadableScopes();
+    output.addFaults(
+        unreadable.isEmpty()
+            ? List.of()
+            : List.of(
+                "%s does not decrypt the keys of %s; add the repository's master keys with 'tallow keys import'"
+                    .formatted(keyFile, String.join(", ", unreadable))),
+        keyFile + " decrypts every key in the repository");
+    MasterKeys keys = MasterKeys.read(Path.of(keyFile));
+    List<String> lacking = repository.keyHolders().listServersLackingFirst(keys);
+    if (keys.getKeyCount() > 1 || !lacking.isEmpty()) {
+      output.add(
+          Finding.Result.WARNING,
+          "a rotation is unfinished: %s has %d keys, and the servers without its newest are %s; see 'tallow keys --help'"
+              .formatted(keyFile, keys.getKeyCount(), lacking));
+    }
+  }
+}

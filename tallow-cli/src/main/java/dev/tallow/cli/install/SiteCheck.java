@@ -1,0 +1,188 @@
+package dev.tallow.cli.install;
+
+import dev.tallow.core.config.LinkSettings;
+import dev.tallow.core.config.Setting;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.store.CreateProbe;
+import dev.tallow.core.store.ObjectStore;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.plugin.PluginSettings;
+import dev.tallow.rpc.link.CertificateDirectory;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.ClusterMetrics;
+import org.apache.hadoop.hbase.client.Admin;
+
+/** Tests one site from this host. A test that throws fails, and the others still run. */
+public abstract class SiteCheck {
+  private static final Duration EXPIRY_WARNING = Duration.ofDays(90);
+
+  final Settings settings;
+  private final String siteName;
+  private final Setting<String> hbaseConfig;
+  private final List<Finding> findings = new ArrayList<>();
+  private final Map<String, String> properties = new TreeMap<>();
+
+  /**
+   * A site's findings.
+   *
+   * @param hbaseSite the properties that its masters and RegionServers need, merged with the values
+   *     in this host's hbase-site.xml
+   */
+  public record Report(String site, List<Finding> findings, Map<String, String> hbaseSite) {}
+
+  SiteCheck(Settings settings, String siteName, Setting<String> hbaseConfig) {
+    this.settings = settings;
+    this.siteName = siteName;
+    this.hbaseConfig = hbaseConfig;
+  }
+
+  abstract void runTests(HBaseSite site);
+
+  /** Whether this host has the site's HBase configuration. */
+  public boolean isLocal() {
+    return settings.find(hbaseConfig).map(Path::of).filter(Files::isDirectory).isPresent();
+  }
+
+  public Report buildReport() throws IOException {
+    try (HBaseSite site = HBaseSite.loadInteractive(settings, hbaseConfig)) {
+      runTests(site);
+    }
+    return new Report(siteName, findings, properties);
+  }
+
+  /** A test that adds its findings, or throws. */
+  @FunctionalInterface
+  interface Probe {
+    void run(Findings findings) throws IOException;
+  }
+
+  /** Adds findings under one test's name. */
+  @FunctionalInterface
+  interface Findings {
+    void add(Finding.Result result, String message);
+
+    /** Adds each fault as a failure, or {@code success} if there is none. */
+    default void addFaults(List<String> faults, String success) {
+      faults.forEach(fault -> add(Finding.Result.FAILED, fault));
+      if (faults.isEmpty()) {
+        add(Finding.Result.OK, success);
+      }
+    }
+  }
+
+  void runTest(String name, Probe probe) {
+    Findings sink = (result, message) -> findings.add(new Finding(siteName, name, result, message));
+    try {
+      probe.run(sink);
+    } catch (IOException | RuntimeException e) {
+      String message = Objects.requireNonNullElse(e.getMessage(), e.toString());
+      sink.add(Finding.Result.FAILED, message.lines().findFirst().orElse(""));
+    }
+  }
+
+  void checkProperties(Findings output, Configuration configuration, Map<String, String> required) {
+    List<String> differing = new ArrayList<>();
+    required.forEach(
+        (key, value) -> {
+          List<String> current = Setting.splitList(configuration.get(key, ""));
+          List<String> merged = mergeValues(key, current, Setting.splitList(value));
+          properties.put(key, String.join(",", merged));
+          if (!merged.equals(current)) {
+            differing.add(key);
+          }
+        });
+    if (differing.isEmpty()) {
+      output.add(Finding.Result.OK, "has the plugin's " + required.size() + " properties");
+    } else {
+      output.add(
+          Finding.Result.WARNING,
+          "this host's copy differs in %s; the servers need the values printed below"
+              .formatted(String.join(", ", differing)));
+    }
+  }
+
+  /** Keeps the operator's classes. Tallow's cleaner comes last, to see only deletable files. */
+  static List<String> mergeValues(String key, List<String> current, List<String> required) {
+    if (key.equals(PluginSettings.SPOOL_KEY)) {
+      return required;
+    }
+    String pluginClass = required.get(required.size() - 1);
+    if (key.startsWith("hbase.coprocessor.") && current.contains(pluginClass)) {
+      return current;
+    }
+    return Stream.concat(
+            (current.isEmpty() ? required : current)
+                .stream().filter(name -> !name.equals(pluginClass)),
+            Stream.of(pluginClass))
+        .toList();
+  }
+
+  static ClusterMetrics readClusterMetrics(HBaseSite site) throws IOException {
+    try (Admin admin = site.getConnection().getAdmin()) {
+      return admin.getClusterMetrics();
+    }
+  }
+
+  static void checkVersion(Findings output, HBaseSite site) throws IOException {
+    ClusterMetrics metrics = readClusterMetrics(site);
+    String version = String.valueOf(metrics.getHBaseVersion());
+    output.addFaults(
+        version.startsWith("2.6.") ? List.of() : List.of("version " + version + " is not 2.6"),
+        "version %s, %d RegionServers".formatted(version, metrics.getLiveServerMetrics().size()));
+  }
+
+  static void checkStore(Findings output, URI uri, ObjectStore store) throws IOException {
+    output.addFaults(
+        CreateProbe.findViolation(store).stream()
+            .map(violation -> uri + " cannot hold commits: " + violation + "; use another store")
+            .toList(),
+        uri + " is writable and honours create-if-absent");
+  }
+
+  void checkCertificate(Findings output, String role) throws IOException {
+    if (!settings.get(LinkSettings.TLS)) {
+      output.add(
+          Finding.Result.WARNING, "link.tls is false: anyone who reaches a server can write log");
+      return;
+    }
+    Instant expiry =
+        new CertificateDirectory(Path.of(settings.get(LinkSettings.TLS_DIRECTORY)))
+            .readExpiry(role);
+    Finding.Result result = classifyExpiry(Duration.between(Instant.now(), expiry));
+    output.add(
+        result,
+        "%s.pem is valid until %s%s"
+            .formatted(
+                role,
+                expiry,
+                result == Finding.Result.OK ? "" : "; see 'tallow certificates --help'"));
+  }
+
+  static Finding.Result classifyExpiry(Duration remaining) {
+    if (remaining.isNegative()) {
+      return Finding.Result.FAILED;
+    }
+    return remaining.compareTo(EXPIRY_WARNING) < 0 ? Finding.Result.WARNING : Finding.Result.OK;
+  }
+
+  void checkRequiredKeys(Findings output, List<Setting<?>> required) {
+    output.addFaults(
+        required.stream()
+            .filter(setting -> settings.find(setting).isEmpty())
+            .map(setting -> "set " + setting.key() + ": " + setting.description())
+            .toList(),
+        "has every required key");
+  }
+}

@@ -1,0 +1,124 @@
+package dev.tallow.cli.install;
+
+import dev.tallow.core.config.LinkSettings;
+import dev.tallow.core.config.SelectionSettings;
+import dev.tallow.core.config.Setting;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.config.SiteSettings;
+import dev.tallow.core.config.SpoolSettings;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.store.ObjectStores;
+import dev.tallow.hbase.wal.PluginMonitor;
+import dev.tallow.plugin.PluginSettings;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.Durability;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.master.cleaner.TimeToLiveHFileCleaner;
+import org.apache.hadoop.hbase.master.cleaner.TimeToLiveLogCleaner;
+
+/** Tests the source site. It needs no agent and no link. */
+public final class SourceCheck extends SiteCheck {
+  static final List<Setting<?>> REQUIRED_KEYS =
+      List.of(
+          SiteSettings.SOURCE_HBASE_CONFIG,
+          SiteSettings.SPOOL,
+          SpoolSettings.CAP,
+          LinkSettings.BANDWIDTH,
+          LinkSettings.SERVERS);
+
+  // HBase's defaults, which it does not expose.
+  private static final long DEFAULT_CLEANER_INTERVAL_MILLIS = 600_000;
+  private static final long DEFAULT_WAL_TTL_MILLIS = 600_000;
+
+  public SourceCheck(Settings settings) {
+    super(settings, "source", SiteSettings.SOURCE_HBASE_CONFIG);
+  }
+
+  @Override
+  void runTests(HBaseSite site) {
+    Configuration configuration = site.getConfiguration();
+    runTest("configuration", output -> checkRequiredKeys(output, REQUIRED_KEYS));
+    runTest("hbase", output -> checkVersion(output, site));
+    runTest(
+        "hbase-site",
+        output ->
+            checkProperties(
+                output, configuration, PluginSettings.getSourceProperties(getSpool().toString())));
+    runTest(
+        "plugin",
+        output ->
+            output.addFaults(
+                new PluginMonitor(configuration, getSpool()).checkCoverage(),
+                "runs on the master and every RegionServer"));
+    runTest("cleaner", output -> describeCleaner(output, configuration));
+    runTest("durability", output -> checkDurability(output, site));
+    runTest("namespaces", output -> describeSelection(output, site));
+    runTest(
+        "spool",
+        output -> checkStore(output, getSpool(), ObjectStores.open(getSpool(), configuration)));
+    runTest("certificate", output -> checkCertificate(output, "agent"));
+  }
+
+  private URI getSpool() {
+    return settings.get(SiteSettings.SPOOL);
+  }
+
+  private static void describeCleaner(Findings output, Configuration configuration) {
+    output.add(
+        Finding.Result.OK,
+        "by this host's hbase-site.xml, HBase's cleaner runs every %d s and keeps archived WALs for %d s and HFiles for %d s; those files are outside log.cap"
+            .formatted(
+                configuration.getLong(
+                        "hbase.master.cleaner.interval", DEFAULT_CLEANER_INTERVAL_MILLIS)
+                    / 1000,
+                configuration.getLong(TimeToLiveLogCleaner.TTL_CONF_KEY, DEFAULT_WAL_TTL_MILLIS)
+                    / 1000,
+                configuration.getLong(
+                        TimeToLiveHFileCleaner.TTL_CONF_KEY, TimeToLiveHFileCleaner.DEFAULT_TTL)
+                    / 1000));
+  }
+
+  private static void checkDurability(Findings output, HBaseSite site) throws IOException {
+    List<String> upgraded = new ArrayList<>();
+    try (Admin admin = site.getConnection().getAdmin()) {
+      for (TableDescriptor table : admin.listTableDescriptors()) {
+        Durability durability = table.getDurability();
+        if (durability == Durability.SKIP_WAL || durability == Durability.ASYNC_WAL) {
+          upgraded.add(table.getTableName() + " (" + durability + ")");
+        }
+      }
+    }
+    if (upgraded.isEmpty()) {
+      output.add(Finding.Result.OK, "no table has the durability SKIP_WAL or ASYNC_WAL");
+    } else {
+      output.add(
+          Finding.Result.WARNING,
+          "the plugin upgrades these tables to SYNC_WAL, which slows their writes: "
+              + String.join(", ", upgraded));
+    }
+  }
+
+  private void describeSelection(Findings output, HBaseSite site) throws IOException {
+    Map<Boolean, List<String>> byInclusion;
+    try (Admin admin = site.getConnection().getAdmin()) {
+      byInclusion =
+          Stream.of(admin.listNamespaces())
+              .collect(
+                  Collectors.partitioningBy(name -> SelectionSettings.isIncluded(settings, name)));
+    }
+    int includedCount = byInclusion.getOrDefault(true, List.of()).size();
+    output.add(
+        includedCount == 0 ? Finding.Result.WARNING : Finding.Result.OK,
+        "%d included; excluded: %s"
+            .formatted(
+                includedCount, String.join(", ", byInclusion.getOrDefault(false, List.of()))));
+  }
+}

@@ -1,0 +1,126 @@
+package dev.tallow.cli.install;
+
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.config.SiteSettings;
+import dev.tallow.core.full.SnapshotSource;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.spool.CappedSpool;
+import dev.tallow.core.spool.Spool;
+import dev.tallow.core.store.ObjectStore;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
+import dev.tallow.hbase.store.ObjectStores;
+import dev.tallow.hbase.wal.PluginMonitor;
+import dev.tallow.plugin.source.SourceMasterObserver;
+import dev.tallow.rpc.membership.ZooKeeperOwnership;
+import dev.tallow.storage.Storages;
+import java.io.IOException;
+import java.net.URI;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.apache.hadoop.hbase.client.Admin;
+
+/** Releases what Tallow keeps at the source. It never opens the repository. */
+public final class SourceCleanup {
+  /** Only these are deleted, because the spool's URI may name a directory with other content. */
+  private static final List<String> SPOOL_DIRECTORIES =
+      List.of("control", "capture", "tenants", "budget", "status", "probes");
+
+  private SourceCleanup() {}
+
+  /**
+   * What an uninstall releases.
+   *
+   * @param unshippedBytes log that the remote site has not confirmed, by tenant
+   * @param pluginLoaded whether HBase still runs the plugin, in which case the kill switch stays
+   *     set
+   */
+  public record Result(
+      boolean dryRun,
+      List<String> runningAgents,
+      Map<String, Long> unshippedBytes,
+      long heldBytes,
+      List<String> snapshots,
+      List<String> directories,
+      boolean pluginLoaded) {}
+
+  /** Lists what {@link #releaseAll} would release. */
+  public static Result inspectSource(Settings settings) throws IOException, InterruptedException {
+    try (HBaseSite site = HBaseSite.loadInteractive(settings, SiteSettings.SOURCE_HBASE_CONFIG)) {
+      return inspectSite(settings, site, true);
+    }
+  }
+
+  /**
+   * Sets the kill switch, and deletes the snapshots and the spool. It can be repeated.
+   *
+   * @param discardUnshipped whether to proceed although log would be lost
+   */
+  public static Result releaseAll(Settings settings, boolean discardUnshipped)
+      throws IOException, InterruptedException {
+    try (HBaseSite site = HBaseSite.loadInteractive(settings, SiteSettings.SOURCE_HBASE_CONFIG)) {
+      Result result = inspectSite(settings, site, false);
+      if (!result.runningAgents().isEmpty()) {
+        throw new RefusedException(
+            "agents %s are running; stop them, wait for node.session-timeout and try again"
+                .formatted(result.runningAgents()));
+      }
+      if (!result.unshippedBytes().isEmpty() && !discardUnshipped) {
+        throw new RefusedException(
+            "tenants %s have log that the remote site lacks; run an agent until they are healthy, or pass --discard-unshipped"
+                .formatted(result.unshippedBytes().keySet()));
+      }
+      URI spool = settings.get(SiteSettings.SPOOL);
+      new PluginMonitor(site.getConfiguration(), spool).setDisabled(result.pluginLoaded());
+      SnapshotSource snapshots = new HBaseSnapshotSource(site, () -> settings);
+      for (String snapshot : result.snapshots()) {
+        snapshots.deleteSnapshot(snapshot);
+      }
+      ObjectStore store = ObjectStores.open(spool, site.getConfiguration());
+      for (String directory : result.directories()) {
+        store.delete(directory);
+      }
+      return result;
+    }
+  }
+
+  private static Result inspectSite(Settings settings, HBaseSite site, boolean dryRun)
+      throws IOException, InterruptedException {
+    URI uri = settings.get(SiteSettings.SPOOL);
+    ObjectStore store = ObjectStores.open(uri, site.getConfiguration());
+    if (!store.list("keys").isEmpty()) {
+      throw new RefusedException(
+          "source.spool is " + uri + ", which holds a repository; correct the configuration");
+    }
+    Spool spool = new CappedSpool(Storages.open(store), () -> settings, InstantSource.system());
+    Map<String, Long> unshippedBytes = new TreeMap<>();
+    for (String tenant : spool.listTenants()) {
+      long bytes = spool.open(tenant).refresh().getRetainedBytes();
+      if (bytes > 0) {
+        unshippedBytes.put(tenant, bytes);
+      }
+    }
+    List<String> directories = new ArrayList<>();
+    for (String directory : SPOOL_DIRECTORIES) {
+      if (!store.list(directory).isEmpty()) {
+        directories.add(directory);
+      }
+    }
+    try (Admin admin = site.getConnection().getAdmin()) {
+      return new Result(
+          dryRun,
+          ZooKeeperOwnership.listMembers(site.getZooKeeperQuorum(), "agents"),
+          unshippedBytes,
+          new PluginMonitor(site.getConfiguration(), uri).getHeldBytes(),
+          List.copyOf(
+              new TreeSet<>(
+                  new HBaseSnapshotSource(site, () -> settings).listSnapshots().keySet())),
+          directories,
+          admin.getMasterCoprocessorNames().contains(SourceMasterObserver.class.getSimpleName()));
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package dev.tallow.cli;
+
+import dev.tallow.core.config.PolicySettings;
+import dev.tallow.core.config.SelectionSettings;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.config.SpoolSettings;
+import dev.tallow.storage.config.SettingsFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class InitCommandTest {
+  @TempDir Path directory;
+
+  @Test
+  void aSecondRunChangesNoFile() throws IOException {
+    assertThat(runInit("--set", "Log.Cap=4 TB", "--set", "namespaces.exclude=*_tmp")).isZero();
+    Map<Path, String> first = readFiles();
+
+    assertThat(runInit("--set", "log.cap=1TB")).isZero();
+
+    assertThat(readFiles()).isEqualTo(first).containsKeys(directory.resolve("repository.key"), directory.resolve("tls/ca.pem"));
+    Settings settings = new SettingsFile(directory.resolve("tallow.yaml"), Map.of()).get();
+    assertThat(settings.get(SpoolSettings.CAP)).isEqualTo(4_000_000_000_000L);
+    assertThat(SelectionSettings.isIncluded(settings, "a_tmp")).isFalse();
+  }
+
+  @Test
+  void everyCommentedDefaultIsValidOnceUncommented() throws IOException {
+    runInit();
+    Path file = directory.resolve("tallow.yaml");
+    Files.writeString(file, Files.readString(file).replaceAll("(?m)^#([a-z][^:\n]*: )", "$1"));
+
+    Settings settings = new SettingsFile(file, Map.of()).get();
+
+    assertThat(Files.readString(file)).contains("\npolicy.target: 60m\n");
+    assertThat(settings.get(PolicySettings.TARGET)).isEqualTo(Duration.ofHours(1));
+  }
+
+  @Test
+  void aBadValueWritesNothing() {
+    assertThat(runInit("--set", "log.cap=much")).isEqualTo(2);
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  private int runInit(String... options) {
+    String[] arguments =
+        Stream.concat(Stream.of("init", "--dir", directory.toString()), Stream.of(options)).toArray(String[]::new);
+    return TallowCommand.buildCommandLine(arguments).execute(arguments);
+  }
+
+  private Map<Path, String> readFiles() throws IOException {
+    Map<Path, String> contents = new TreeMap<>();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        contents.put(file, Files.readString(file));
+      }
+    }
+    return contents;
+  }
+}

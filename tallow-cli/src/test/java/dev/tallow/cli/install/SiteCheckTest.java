@@ -1,0 +1,29 @@
+package dev.tallow.cli.install;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class SiteCheckTest {
+  @Test
+  void mergedPropertiesKeepTheOperatorsClassesAndPutTheCleanerLast() {
+    assertThat(SiteCheck.mergeValues("hbase.coprocessor.region.classes", List.of("Acl"), List.of("Plugin")))
+        .containsExactly("Acl", "Plugin");
+    assertThat(SiteCheck.mergeValues("hbase.coprocessor.region.classes", List.of("Plugin", "Acl"), List.of("Plugin")))
+        .containsExactly("Plugin", "Acl");
+    assertThat(SiteCheck.mergeValues("hbase.master.logcleaner.plugins", List.of("Plugin", "Own"), List.of("Ttl", "Plugin")))
+        .containsExactly("Own", "Plugin");
+    assertThat(SiteCheck.mergeValues("hbase.master.logcleaner.plugins", List.of(), List.of("Ttl", "Plugin")))
+        .containsExactly("Ttl", "Plugin");
+    assertThat(SiteCheck.mergeValues("tallow.spool", List.of("hdfs://a/old"), List.of("hdfs://a/new")))
+        .containsExactly("hdfs://a/new");
+  }
+
+  @Test
+  void aCertificateWarnsBeforeItExpiresAndFailsAfterwards() {
+    assertThat(Stream.of(91, 89, -1).map(Duration::ofDays).map(SiteCheck::classifyExpiry))
+        .containsExactly(Finding.Result.OK, Finding.Result.WARNING, Finding.Result.FAILED);
+  }
+}

@@ -1,0 +1,49 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- Builds target/tallow-VERSION.tar.gz. Each module keeps the classpath that Maven resolved for
+     it, which one assembly descriptor could not do. -->
+<project default="archive">
+  <property name="checkout" location=".."/>
+  <property name="home" location="target/tallow-${version}"/>
+
+  <macrodef name="add-module">
+    <attribute name="name"/>
+    <sequential>
+      <loadfile property="@{name}.dependencies"
+          srcFile="${checkout}/tallow-@{name}/target/runtime.classpath"/>
+      <path id="@{name}.path" path="${@{name}.dependencies}"/>
+      <copy todir="${home}/lib" flatten="true">
+        <path refid="@{name}.path"/>
+        <file file="${checkout}/tallow-@{name}/target/tallow-@{name}.jar"/>
+      </copy>
+      <pathconvert refid="@{name}.path" property="@{name}.names" pathsep=":">
+        <flattenmapper/>
+      </pathconvert>
+      <echo file="${home}/lib/tallow-@{name}.classpath" message="${@{name}.names}"/>
+    </sequential>
+  </macrodef>
+
+  <target name="archive">
+    <delete dir="${home}"/>
+    <add-module name="cli"/>
+    <add-module name="devcluster"/>
+    <add-module name="bench"/>
+    <add-module name="plugin"/>
+    <copy file="${home}/lib/tallow-plugin.jar" todir="${home}/plugin"/>
+    <copy todir="${home}">
+      <fileset dir="${checkout}"
+          includes="bin/tallow config/** docs/** LICENSE README.md CHANGELOG.md"
+          excludes="config/checkstyle.xml"/>
+      <fileset dir="." includes="systemd/**"/>
+    </copy>
+    <mkdir dir="${home}/completion"/>
+    <exec executable="bash" output="${home}/completion/tallow.bash" logError="true" failonerror="true">
+      <arg value="${home}/bin/tallow"/>
+      <arg value="completion"/>
+    </exec>
+    <tar destfile="${home}.tar.gz" compression="gzip" longfile="posix">
+      <tarfileset dir="${home}" prefix="tallow-${version}" includes="bin/*" filemode="755"/>
+      <tarfileset dir="${home}" prefix="tallow-${version}" excludes="bin/*"/>
+    </tar>
+    <delete dir="${home}"/>
+  </target>
+</project>
