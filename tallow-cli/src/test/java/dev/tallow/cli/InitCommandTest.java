@@ -1,5 +1,8 @@
 package dev.tallow.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.core.config.ApiSettings;
 import dev.tallow.core.config.PolicySettings;
 import dev.tallow.core.config.SelectionSettings;
 import dev.tallow.core.config.Settings;
@@ -8,13 +11,13 @@ import dev.tallow.storage.config.SettingsFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class InitCommandTest {
   @TempDir Path directory;
@@ -26,7 +29,9 @@ class InitCommandTest {
 
     assertThat(runInit("--set", "log.cap=1TB")).isZero();
 
-    assertThat(readFiles()).isEqualTo(first).containsKeys(directory.resolve("repository.key"), directory.resolve("tls/ca.pem"));
+    assertThat(readFiles())
+        .isEqualTo(first)
+        .containsKeys(directory.resolve("repository.key"), directory.resolve("tls/ca.pem"));
     Settings settings = new SettingsFile(directory.resolve("tallow.yaml"), Map.of()).get();
     assertThat(settings.get(SpoolSettings.CAP)).isEqualTo(4_000_000_000_000L);
     assertThat(SelectionSettings.isIncluded(settings, "a_tmp")).isFalse();
@@ -45,6 +50,31 @@ class InitCommandTest {
   }
 
   @Test
+  void theSourceDirectoryHasNoSecretOfTheRemoteSite() throws IOException {
+    runInit("--set", "api.source=https://agent1:7421", "--set", "api.remote=https://backup1:7421");
+    Path source = directory.resolve("source");
+
+    assertThat(
+            readFiles().keySet().stream()
+                .filter(file -> file.startsWith(source))
+                .map(file -> source.relativize(file).toString()))
+        .containsExactlyInAnyOrder(
+            "tallow.yaml",
+            "source.token",
+            "tls/ca.pem",
+            "tls/agent.pem",
+            "tls/agent.key",
+            "api/api-source.pem",
+            "api/api-source.key",
+            "api/api-remote.pem");
+    Settings settings = new SettingsFile(source.resolve("tallow.yaml"), Map.of()).get();
+    assertThat(settings.find(ApiSettings.TOKEN_FILE)).isEmpty();
+    assertThat(settings.get(ApiSettings.TLS_KEY)).endsWith("api-source.key");
+    assertThat(Files.getPosixFilePermissions(source.resolve("tls/agent.key")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @Test
   void aBadValueWritesNothing() {
     assertThat(runInit("--set", "log.cap=much")).isEqualTo(2);
     assertThat(directory).isEmptyDirectory();
@@ -52,7 +82,8 @@ class InitCommandTest {
 
   private int runInit(String... options) {
     String[] arguments =
-        Stream.concat(Stream.of("init", "--dir", directory.toString()), Stream.of(options)).toArray(String[]::new);
+        Stream.concat(Stream.of("init", "--dir", directory.toString()), Stream.of(options))
+            .toArray(String[]::new);
     return TallowCommand.buildCommandLine(arguments).execute(arguments);
   }
 

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import dev.tallow.core.config.Setting;
 import dev.tallow.core.config.Settings;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -29,11 +28,15 @@ public final class ConfigTemplate {
         .toList();
   }
 
-  /** Returns YAML in which {@code values} are set and every other key is a comment. */
+  /**
+   * Returns YAML in which {@code values}, by normalized key, are set and every other key is a
+   * comment.
+   */
   public static String formatFile(Map<String, String> values) {
-    Map<String, String> remaining = new TreeMap<>();
-    values.forEach((key, value) -> remaining.put(normalizeKey(key), value));
-    StringBuilder text = new StringBuilder(HEADER).append("\n## Required\n");
+    Map<String, String> remaining = new TreeMap<>(values);
+    StringBuilder text =
+        new StringBuilder(HEADER)
+            .append("\n## Required: source.*, log.* and link.* by agents, the others by servers\n");
     listRequired()
         .forEach(setting -> text.append(formatKey(setting, remaining.remove(setting.key()))));
     text.append("\n## Optional\n");
@@ -42,11 +45,6 @@ public final class ConfigTemplate {
         .forEach(setting -> text.append(formatKey(setting, remaining.remove(setting.key()))));
     remaining.forEach((key, value) -> text.append("\n" + key + ": " + quoteValue(value) + "\n"));
     return text.toString();
-  }
-
-  private static String normalizeKey(String key) {
-    String lowerCase = key.toLowerCase(Locale.ROOT);
-    return lowerCase.startsWith("tenants.") ? key : lowerCase;
   }
 
   private static List<Setting<?>> listRequired() {

@@ -1,5 +1,6 @@
 package dev.tallow.cli.install;
 
+import dev.tallow.core.config.ApiSettings;
 import dev.tallow.core.config.RepositorySettings;
 import dev.tallow.core.config.Setting;
 import dev.tallow.core.config.Settings;
@@ -41,6 +42,7 @@ public final class RemoteCheck extends SiteCheck {
     runTest("plugin", output -> checkPlugin(output, readClusterMetrics(site)));
     runTest("repository", output -> checkRepository(output, site));
     runTest("keys", output -> checkKeys(output, site));
+    runTest("api", output -> checkApi(output, ApiSettings.TOKEN_FILE));
     runTest("certificate", output -> checkCertificate(output, "server"));
   }
 

@@ -1,5 +1,7 @@
 package dev.tallow.cli.install;
 
+import dev.tallow.core.access.Tokens;
+import dev.tallow.core.config.ApiSettings;
 import dev.tallow.core.config.LinkSettings;
 import dev.tallow.core.config.Setting;
 import dev.tallow.core.config.Settings;
@@ -168,6 +170,18 @@ public abstract class SiteCheck {
                 role,
                 expiry,
                 result == Finding.Result.OK ? "" : "; see 'tallow certificates --help'"));
+  }
+
+  void checkApi(Findings output, Setting<String> tokenFile) throws IOException {
+    Tokens.readFile(settings, tokenFile);
+    output.add(Finding.Result.OK, settings.get(tokenFile) + " holds a token");
+    if (settings.find(ApiSettings.TLS_CERTIFICATE).isPresent()) {
+      Path file = Path.of(settings.get(ApiSettings.TLS_CERTIFICATE));
+      Instant expiry = CertificateDirectory.readFile(file).get(0).getNotAfter().toInstant();
+      output.add(
+          classifyExpiry(Duration.between(Instant.now(), expiry)),
+          file + " is valid until " + expiry);
+    }
   }
 
   static Finding.Result classifyExpiry(Duration remaining) {

@@ -1,5 +1,6 @@
 package dev.tallow.cli.install;
 
+import dev.tallow.core.config.ApiSettings;
 import dev.tallow.core.config.LinkSettings;
 import dev.tallow.core.config.SelectionSettings;
 import dev.tallow.core.config.Setting;
@@ -64,6 +65,7 @@ public final class SourceCheck extends SiteCheck {
     runTest(
         "spool",
         output -> checkStore(output, getSpool(), ObjectStores.open(getSpool(), configuration)));
+    runTest("api", output -> checkApi(output, ApiSettings.SOURCE_TOKEN_FILE));
     runTest("certificate", output -> checkCertificate(output, "agent"));
   }
 

@@ -1,23 +1,35 @@
 package dev.tallow.cli.install;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class SiteCheckTest {
   @Test
   void mergedPropertiesKeepTheOperatorsClassesAndPutTheCleanerLast() {
-    assertThat(SiteCheck.mergeValues("hbase.coprocessor.region.classes", List.of("Acl"), List.of("Plugin")))
+    assertThat(
+            SiteCheck.mergeValues(
+                "hbase.coprocessor.region.classes", List.of("Acl"), List.of("Plugin")))
         .containsExactly("Acl", "Plugin");
-    assertThat(SiteCheck.mergeValues("hbase.coprocessor.region.classes", List.of("Plugin", "Acl"), List.of("Plugin")))
+    assertThat(
+            SiteCheck.mergeValues(
+                "hbase.coprocessor.region.classes", List.of("Plugin", "Acl"), List.of("Plugin")))
         .containsExactly("Plugin", "Acl");
-    assertThat(SiteCheck.mergeValues("hbase.master.logcleaner.plugins", List.of("Plugin", "Own"), List.of("Ttl", "Plugin")))
+    assertThat(
+            SiteCheck.mergeValues(
+                "hbase.master.logcleaner.plugins",
+                List.of("Plugin", "Own"),
+                List.of("Ttl", "Plugin")))
         .containsExactly("Own", "Plugin");
-    assertThat(SiteCheck.mergeValues("hbase.master.logcleaner.plugins", List.of(), List.of("Ttl", "Plugin")))
+    assertThat(
+            SiteCheck.mergeValues(
+                "hbase.master.logcleaner.plugins", List.of(), List.of("Ttl", "Plugin")))
         .containsExactly("Ttl", "Plugin");
-    assertThat(SiteCheck.mergeValues("tallow.spool", List.of("hdfs://a/old"), List.of("hdfs://a/new")))
+    assertThat(
+            SiteCheck.mergeValues("tallow.spool", List.of("hdfs://a/old"), List.of("hdfs://a/new")))
         .containsExactly("hdfs://a/new");
   }
 

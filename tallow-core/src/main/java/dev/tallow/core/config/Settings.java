@@ -51,11 +51,7 @@ public final class Settings {
     texts.forEach(
         (key, text) -> {
           Matcher override = TENANT_KEY.matcher(key);
-          String canonicalKey =
-              override.matches()
-                  ? override.group(1) + "/" + override.group(2).toLowerCase(Locale.ROOT)
-                  : key.toLowerCase(Locale.ROOT);
-          if (!seenKeys.add(canonicalKey)) {
+          if (!seenKeys.add(normalizeKey(key))) {
             throw new ConfigException("configuration key " + key + " is set twice");
           }
           if (override.matches()) {
@@ -66,6 +62,14 @@ public final class Settings {
             parseInto(values, key, key, text);
           }
         });
+  }
+
+  /** Returns the one spelling of a key's equivalent ones. */
+  public static String normalizeKey(String key) {
+    Matcher override = TENANT_KEY.matcher(key);
+    return override.matches()
+        ? "tenants." + override.group(1) + "." + override.group(2).toLowerCase(Locale.ROOT)
+        : key.toLowerCase(Locale.ROOT);
   }
 
   /** Lists every key, sorted. */

@@ -115,14 +115,19 @@ public record CertificateDirectory(Path path) {
   }
 
   private List<X509Certificate> readCertificates(String name) throws IOException {
-    try (InputStream input = Files.newInputStream(path.resolve(name))) {
+    return readFile(path.resolve(name));
+  }
+
+  /** Reads the one or more certificates of a PEM file. */
+  public static List<X509Certificate> readFile(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
       List<X509Certificate> certificates = List.of(CertificateUtils.getX509Certificates(input));
       if (certificates.isEmpty()) {
         throw new CertificateException("the file is empty");
       }
       return certificates;
     } catch (CertificateException | IOException e) {
-      throw new IOException("cannot read certificates from " + path.resolve(name) + ": " + e, e);
+      throw new IOException("cannot read certificates from " + file + ": " + e, e);
     }
   }
 

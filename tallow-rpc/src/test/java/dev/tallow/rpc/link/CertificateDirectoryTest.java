@@ -1,15 +1,16 @@
 package dev.tallow.rpc.link;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.nio.file.attribute.PosixFilePermissions;
 
 class CertificateDirectoryTest {
   @TempDir Path directory;
@@ -20,10 +21,12 @@ class CertificateDirectoryTest {
     CertificateDirectory next = generateSet("next");
     Files.delete(host.path().resolve("server.key"));
 
-    assertThatThrownBy(() -> host.replaceIdentities(next)).hasMessageContaining("certificates trust");
+    assertThatThrownBy(() -> host.replaceIdentities(next))
+        .hasMessageContaining("certificates trust");
     host.trustAuthorities(next);
     assertThat(host.readExpiry("agent")).isAfter(Instant.now());
-    assertThatThrownBy(() -> host.retainAuthorities(next)).hasMessageContaining("certificates activate");
+    assertThatThrownBy(() -> host.retainAuthorities(next))
+        .hasMessageContaining("certificates activate");
     host.replaceIdentities(next);
     host.retainAuthorities(next);
 
@@ -39,7 +42,8 @@ class CertificateDirectoryTest {
   void aCertificateOfAnotherInstallationIsRefused() throws IOException {
     CertificateDirectory host = generateSet("host");
     Files.write(
-        host.path().resolve("ca.pem"), Files.readAllBytes(generateSet("other").path().resolve("ca.pem")));
+        host.path().resolve("ca.pem"),
+        Files.readAllBytes(generateSet("other").path().resolve("ca.pem")));
 
     assertThatThrownBy(() -> host.readExpiry("server")).hasMessageContaining("no authority in");
   }

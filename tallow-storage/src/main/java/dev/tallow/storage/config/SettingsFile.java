@@ -2,8 +2,10 @@ package dev.tallow.storage.config;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.LinkSettings;
 import dev.tallow.core.config.Setting;
@@ -17,6 +19,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -29,7 +32,10 @@ public final class SettingsFile implements Supplier<Settings> {
   private static final Logger LOG = LoggerFactory.getLogger(SettingsFile.class);
   private static final long MAX_FILE_BYTES = 2 << 20;
   private static final YAMLMapper MAPPER =
-      YAMLMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+      YAMLMapper.builder()
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .build();
 
   private final Path path;
   private final Map<String, String> overrides;
@@ -103,19 +109,35 @@ public final class SettingsFile implements Supplier<Settings> {
 
   private static Settings parse(Path path, byte[] content, Map<String, String> overrides) {
     try {
+      refuseAliases(content);
       JsonNode root = MAPPER.readTree(content);
       if (!root.isObject()) {
         throw new ConfigException("expected keys with values, such as 'log.cap: 4TB'");
       }
       Map<String, String> texts = new LinkedHashMap<>();
       root.properties().forEach(property -> flatten(property.getKey(), property.getValue(), texts));
-      overrides.keySet().forEach(texts::remove);
+      Set<String> overriddenKeys =
+          overrides.keySet().stream().map(Settings::normalizeKey).collect(Collectors.toSet());
+      texts.keySet().removeIf(key -> overriddenKeys.contains(Settings.normalizeKey(key)));
       texts.putAll(overrides);
       return new Settings(texts);
     } catch (JacksonException e) {
       throw new ConfigException(path + " is not valid YAML: " + e.getOriginalMessage());
     } catch (IOException | ConfigException e) {
       throw new ConfigException(path + ": " + e.getMessage());
+    }
+  }
+
+  /** Jackson reads an alias as its name, so the pattern {@code *_tmp} would become {@code _tmp}. */
+  private static void refuseAliases(byte[] content) throws IOException {
+    try (YAMLParser parser = MAPPER.getFactory().createParser(content)) {
+      while (parser.nextToken() != null) {
+        if (parser.isCurrentAlias()) {
+          throw new ConfigException(
+              "line %d has the YAML alias *%s; aliases are not supported, so quote a value that starts with *"
+                  .formatted(parser.currentTokenLocation().getLineNr(), parser.getText()));
+        }
+      }
     }
   }
 

@@ -57,6 +57,7 @@ class SettingsFileTest {
         "log.cap: | has no value",
         "{log.cap: 1TB, log: {cap: 2TB}} | set twice",
         "{log.cap: 1TB, Log.Cap: 2TB} | set twice",
+        "namespaces.exclude: *_tmp | quote a value that starts with *",
         "log.cap: [ | not valid YAML"
       })
   void badFileNamesTheCause(String text, String expectedMessage) {

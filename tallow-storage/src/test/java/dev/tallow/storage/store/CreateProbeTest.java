@@ -1,5 +1,7 @@
 package dev.tallow.storage.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tallow.core.store.CreateProbe;
 import dev.tallow.core.store.ObjectStore;
 import java.io.IOException;
@@ -7,7 +9,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class CreateProbeTest {
   @TempDir Path directory;

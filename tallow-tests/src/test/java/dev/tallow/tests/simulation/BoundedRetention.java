@@ -49,7 +49,11 @@ final class BoundedRetention extends Invariant {
             gap.cause() == Gap.Cause.CAP_BREACH
                 ? scheduler.scenario.tightCap()
                 : gap.cause() == Gap.Cause.CAPTURE_LOSS && scheduler.scenario.losesWals();
-        require(justified || simulation.onceExcluded.contains(tenant.name()), "%s lost %s without cause", tenant, segment);
+        require(
+            justified || simulation.onceExcluded.contains(tenant.name()),
+            "%s lost %s without cause",
+            tenant,
+            segment);
         require(
             state.events().stream().anyMatch(event -> reportsGap(event, segment)),
             "no event of %s reports %s",

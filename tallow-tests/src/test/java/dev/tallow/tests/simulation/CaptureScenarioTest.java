@@ -1,20 +1,20 @@
 package dev.tallow.tests.simulation;
 
-import java.time.InstantSource;
-import dev.tallow.core.capture.Shards;
-import dev.tallow.core.capture.CaptureView;
-import dev.tallow.core.spool.CappedSpool;
-import dev.tallow.core.spool.SpoolState;
-import dev.tallow.core.spool.Spool;
-import dev.tallow.storage.Storages;
-import dev.tallow.core.store.Storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallow.core.capture.CaptureView;
+import dev.tallow.core.capture.Shards;
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.Chains;
 import dev.tallow.core.catalog.Window;
+import dev.tallow.core.spool.CappedSpool;
+import dev.tallow.core.spool.Spool;
+import dev.tallow.core.spool.SpoolState;
+import dev.tallow.core.store.Storage;
+import dev.tallow.storage.Storages;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,7 +85,8 @@ class CaptureScenarioTest {
               150_000,
               () -> {
                 Storage storage = Storages.open(simulation.spoolDisk);
-                Spool spool = new CappedSpool(storage, () -> simulation.settings, InstantSource.system());
+                Spool spool =
+                    new CappedSpool(storage, () -> simulation.settings, InstantSource.system());
                 CaptureView view = Shards.open(storage, () -> simulation.settings).refresh();
                 assertThat(spool.listTenants()).contains("n0").doesNotContain("n1");
                 assertThat(simulation.repository.findTenant("n1")).isEmpty();

@@ -35,6 +35,10 @@ final class OrderedSync extends Invariant {
   @Override
   void check(TenantId tenant, CatalogState state) throws IOException {
     Follower follower = followers.computeIfAbsent(tenant, id -> new Follower());
+    if (simulation.onceExcluded.contains(tenant.name())) {
+      // Writes that precede the tenant id belong to the first baseline, not to the log.
+      follower.gapEnd = Math.max(follower.gapEnd, tenant.incarnation());
+    }
     require(state.logEnd() >= follower.syncPoint, "the log of %s went back", tenant);
     for (Segment segment : state.listSegments(follower.syncPoint, state.logEnd())) {
       if (segment.gap() != null || segment.from() > follower.syncPoint) {

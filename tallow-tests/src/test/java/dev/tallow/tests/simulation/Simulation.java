@@ -1,7 +1,5 @@
 package dev.tallow.tests.simulation;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.Repository;
@@ -13,9 +11,11 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Both sites on one thread, with faults drawn from a seed and the promises checked throughout. */

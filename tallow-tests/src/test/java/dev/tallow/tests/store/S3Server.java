@@ -18,8 +18,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** A SeaweedFS server with an S3 endpoint and one bucket, on loopback. */
-final class S3Server implements Closeable {
-  static final String BUCKET = "backups";
+public final class S3Server implements Closeable {
+  public static final String BUCKET = "backups";
   private static final String IDENTITIES =
       """
       {"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],
@@ -27,10 +27,11 @@ final class S3Server implements Closeable {
       """;
 
   private final Process process;
+  private final Map<String, String> values;
   private final Settings settings;
 
   /** Starts the server on eight ports from {@code portBase}. */
-  S3Server(Path directory, int portBase) throws IOException {
+  public S3Server(Path directory, int portBase) throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -61,22 +62,26 @@ final class S3Server implements Closeable {
         Files.writeString(
             directory.resolve("credentials"),
             "[default]\naws_access_key_id=test-key\naws_secret_access_key=test-secret\n");
-    settings =
-        new Settings(
-            Map.of(
+    values = Map.of(
                 "repository.s3.endpoint",
                 "http://127.0.0.1:" + portBase,
                 "repository.s3.region",
                 "us-east-1",
                 "repository.s3.credentials-file",
-                credentials.toString()));
+                credentials.toString());
+ settings = new Settings(values);
+  }
+
+  /** Returns the configuration keys that give access to the bucket. */
+  public Map<String, String> getSettingValues() {
+    return values;
   }
 
   /**
    * Returns a store under {@code prefix} once the server accepts writes; the first creates the
    * bucket.
    */
-  ObjectStore openStore(String prefix) {
+  public ObjectStore openStore(String prefix) {
     ObjectStore probe = new S3ObjectStore(URI.create("s3://" + BUCKET), settings);
     await()
         .atMost(Duration.ofMinutes(2))
@@ -86,7 +91,7 @@ final class S3Server implements Closeable {
   }
 
   /** Whether SeaweedFS is on the path. The CI script installs it. */
-  static boolean isInstalled() {
+  public static boolean isInstalled() {
     return Stream.of(System.getenv("PATH").split(File.pathSeparator))
         .anyMatch(directory -> Files.isExecutable(Path.of(directory, "weed")));
   }
