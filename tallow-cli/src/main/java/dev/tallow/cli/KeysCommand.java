@@ -1,11 +1,11 @@
 package dev.tallow.cli;
 
-import dev.tallow.storage.crypto.KeyHolders;
 import dev.tallow.core.config.RepositorySettings;
 import dev.tallow.core.config.SiteSettings;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.store.RepositoryStore;
+import dev.tallow.storage.crypto.KeyHolders;
 import dev.tallow.storage.crypto.MasterKeys;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -155,9 +155,10 @@ final class KeysCommand {
                   : getKeyFile() + " has one key, so there is none to retire.");
       return 0;
     }
-  
+
     /** Returns the servers that lack the newest key, after time to report one just imported. */
-    private List<String> waitForServers(KeyHolders holders, MasterKeys keys) throws IOException, InterruptedException {
+    private List<String> waitForServers(KeyHolders holders, MasterKeys keys)
+        throws IOException, InterruptedException {
       for (int second = 0; ; second++) {
         List<String> lacking = new ArrayList<>(holders.listServersLackingFirst(keys));
         lacking.removeAll(forgottenServers);

@@ -13,6 +13,7 @@ import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SiteSettings;
 import dev.tallow.core.config.SpoolSettings;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -122,7 +123,11 @@ public final class SettingsFile implements Supplier<Settings> {
       texts.putAll(overrides);
       return new Settings(texts);
     } catch (JacksonException e) {
-      throw new ConfigException(path + " is not valid YAML: " + e.getOriginalMessage());
+      String hint =
+          new String(content, StandardCharsets.UTF_8).contains("\u00A0")
+              ? "it has a no-break space (U+00A0), which YAML does not treat as a space: "
+              : "";
+      throw new ConfigException(path + " is not valid YAML: " + hint + e.getOriginalMessage());
     } catch (IOException | ConfigException e) {
       throw new ConfigException(path + ": " + e.getMessage());
     }

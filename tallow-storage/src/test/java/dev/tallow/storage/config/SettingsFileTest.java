@@ -58,6 +58,7 @@ class SettingsFileTest {
         "{log.cap: 1TB, log: {cap: 2TB}} | set twice",
         "{log.cap: 1TB, Log.Cap: 2TB} | set twice",
         "namespaces.exclude: *_tmp | quote a value that starts with *",
+        "{log.cap:\u00A01TB: 1: 2} | no-break space",
         "log.cap: [ | not valid YAML"
       })
   void badFileNamesTheCause(String text, String expectedMessage) {

@@ -62,14 +62,15 @@ public final class S3Server implements Closeable {
         Files.writeString(
             directory.resolve("credentials"),
             "[default]\naws_access_key_id=test-key\naws_secret_access_key=test-secret\n");
-    values = Map.of(
-                "repository.s3.endpoint",
-                "http://127.0.0.1:" + portBase,
-                "repository.s3.region",
-                "us-east-1",
-                "repository.s3.credentials-file",
-                credentials.toString());
- settings = new Settings(values);
+    values =
+        Map.of(
+            "repository.s3.endpoint",
+            "http://127.0.0.1:" + portBase,
+            "repository.s3.region",
+            "us-east-1",
+            "repository.s3.credentials-file",
+            credentials.toString());
+    settings = new Settings(values);
   }
 
   /** Returns the configuration keys that give access to the bucket. */
