@@ -14,8 +14,9 @@ public final class EventMerger {
   private EventMerger() {}
 
   /**
-   * Returns the newest {@code limit} events, oldest first. Both sites record a gap, so events whose
-   * lost ranges touch become one, with the earlier time and the union of the ranges.
+   * Returns the newest {@code limit} events, oldest first. Both sites record a gap, so events of
+   * one cause whose lost ranges touch become one, with the earlier time and the union of the
+   * ranges.
    */
   public static List<Event> mergeEvents(List<Event> first, List<Event> second, int limit) {
     List<Event> merged = new ArrayList<>();
@@ -30,7 +31,8 @@ public final class EventMerger {
         merged.add(event);
         continue;
       }
-      String key = event.tenant() + "/" + event.consumer() + "/" + event.type();
+      String key =
+          event.tenant() + "/" + event.consumer() + "/" + event.type() + "/" + getCause(event);
       Event open = openGaps.put(key, event);
       if (open != null && getGapFrom(event) <= getGapTo(open)) {
         openGaps.put(key, mergeGaps(open, event));
@@ -41,6 +43,11 @@ public final class EventMerger {
     merged.addAll(openGaps.values());
     merged.sort(Comparator.comparingLong(Event::time));
     return List.copyOf(merged.subList(Math.max(0, merged.size() - limit), merged.size()));
+  }
+
+  /** Returns the message without its sizes, times and file names. */
+  private static String getCause(Event event) {
+    return event.message().replaceAll("\\S*\\d\\S*", "");
   }
 
   private static Event mergeGaps(Event first, Event second) {

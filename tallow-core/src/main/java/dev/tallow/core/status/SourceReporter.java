@@ -11,6 +11,7 @@ import dev.tallow.core.store.Storage;
 import dev.tallow.core.work.Ownership;
 import java.io.IOException;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,6 +25,7 @@ public final class SourceReporter implements SiteReader<SourceReport> {
   private static final double GROWTH_TIME_CONSTANT_SECONDS = 60;
 
   private final Supplier<Settings> settings;
+  private final Spool spool;
   private final SourceProbe probe;
   private final TenantReports<SourceTenant> reports;
 
@@ -35,6 +37,7 @@ public final class SourceReporter implements SiteReader<SourceReport> {
       InstantSource clock,
       Executor executor) {
     this.settings = settings;
+    this.spool = spool;
     this.probe = probe;
     this.reports =
         new TenantReports<>(storage, clock, executor, new QueueReporter(spool, probe, clock));
@@ -68,13 +71,34 @@ public final class SourceReporter implements SiteReader<SourceReport> {
   public List<Event> readEvents(@Nullable String tenant, int limit)
       throws IOException, InterruptedException {
     String namespace = getNamespace(tenant);
-    List<Event> siteEvents =
-        probe.readHealth().events().stream()
-            .filter(
-                event ->
-                    namespace == null || event.tenant() == null || namespace.equals(event.tenant()))
-            .toList();
+    List<Event> siteEvents = new ArrayList<>();
+    for (Event event : probe.readHealth().events()) {
+      if (namespace == null || event.tenant() == null || namespace.equals(event.tenant())) {
+        trimToUnsealed(event).ifPresent(siteEvents::add);
+      }
+    }
     return EventMerger.mergeEvents(reports.listEvents(namespace, limit), siteEvents, limit);
+  }
+
+  /**
+   * The plugin reports a whole WAL file as lost. Sealed log is not lost, or has its own gap event.
+   */
+  private Optional<Event> trimToUnsealed(Event loss) throws IOException {
+    if (loss.tenant() == null || loss.gapFrom() == null || loss.gapTo() == null) {
+      return Optional.of(loss);
+    }
+    long from = Math.max(loss.gapFrom(), spool.open(loss.tenant()).getState().sealedTo());
+    return from >= loss.gapTo()
+        ? Optional.empty()
+        : Optional.of(
+            new Event(
+                loss.time(),
+                loss.type(),
+                loss.tenant(),
+                loss.consumer(),
+                from,
+                loss.gapTo(),
+                loss.message()));
   }
 
   private static @Nullable String getNamespace(@Nullable String tenant) {

@@ -1,6 +1,7 @@
 package dev.tallow.core.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tallow.core.model.Event;
 import dev.tallow.core.model.Gap;
@@ -17,6 +18,19 @@ class EventMergerTest {
 
     assertThat(EventMerger.mergeEvents(source, remote, 10))
         .containsExactly(Event.ofGap(100, "acme", 10, 95, BREACH));
+  }
+
+  @Test
+  void newCauseIsNotHiddenInAnEarlierGapThatItTouches() {
+    Event eviction = Event.ofGap(100, "acme", 10, 90, BREACH);
+    Event firstFile =
+        Event.ofGap(500, "acme", 90, 400, new Gap(Gap.Cause.CAP_BREACH, "wal.1 was released"));
+    Event secondFile =
+        Event.ofGap(600, "acme", 400, 550, new Gap(Gap.Cause.CAP_BREACH, "wal.2 was released"));
+
+    assertThat(EventMerger.mergeEvents(List.of(firstFile, secondFile), List.of(eviction), 10))
+        .extracting(Event::time, Event::gapTo)
+        .containsExactly(tuple(100L, 90L), tuple(500L, 550L));
   }
 
   @Test
