@@ -1,5 +1,8 @@
 package dev.tallow.bench;
 
+import dev.tallow.core.config.ConfigException;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.google.common.io.MoreFiles;
 import dev.tallow.bench.faults.FaultsCommand;
 import dev.tallow.core.config.Units;
 import dev.tallow.devcluster.ClusterSpec;
@@ -9,10 +12,12 @@ import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.TemporaryCluster;
 import dev.tallow.devcluster.TemporaryClusterOptions;
 import dev.tallow.devcluster.client.TallowCli;
+import dev.tallow.workload.traffic.Shape;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -27,7 +32,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "tallow bench",
     description =
-        "Measure a full beside live log, an outage and the catch-up on a temporary two-site cluster.")
+        "Measure a full beside live log, an outage and the catch-up on a temporary two-site cluster.",
+    footer = "'tallow bench plot' draws the time series of earlier runs.")
 public final class BenchMain implements Callable<Integer> {
   /**
    * The source, the repository's log and full, the standby and two restores each hold the table.
@@ -48,8 +54,16 @@ public final class BenchMain implements Callable<Integer> {
   public static void main(String[] arguments) {
     List<String> remaining = new ArrayList<>(List.of(arguments));
     remaining.remove("bench");
-    Object command = remaining.remove("faults") ? new FaultsCommand() : new BenchMain();
+    Object command = selectCommand(remaining);
     System.exit(CommonOptions.executeCommand(command, remaining.toArray(String[]::new)));
+  }
+
+  /** Removes the name of a subcommand from {@code arguments}, and returns the command to run. */
+  private static Object selectCommand(List<String> arguments) {
+    if (arguments.remove("faults")) {
+      return new FaultsCommand();
+    }
+    return arguments.remove("plot") ? new PlotCommand() : new BenchMain();
   }
 
   @Override
@@ -61,45 +75,90 @@ public final class BenchMain implements Callable<Integer> {
         Objects.requireNonNullElse(
             csvFile, Path.of("bench-" + options.profile.name().toLowerCase(Locale.ROOT) + ".csv"));
     if (attachOptions.directory != null) {
-      return printReport(
-          plan, attachOptions.runScenario(attachOptions.directory, plan, csvPath), csvPath);
+      if (options.peer != null || !options.getShapeDuration().isZero()) {
+        throw new ConfigException("--peer and --each-shape need a temporary cluster on this machine");
+      }
+      return printResult(plan, new Result(attachOptions.runScenario(attachOptions.directory, plan, csvPath), List.of()), csvPath);
     }
     clusterOptions.requireFreeSpace(
         plan.tableBytes() * TABLE_COPY_COUNT, "pass a smaller --table-size or another --dir");
+    Duration shapeDuration = options.getShapeDuration();
     System.err.println("Starting " + spec.listNodes().size() + " nodes");
     try (Writer csv = Files.newBufferedWriter(csvPath);
         TemporaryCluster sites = clusterOptions.startCluster(spec)) {
-      DevCluster cluster = sites.getCluster();
-      SystemUnderTest system =
-          new TallowSystem(
-              new TallowCli(cluster.getConfigFile()),
-              cluster.loadConfiguration(Site.SOURCE),
-              cluster.getSpoolUri(),
-              options.getCapBytes(plan));
-      Report report =
-          sites.keepLogsOnFailure(
-              () -> new Scenario(plan, new LocalTestbed(sites), system).runPhases(csv));
-      if (!report.violations().isEmpty()) {
+      Result result = sites.keepLogsOnFailure(() -> runScenario(plan, sites, csv, shapeDuration));
+      if (!result.isValid()) {
         sites.keepLogs();
       }
-      return printReport(plan, report, csvPath);
+      return printResult(plan, result, csvPath);
     }
   }
 
-  /** Prints the report, and returns the exit code. */
-  private int printReport(ScenarioPlan plan, Report report, Path csvPath) throws IOException {
-    common.print(
-        report,
-        "%n%d tenants, shapes %s, table of %s, link of %d Mbps, target %d s, seed %d%n%s%nTime series: %s"
-            .formatted(
-                plan.traffic().tenants().size(),
-                plan.traffic().shapes(),
-                Units.formatSize(plan.tableBytes()),
-                plan.linkMbps(),
-                plan.target().toSeconds(),
-                plan.traffic().seed(),
-                report.formatTable(),
-                csvPath));
-    return report.violations().isEmpty() ? 0 : 1;
+  private Result runScenario(
+      ScenarioPlan plan, TemporaryCluster sites, Writer csv, Duration shapeDuration)
+      throws IOException, InterruptedException {
+    DevCluster cluster = sites.getCluster();
+    try (ReplicationSystem replication =
+        options.peer == null ? null : new ReplicationSystem(sites, options.peer)) {
+      SystemUnderTest system =
+          replication != null
+              ? replication
+              : new TallowSystem(
+                  new TallowCli(cluster.getConfigFile()),
+                  cluster.loadConfiguration(Site.SOURCE),
+                  cluster.getSpoolUri(),
+                  options.getCapBytes(plan));
+      Scenario scenario = new Scenario(plan, new LocalTestbed(sites), system);
+      Report report = scenario.runPhases(csv);
+      List<Scenario.ShapeResult> shapes = new ArrayList<>();
+      if (!shapeDuration.isZero()) {
+        for (Shape shape : Shape.values()) {
+          shapes.add(scenario.measureShape(shape, shapeDuration));
+        }
+      }
+      return new Result(report, shapes);
+    }
+  }
+
+  private record Result(@JsonUnwrapped Report report, List<Scenario.ShapeResult> shapes) {
+    boolean isValid() {
+      return report.violations().isEmpty()
+          && shapes.stream().allMatch(shape -> shape.check().isValid());
+    }
+
+    String formatTable() {
+      StringBuilder table = new StringBuilder(report.formatTable());
+      for (Scenario.ShapeResult shape : shapes) {
+        table.append(
+            String.format(
+                Locale.ROOT,
+                "%n%-31s%.3f link bytes per raw WAL byte; %s",
+                shape.shape() + " alone",
+                shape.linkBytesPerWalByte(),
+                shape.check()));
+      }
+      return table.toString();
+    }
+  }
+
+  /** Writes the plot, prints the result, and returns the exit code. */
+  private int printResult(ScenarioPlan plan, Result result, Path csvPath) throws IOException {
+      Path svgPath = csvPath.resolveSibling(MoreFiles.getNameWithoutExtension(csvPath) + ".svg");
+      Files.writeString(svgPath, new Plot(List.of(TimeSeries.read(csvPath))).formatSvg());
+      common.print(
+          result,
+          "%n%s: %d tenants, shapes %s, table of %s, link of %d Mbps, target %d s, seed %d%n%s%nTime series: %s, %s"
+              .formatted(
+                  options.peer == null ? "Tallow" : "HBase replication, " + options.peer,
+                  plan.traffic().tenants().size(),
+                  plan.traffic().shapes(),
+                  Units.formatSize(options.peer == null ? plan.tableBytes() : 0),
+                  plan.linkMbps(),
+                  plan.target().toSeconds(),
+                  plan.traffic().seed(),
+                  result.formatTable(),
+                  csvPath,
+                  svgPath));
+    return result.isValid() ? 0 : 1;
   }
 }

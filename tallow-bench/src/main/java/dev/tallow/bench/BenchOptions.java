@@ -8,6 +8,7 @@ import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Role;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.TrafficOptions;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +69,23 @@ final class BenchOptions {
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A key of tallow.yaml.")
   Map<String, String> settings = new LinkedHashMap<>();
 
+  @Option(
+      names = "--peer",
+      paramLabel = "PEER",
+      description = "Measure stock HBase replication instead of Tallow: default, serial or tuned.")
+  @Nullable ReplicationPeer peer;
+
+  @Option(
+      names = "--each-shape",
+      paramLabel = "TIME",
+      description = "Afterward, write each shape alone for this long and report its link bytes.")
+  @Nullable String shapeDuration;
+
+  Duration getShapeDuration() {
+    return TrafficOptions.parseOption(
+        "--each-shape", shapeDuration, Units::parseDuration, Duration.ZERO);
+  }
+
   ScenarioPlan buildPlan() {
     int mbps =
         TrafficOptions.parseOption("--link-mbps", linkMbps, Units::parseCount, profile.linkMbps);
@@ -123,6 +141,6 @@ final class BenchOptions {
       }
     }
     settings.forEach(spec::withSetting);
-    return spec;
+    return peer == null ? spec : peer.configureCluster(spec);
   }
 }

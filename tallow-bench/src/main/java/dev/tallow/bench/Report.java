@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The figures of one run. A time is null if the run ended before it.
  *
  * @param linkBytesPerWalByte with log alone, backup and sync together
- * @param fullGoodput TCP payload as a fraction of the link's rate while the full ran
+ * @param fullGoodput TCP payload as a fraction of the link's rate while the full ran; null without
+ *     backups
  * @param catchUpBoundSeconds the backlog at the measured ratio, divided by the link's spare rate
  */
 public record Report(
@@ -23,7 +24,7 @@ public record Report(
     Distribution standbyLag,
     double linkBytesPerWalByte,
     @Nullable Double fullSeconds,
-    double fullGoodput,
+    @Nullable Double fullGoodput,
     double outageSeconds,
     @Nullable Double catchUpSeconds,
     @Nullable Double catchUpBoundSeconds,
@@ -53,7 +54,9 @@ public record Report(
   static Report compute(ScenarioPlan plan, List<Sample> samples, Observations observations) {
     Map<Phase, List<Sample>> phases =
         samples.stream().collect(Collectors.groupingBy(Sample::phase));
-    List<Sample> full = Objects.requireNonNull(phases.get(Phase.FULL));
+    List<Sample> steady = Objects.requireNonNull(phases.get(Phase.STEADY));
+    // Without backups there is no full, and the ages are those with log alone.
+    List<Sample> full = phases.getOrDefault(Phase.FULL, steady);
     List<Sample> outage = Objects.requireNonNull(phases.get(Phase.OUTAGE));
     List<Sample> catchUp = Objects.requireNonNull(phases.get(Phase.CATCH_UP));
     Sample fullStart = full.get(0);
@@ -61,7 +64,7 @@ public record Report(
     Sample outageEnd = outage.get(outage.size() - 1);
     Sample last = catchUp.get(catchUp.size() - 1);
 
-    double walRate = (last.walBytes() - fullStart.walBytes()) / getSeconds(fullStart, last);
+    double walRate = (last.walBytes() - outageStart.walBytes()) / getSeconds(outageStart, last);
     long outageWalBytes = outageEnd.walBytes() - outageStart.walBytes();
     double spareRate = plan.getLinkBytesPerSecond() - walRate * observations.linkBytesPerWalByte();
     long peakRetainedBytes =
@@ -81,7 +84,7 @@ public record Report(
         Distribution.fromMillis(full.stream().flatMapToLong(Sample::streamLags)),
         observations.linkBytesPerWalByte(),
         observations.fullComplete() ? getSeconds(fullStart, outageStart) : null,
-        computeGoodput(plan, fullStart, outageStart),
+        phases.containsKey(Phase.FULL) ? computeGoodput(plan, fullStart, outageStart) : null,
         getSeconds(outageStart, outageEnd),
         findRecoverySeconds(outageEnd, catchUp, getCaughtUpAgeMillis(samples), 100),
         spareRate > 0 ? outageWalBytes * observations.linkBytesPerWalByte() / spareRate : null,
@@ -106,19 +109,24 @@ public record Report(
         """
         Raw WAL rate achieved          %s/s
         Link bytes per raw WAL byte    %.3f
-        Full beside the log            %s, link goodput %.0f%%
+        Full beside the log            %s
           Recovery-point age           %s
           Standby lag                  %s
         Outage                         %.0f s, %s of raw WAL
           Peak retained at the source  %s (and %s of archived WALs)
-        Catch-up                       %s, bound %s, link goodput %.0f%%
+        Catch-up                       %s, bound %s, link goodput %.1f%%
           Median tenant in target      %s
           90%% of tenants in target     %s
-        Restores and standby scans     %d of each, %,d rows, %d violations%s""",
+        Checks of restores, standbys   %d, %,d rows, %d violations%s""",
         Units.formatSize((long) walBytesPerSecond),
         linkBytesPerWalByte,
-        formatSeconds(fullSeconds),
-        100 * fullGoodput,
+        fullGoodput == null
+            ? "none; the ages are with log alone"
+            : String.format(
+                Locale.ROOT,
+                "%s, link goodput %.1f%%",
+                formatSeconds(fullSeconds),
+                100 * fullGoodput),
         recoveryPointAge,
         standbyLag,
         outageSeconds,

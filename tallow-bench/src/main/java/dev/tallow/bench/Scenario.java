@@ -5,6 +5,8 @@ import dev.tallow.core.config.Units;
 import dev.tallow.devcluster.Site;
 import dev.tallow.workload.CheckResult;
 import dev.tallow.workload.Cut;
+import dev.tallow.workload.traffic.Shape;
+import dev.tallow.workload.traffic.TrafficPlan;
 import dev.tallow.workload.traffic.TrafficWorkload;
 import java.io.IOException;
 import java.io.Writer;
@@ -20,6 +22,7 @@ import org.apache.hadoop.hbase.client.Connection;
 public final class Scenario {
   private static final int SETUP_LINK_MBPS = 4000;
   private static final Duration SETUP_TIMEOUT = Duration.ofHours(3);
+  private static final Duration RESTART_DURATION = Duration.ofSeconds(5);
   private static final int CATCH_UP_TIMEOUT_FACTOR = 10;
 
   private final ScenarioPlan plan;
@@ -43,28 +46,24 @@ public final class Scenario {
     try (TrafficWorkload traffic =
         new TrafficWorkload(testbed.getConnection(Site.SOURCE), plan.traffic())) {
       Recorder recorder = new Recorder(testbed, system, traffic, csv);
-      traffic.preload(plan.getLargeTenant(), plan.tableBytes());
+      system.addTables(plan.traffic());
+      if (system.hasBackups()) {
+        traffic.preload(plan.getLargeTenant(), plan.tableBytes());
+      }
       waitUntilCurrent(recorder);
       testbed.setLinkMbps(plan.linkMbps());
 
-      // Both ends of this interval have no backlog, so its byte counts belong to the same writes.
-      Sample before = waitUntilCurrent(recorder);
-      traffic.start();
-      recorder.recordUntil(Phase.STEADY, plan.steadyDuration(), sample -> false);
-      traffic.stop();
-      Sample after = waitUntilCurrent(recorder);
-      double linkRatio =
-          (double) (after.linkBytes() - before.linkBytes())
-              / (after.walBytes() - before.walBytes());
+      double linkRatio = measureLinkRatio(recorder, traffic, plan.steadyDuration());
 
       traffic.start();
-      system.startFull(plan.getLargeTenant());
-      boolean fullComplete =
-          recorder.recordUntil(
-                  Phase.FULL,
-                  plan.fullWindow(),
-                  sample -> testbed.isLinkDown() || system.isFullComplete())
-              && !testbed.isLinkDown();
+      boolean fullComplete = false;
+      if (system.hasBackups()) {
+        system.startFull(plan.getLargeTenant());
+        fullComplete =
+            recorder.recordUntil(Phase.FULL, plan.fullWindow(), sample -> testbed.isLinkDown() || system.isFullComplete()) && !testbed.isLinkDown();
+      } else {
+        recorder.recordUntil(Phase.STEADY, RESTART_DURATION, sample -> false);
+      }
 
       // Restoring while the link is down proves that the remote site held the sampled points.
       testbed.setLinkUp(false);
@@ -95,11 +94,61 @@ public final class Scenario {
                   .filter(sample -> sample.phase() == Phase.CATCH_UP)
                   .toList(),
               plan.restoreCount() - plan.restoreCount() / 2));
+      if (!system.hasBackups()) {
+        checks.add(checkStandbys(recorder, traffic));
+      }
       return Report.compute(
           plan,
           recorder.getSamples(),
           new Report.Observations(linkRatio, fullComplete, system.getRetentionCap(), checks));
     }
+  }
+
+  /** The link bytes per raw WAL byte of one shape, and the check of every tenant's standby. */
+  public record ShapeResult(Shape shape, double linkBytesPerWalByte, CheckResult check) {}
+
+  /** Writes one shape for {@code duration}, at the plan's rate, to a new table of every tenant. */
+  public ShapeResult measureShape(Shape shape, Duration duration)
+      throws IOException, InterruptedException {
+    TrafficPlan mix = plan.traffic();
+    TrafficPlan single =
+        new TrafficPlan(
+            mix.tenants(), shape.name(), List.of(shape), mix.walBytesPerSecond(), mix.seed() + 1);
+    try (TrafficWorkload traffic =
+        new TrafficWorkload(testbed.getConnection(Site.SOURCE), single)) {
+      system.addTables(single);
+      Recorder recorder = new Recorder(testbed, system, traffic, Writer.nullWriter());
+      return new ShapeResult(
+          shape, measureLinkRatio(recorder, traffic, duration), checkStandbys(recorder, traffic));
+    }
+  }
+
+  /** Both ends of the interval have no backlog, so its byte counts belong to the same writes. */
+  private double measureLinkRatio(Recorder recorder, TrafficWorkload traffic, Duration duration)
+      throws IOException, InterruptedException {
+    Sample before = waitUntilCurrent(recorder);
+    traffic.start();
+    recorder.recordUntil(Phase.STEADY, duration, sample -> false);
+    traffic.stop();
+    Sample after = waitUntilCurrent(recorder);
+    return (double) (after.linkBytes() - before.linkBytes())
+        / (after.walBytes() - before.walBytes());
+  }
+
+  /** Checks that every tenant's standby holds all of the stopped traffic. */
+  private CheckResult checkStandbys(Recorder recorder, TrafficWorkload traffic)
+      throws IOException, InterruptedException {
+    Cut cut = Cut.atLeast(System.currentTimeMillis());
+    // A replicated heartbeat may overtake the rest of its batch, but not an earlier batch.
+    waitUntilCurrent(recorder);
+    if (!system.hasBackups()) {
+      waitUntilCurrent(recorder);
+    }
+    CheckResult result = CheckResult.EMPTY;
+    for (String tenant : traffic.getTenants()) {
+      result = result.merge(traffic.check(tenant, testbed.getConnection(Site.REMOTE), tenant, cut));
+    }
+    return result;
   }
 
   private Sample waitUntilCurrent(Recorder recorder) throws IOException, InterruptedException {
@@ -127,7 +176,7 @@ public final class Scenario {
     Random random = new Random(plan.traffic().seed() + samples.size());
     Connection remote = testbed.getConnection(Site.REMOTE);
     List<CheckResult> results = new ArrayList<>();
-    for (int index = 0; index < count; index++) {
+    for (int index = 0; index < count && system.hasBackups(); index++) {
       Sample sample = samples.get(index == 0 ? samples.size() - 1 : random.nextInt(samples.size()));
       int tenantIndex = index == 0 ? 0 : random.nextInt(traffic.getTenants().size());
       String tenant = traffic.getTenants().get(tenantIndex);

@@ -1,5 +1,6 @@
 package dev.tallow.bench;
 
+import dev.tallow.workload.traffic.TrafficPlan;
 import java.io.IOException;
 import java.util.List;
 
@@ -18,6 +19,14 @@ public interface SystemUnderTest {
    *     cleaner
    */
   record Retention(long ownBytes, long archivedWalBytes) {}
+
+  /** Prepares the tables of {@code traffic}, which exist at the source and are still empty. */
+  default void addTables(TrafficPlan traffic) throws IOException, InterruptedException {}
+
+  /** Returns whether the system can send fulls and restore; otherwise it only keeps a standby. */
+  default boolean hasBackups() {
+    return true;
+  }
 
   /** Returns each tenant's progress, in the order of {@code tenants}. */
   List<Progress> getProgress(List<String> tenants) throws IOException, InterruptedException;

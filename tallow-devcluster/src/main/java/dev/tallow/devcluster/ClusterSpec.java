@@ -1,12 +1,14 @@
 package dev.tallow.devcluster;
 
 import dev.tallow.core.config.ConfigException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The shape of a dev cluster. Setters return this object. Stored as {@code spec.json}. */
 public final class ClusterSpec {
@@ -16,6 +18,8 @@ public final class ClusterSpec {
   private int portBase = DEFAULT_PORT_BASE;
   private double linkMbps = 800;
   private boolean pluginEnabled = true;
+  private boolean hbaseProxied;
+  private final List<String> hbaseJars = new ArrayList<>();
   private final Map<Site, Map<Role, Integer>> nodeCounts = new TreeMap<>();
   private final Map<Site, Map<Role, List<String>>> hosts = new TreeMap<>();
   private String localHost = ClusterFiles.HOST;
@@ -100,6 +104,21 @@ public final class ClusterSpec {
   /** Runs HBase without Tallow's coprocessors and cleaners. */
   public ClusterSpec withoutPlugin() {
     pluginEnabled = false;
+    return this;
+  }
+
+  /**
+   * Runs HBase alone, and forwards the remote ZooKeeper and RegionServers through the link, on the
+   * ports that Tallow's servers would use. See {@link Node#getProxiedHBasePort}.
+   */
+  public ClusterSpec withoutTallow() {
+    hbaseProxied = true;
+    return withoutPlugin().withAgents(0).withServers(0);
+  }
+
+  /** Adds a jar to the classpath of HBase at both sites. */
+  public ClusterSpec withHBaseJar(Path jar) {
+    hbaseJars.add(jar.toString());
     return this;
   }
 
@@ -191,6 +210,18 @@ public final class ClusterSpec {
 
   boolean isPluginEnabled() {
     return pluginEnabled;
+  }
+
+  /** Lists the remote nodes that HBase at the source reaches through the link. */
+  List<Node> listProxiedHBaseNodes() {
+    return Stream.of(Role.ZOOKEEPER, Role.REGIONSERVER)
+        .filter(role -> hbaseProxied)
+        .flatMap(role -> listNodes(Site.REMOTE, role).stream())
+        .toList();
+  }
+
+  List<String> getHBaseJars() {
+    return hbaseJars;
   }
 
   String getHeap(Role role) {

@@ -44,6 +44,9 @@ public final class LinkEmulator {
           toSource,
           toRemote);
     }
+    for (Node node : files.spec().listProxiedHBaseNodes()) {
+      new LinkProxy(node.getProxiedHBasePort(), node.port(), toRemote, toSource);
+    }
     int controlPort = files.spec().getPort(Site.SOURCE, Role.LINK);
     HttpServer control = HttpServer.create(getListenAddress(controlPort), 0);
     control.createContext(

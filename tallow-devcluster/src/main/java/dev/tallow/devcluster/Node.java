@@ -15,6 +15,12 @@ public record Node(Site site, Role role, int number, String host, int port) {
     return host + ":" + port;
   }
 
+  /** Returns the port at which the source reaches this ZooKeeper or RegionServer without Tallow. */
+  public int getProxiedHBasePort() {
+    int offset = role == Role.ZOOKEEPER ? Role.LINK.portOffset : Role.SERVER.portOffset;
+    return port - role.portOffset + offset;
+  }
+
   /** Returns the port at which the other site reaches a Tallow process's HTTP API. */
   int getProxiedApiPort() {
     return getProxyBasePort() + 1;

@@ -63,6 +63,7 @@ record NodeCommands(Installation installation, ClusterFiles files) {
     }
     classpath.add(files.getSiteConfig(node.site()).toString());
     classpath.add(files.getHBaseLib() + "/*");
+    classpath.addAll(files.spec().getHBaseJars());
     if ((role == Role.MASTER || role == Role.REGIONSERVER) && files.spec().isPluginEnabled()) {
       classpath.add(copyIfRebuildable(installation.getJar("plugin")));
     }

@@ -1,0 +1,73 @@
+package dev.tallow.bench;
+
+import com.github.luben.zstd.Zstd;
+import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.devcluster.Site;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import org.apache.hadoop.hbase.io.compress.zstd.ZstdCodec;
+
+/** The configurations of stock HBase replication that Tallow is compared with. */
+enum ReplicationPeer {
+  /** No compression; edits of a moved region may arrive out of order. */
+  DEFAULT,
+  /** No compression; each region's edits arrive in order. */
+  SERIAL,
+  /** Like the default, with HBase's own zstd codec on the replication RPCs. */
+  TUNED;
+
+  /** Higher levels compress more slowly than the link drains. */
+  private static final int ZSTD_LEVEL = 15;
+
+  private static final int BATCH_BYTES = 8 * 1024 * 1024;
+
+  /** The number of concurrent RPCs to each sink, so that compression and the link overlap. */
+  static final int STREAMS_PER_SINK = 4;
+
+  /** Replaces Tallow in {@code spec} by the settings with which this peer recovers fastest. */
+  ClusterSpec configureCluster(ClusterSpec spec) {
+    Map<String, String> properties = new HashMap<>();
+    // By default the retry interval grows to 5 minutes during an outage.
+    properties.put("replication.source.maxretriesmultiplier", "1");
+    properties.put("replication.source.ratio", "1");
+    properties.put("replication.source.size.capacity", "" + BATCH_BYTES);
+    properties.put("hbase.serial.replication.waiting.ms", "500");
+    // Small WALs let a short run measure the retained bytes by whole files.
+    properties.put("hbase.regionserver.hlog.blocksize", "" + 16 * 1024 * 1024);
+    properties.put("hbase.regionserver.maxlogs", "10000");
+    if (this == TUNED) {
+      properties.put("hbase.io.compress.zstd.level", "" + ZSTD_LEVEL);
+      properties.put("hbase.io.compress.zstd.buffersize", "" + BATCH_BYTES);
+      spec.withHBaseJar(findJar(ZstdCodec.class)).withHBaseJar(findJar(Zstd.class));
+    }
+    for (Site site : Site.values()) {
+      properties.forEach((key, value) -> spec.withSiteProperty(site, key, value));
+    }
+    return spec.withoutTallow();
+  }
+
+  /** Returns the properties of the source's connection to the remote cluster. */
+  Map<String, String> getPeerProperties() {
+    Map<String, String> properties = new HashMap<>();
+    properties.put("hbase.client.ipc.pool.size", "" + STREAMS_PER_SINK);
+    properties.put("zookeeper.session.timeout", "120000");
+    // An RPC that times out is sent again, which would count its bytes twice.
+    properties.put("hbase.rpc.timeout", "3600000");
+    if (this == TUNED) {
+      properties.put("hbase.client.rpc.compressor", ZstdCodec.class.getName());
+    }
+    return properties;
+  }
+
+  private static Path findJar(Class<?> type) {
+    return Path.of(URI.create(type.getProtectionDomain().getCodeSource().getLocation().toString()));
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}
