@@ -35,9 +35,8 @@ enum ReplicationPeer {
     properties.put("replication.source.ratio", "1");
     properties.put("replication.source.size.capacity", "" + BATCH_BYTES);
     properties.put("hbase.serial.replication.waiting.ms", "500");
-    // Small WALs let a short run measure the retained bytes by whole files.
-    properties.put("hbase.regionserver.hlog.blocksize", "" + 16 * 1024 * 1024);
-    properties.put("hbase.regionserver.maxlogs", "10000");
+    // A reader that opens a block as its only DataNode finalizes it stalls, so WALs roll rarely.
+    properties.put("hbase.regionserver.hlog.blocksize", "" + (4L << 30));
     if (this == TUNED) {
       properties.put("hbase.io.compress.zstd.level", "" + ZSTD_LEVEL);
       properties.put("hbase.io.compress.zstd.buffersize", "" + BATCH_BYTES);

@@ -16,7 +16,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
@@ -34,6 +36,7 @@ import org.apache.hadoop.hbase.replication.ReplicationPeerConfig;
 import org.apache.hadoop.hbase.zookeeper.ZKUtil;
 import org.apache.hadoop.hbase.zookeeper.ZKWatcher;
 import org.apache.hadoop.hbase.zookeeper.ZNodePaths;
+import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.zookeeper.KeeperException;
 
 /**
@@ -48,6 +51,7 @@ final class ReplicationSystem implements SystemUnderTest, Closeable {
   private final Connection remote;
   private final ReplicationHeartbeat heartbeat;
   private final Map<String, Set<ServerName>> tenantServers = new HashMap<>();
+  private final Map<ServerName, WalHistory> walHistories = new HashMap<>();
 
   ReplicationSystem(TemporaryCluster sites, ReplicationPeer peer) throws IOException {
     source = sites.getConnection(Site.SOURCE);
@@ -138,29 +142,39 @@ final class ReplicationSystem implements SystemUnderTest, Closeable {
         .toList();
   }
 
-  /** Counts the closed WALs, live or archived, that hold edits which are not replicated yet. */
+  /** Counts the WAL bytes written after each server's replicated time, which HBase must keep. */
   @Override
-  public Retention measureRetention() throws IOException {
+  public synchronized Retention measureRetention() throws IOException {
     Configuration configuration = source.getConfiguration();
     Path root = new Path(configuration.get(HConstants.HBASE_DIR));
     FileSystem fileSystem = root.getFileSystem(configuration);
-    List<FileStatus> wals =
-        new ArrayList<>(
-            List.of(fileSystem.listStatus(new Path(root, HConstants.HREGION_OLDLOGDIR_NAME))));
-    long archivedBytes = wals.stream().mapToLong(FileStatus::getLen).sum();
-    wals.addAll(
-        List.of(fileSystem.globStatus(new Path(root, HConstants.HREGION_LOGDIR_NAME + "/*/*"))));
     long pendingBytes = 0;
     for (Map.Entry<ServerName, Long> server : heartbeat.readReplicatedTimes().entrySet()) {
-      String prefix = server.getKey().getServerName().replace(",", "%2C");
-      pendingBytes +=
-          wals.stream()
-              .filter(wal -> wal.getPath().getName().startsWith(prefix))
-              .filter(wal -> wal.getModificationTime() > server.getValue())
-              .mapToLong(FileStatus::getLen)
-              .sum();
+      WalHistory history = walHistories.computeIfAbsent(server.getKey(), key -> new WalHistory());
+      Path directory = new Path(root, HConstants.HREGION_LOGDIR_NAME + "/" + server.getKey());
+      for (FileStatus wal : fileSystem.listStatus(directory)) {
+        // A listing lacks the length of the block that is being written.
+        try (HdfsDataInputStream input = (HdfsDataInputStream) fileSystem.open(wal.getPath())) {
+          history.fileLengths.put(wal.getPath(), input.getVisibleLength());
+        }
+      }
+      pendingBytes += history.countBytesSince(server.getValue());
     }
-    return new Retention(pendingBytes, archivedBytes);
+    Path archive = new Path(root, HConstants.HREGION_OLDLOGDIR_NAME);
+    return new Retention(pendingBytes, fileSystem.getContentSummary(archive).getLength());
+  }
+
+  /** The bytes that one server had written to its WALs at each measurement. */
+  private static final class WalHistory {
+    final Map<Path, Long> fileLengths = new HashMap<>();
+    private final NavigableMap<Long, Long> totalsByTime = new TreeMap<>();
+
+    long countBytesSince(long time) {
+      long total = fileLengths.values().stream().mapToLong(Long::longValue).sum();
+      totalsByTime.put(System.currentTimeMillis(), total);
+      Map.Entry<Long, Long> replicated = totalsByTime.ceilingEntry(time);
+      return replicated == null ? 0 : total - replicated.getValue();
+    }
   }
 
   @Override
