@@ -66,7 +66,10 @@ final class CapturePass {
     samples = calls.callEach("sample", unfinished, SAMPLE_TIMEOUT, source::sample);
     latestTime = Math.max(sampleTime, clock.millis());
     List<StreamId> streams = selectStreams();
-    long maxBytes = Math.max(1, budget.batchBytes() / Math.max(1, streams.size()));
+    // What is read ahead cannot be sealed until the most delayed stream advances. Leaving half of
+    // the free space keeps room for that stream's next read.
+    long passBytes = Math.min(budget.batchBytes(), (budget.getCaptureBytes() - usedBytes) / 2);
+    long maxBytes = Math.max(1, passBytes / Math.max(1, streams.size()));
     calls
         .callEach("read", streams, READ_TIMEOUT, stream -> readStream(stream, maxBytes))
         .forEach(

@@ -1,0 +1,138 @@
+package dev.tallow.storage.spool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.core.capture.CaptureView;
+import dev.tallow.core.capture.RegionEpoch;
+import dev.tallow.core.capture.Shard;
+import dev.tallow.core.capture.ShardCapture;
+import dev.tallow.core.capture.Shards;
+import dev.tallow.core.capture.WalEntry;
+import dev.tallow.core.capture.WalPosition;
+import dev.tallow.core.capture.WalSource;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.CellType;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.work.Ownership;
+import dev.tallow.storage.Storages;
+import dev.tallow.storage.store.FileObjectStore;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ShardSpaceTest {
+  private static final int VALUE_BYTES = 1000;
+  private static final long ENTRY_COUNT = 100_000;
+
+  @TempDir private Path directory;
+
+  /** What other streams read ahead is sealed only after the most delayed one has advanced. */
+  @Test
+  void aBacklogAdvancesWhenUnsealedBatchesFillMoreThanHalfOfTheShard() throws Exception {
+    Settings settings = new Settings(Map.of("log.cap", "40MB"));
+    Shards shards = Shards.open(Storages.open(new FileObjectStore(directory)), () -> settings);
+    Shard shard = findServerShard(shards);
+    ShardCapture capture = createCapture(shards, shard);
+    while (shards.refresh().getState(shard).getBatchBytes()
+        <= shards.getBudget().getPinnedBytes()) {
+      assertThat(capture.runOnce()).isEqualTo(ShardCapture.Outcome.BACKLOGGED);
+    }
+    long resolvedTime = shards.refresh().getProgress("tenant").time();
+
+    assertThat(capture.runOnce()).isEqualTo(ShardCapture.Outcome.BACKLOGGED);
+    assertThat(shards.refresh().getProgress("tenant").time()).isGreaterThan(resolvedTime);
+    assertThat(shards.refresh().getState(shard).getBatchBytes())
+        .isLessThan(shards.getBudget().getCaptureBytes());
+  }
+
+  private static Shard findServerShard(Shards shards) throws Exception {
+    for (Shard shard : shards.listShards()) {
+      createCapture(shards, shard).runOnce();
+    }
+    CaptureView view = shards.refresh();
+    return Collections.max(
+        shards.listShards(),
+        Comparator.comparingLong(shard -> view.getState(shard).getBatchBytes()));
+  }
+
+  private static ShardCapture createCapture(Shards shards, Shard shard) {
+    return new ShardCapture(
+        shards, shard, new Backlog(), new SingleMember(), InstantSource.system(), Runnable::run);
+  }
+
+  private static final class SingleMember implements Ownership {
+    @Override
+    public String getSelf() {
+      return "agent";
+    }
+
+    @Override
+    public List<String> getMembers() {
+      return List.of(getSelf());
+    }
+  }
+
+  /** One server with more unread entries than a shard holds. */
+  private static final class Backlog implements WalSource {
+    @Override
+    public Set<String> listServers() {
+      return Set.of("server");
+    }
+
+    @Override
+    public Set<String> listTenants() {
+      return Set.of("tenant");
+    }
+
+    @Override
+    public Set<String> listTenantsOn(String server) {
+      return listTenants();
+    }
+
+    @Override
+    public Sample sample(String server) {
+      return new Sample(
+          Map.of("wal", new WalPosition(server, ENTRY_COUNT)), false, Set.of(), List.of());
+    }
+
+    @Override
+    public Read read(
+        String server, String stream, WalPosition from, WalPosition end, long maxBytes) {
+      RegionEpoch epoch = new RegionEpoch(server, 1, 1, KeyRange.ALL);
+      byte[] key = {'k'};
+      byte[] value = new byte[VALUE_BYTES];
+      WalEntry.Payload cells =
+          new WalEntry.Cells(
+              List.of(new Cell(key, key, key, 1, CellType.PUT, value, Cell.EMPTY, 0, 0)));
+      long next = from.offset() + Math.max(1, maxBytes / VALUE_BYTES);
+      List<WalEntry> entries =
+          LongStream.rangeClosed(from.offset() + 1, next)
+              .mapToObj(id -> new WalEntry("tenant", "t", epoch, id, id, cells))
+              .toList();
+      return new Read(entries, new WalPosition(server, next), false, maxBytes, List.of());
+    }
+
+    @Override
+    public CellCursor readBulkLoad(String reference) {
+      throw new UnsupportedOperationException("there is no bulk load " + reference);
+    }
+
+    @Override
+    public void releaseBulkLoad(String reference) {}
+
+    @Override
+    public void release(String server, Map<String, WalPosition> positions) {}
+
+    @Override
+    public void retire(String server) {}
+  }
+}
