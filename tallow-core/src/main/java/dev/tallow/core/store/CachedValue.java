@@ -34,9 +34,9 @@ public final class CachedValue<T> {
   }
 
   public T refresh() throws IOException {
-    long time = clock.millis();
     T value = loader.load();
-    loaded = new Loaded<>(value, time);
+    // Counted from its start, the age of a slow load would make every later call load again.
+    loaded = new Loaded<>(value, clock.millis());
     return value;
   }
 }
