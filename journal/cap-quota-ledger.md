@@ -36,3 +36,16 @@ promise with every agent down. `tallow plan` sizes the cap with the shares inclu
 - With a 40 MB cap and eight capture shards, a shard had 500 KB. A 2 MB/s tenant then outran capture,
   and a quiet tenant on the same RegionServer fell four minutes behind. The default number of shards
   now follows the cap, with at least 32 MiB each.
+
+## The ledger serialized 400 tenants
+
+The first run with 400 active tenants and a 2 s seal interval fell 35 s behind as the traffic began.
+In thread dumps of an agent, 13 of 16 sampled sequencer threads and 9 shipper threads waited for the
+ledger's lock. Every tenant needs a first quota, the early ones lower theirs as the slack shrinks
+with the number of holders, and even a reservation that changes nothing lists the ledger under the
+lock.
+
+Skipping the listing when the cached quota suffices would be unsafe, since another agent may have
+lowered it. Requests that wait for one commit now share the next, which keeps the rule that each is
+decided on a state read after it began. The gain was not measured alone: the next run also had a
+longer seal interval.

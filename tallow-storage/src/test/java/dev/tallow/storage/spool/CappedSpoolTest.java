@@ -23,11 +23,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
@@ -121,6 +126,33 @@ class CappedSpoolTest {
         .singleElement()
         .extracting(Event::type, Event::gapFrom, Event::gapTo)
         .containsExactly("cap_breach", 0L, large.sealedTo());
+  }
+
+  @Test
+  void concurrentReservationsOfTwoAgentsStayWithinTheCap() throws Exception {
+    List<CappedSpool> agents = List.of(spool, newAgent());
+    List<Callable<Boolean>> reservations = new ArrayList<>();
+    for (int index = 0; index < 64; index++) {
+      TenantSpool queue = agents.get(index % 2).open("tenant" + index);
+      RunFormat.Encoded part = encodeRow(queue.register().tenant(), time.get());
+      reservations.add(() -> queue.storePart(part));
+    }
+    ExecutorService executor = Executors.newFixedThreadPool(16);
+    try {
+      for (Future<Boolean> stored : executor.invokeAll(reservations)) {
+        assertThat(stored.get()).isTrue();
+      }
+    } finally {
+      executor.shutdown();
+    }
+
+    // Each of the 64 quotas was committed, so one tenant can no longer have the whole budget.
+    long peakBytes = 0;
+    while (!spool.open("large").refresh().isDiscarding()) {
+      seal(spool.open("large"));
+      peakBytes = Math.max(peakBytes, measurePartBytes());
+    }
+    assertThat(peakBytes).isBetween(CAP_BYTES / 2, new CapBudget(CAP_BYTES).getQuotaBytes());
   }
 
   @Test
