@@ -1,9 +1,9 @@
 package dev.tallow.bench;
 
-import dev.tallow.core.config.ConfigException;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.common.io.MoreFiles;
 import dev.tallow.bench.faults.FaultsCommand;
+import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.Units;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.CommonOptions;
@@ -76,9 +76,13 @@ public final class BenchMain implements Callable<Integer> {
             csvFile, Path.of("bench-" + options.profile.name().toLowerCase(Locale.ROOT) + ".csv"));
     if (attachOptions.directory != null) {
       if (options.peer != null || !options.getShapeDuration().isZero()) {
-        throw new ConfigException("--peer and --each-shape need a temporary cluster on this machine");
+        throw new ConfigException(
+            "--peer and --each-shape need a temporary cluster on this machine");
       }
-      return printResult(plan, new Result(attachOptions.runScenario(attachOptions.directory, plan, csvPath), List.of()), csvPath);
+      return printResult(
+          plan,
+          new Result(attachOptions.runScenario(attachOptions.directory, plan, csvPath), List.of()),
+          csvPath);
     }
     clusterOptions.requireFreeSpace(
         plan.tableBytes() * TABLE_COPY_COUNT, "pass a smaller --table-size or another --dir");
@@ -143,22 +147,22 @@ public final class BenchMain implements Callable<Integer> {
 
   /** Writes the plot, prints the result, and returns the exit code. */
   private int printResult(ScenarioPlan plan, Result result, Path csvPath) throws IOException {
-      Path svgPath = csvPath.resolveSibling(MoreFiles.getNameWithoutExtension(csvPath) + ".svg");
-      Files.writeString(svgPath, new Plot(List.of(TimeSeries.read(csvPath))).formatSvg());
-      common.print(
-          result,
-          "%n%s: %d tenants, shapes %s, table of %s, link of %d Mbps, target %d s, seed %d%n%s%nTime series: %s, %s"
-              .formatted(
-                  options.peer == null ? "Tallow" : "HBase replication, " + options.peer,
-                  plan.traffic().tenants().size(),
-                  plan.traffic().shapes(),
-                  Units.formatSize(options.peer == null ? plan.tableBytes() : 0),
-                  plan.linkMbps(),
-                  plan.target().toSeconds(),
-                  plan.traffic().seed(),
-                  result.formatTable(),
-                  csvPath,
-                  svgPath));
+    Path svgPath = csvPath.resolveSibling(MoreFiles.getNameWithoutExtension(csvPath) + ".svg");
+    Files.writeString(svgPath, new Plot(List.of(TimeSeries.read(csvPath))).formatSvg());
+    common.print(
+        result,
+        "%n%s: %d tenants, shapes %s, table of %s, link of %d Mbps, target %d s, seed %d%n%s%nTime series: %s, %s"
+            .formatted(
+                options.peer == null ? "Tallow" : "HBase replication, " + options.peer,
+                plan.traffic().tenants().size(),
+                plan.traffic().shapes(),
+                Units.formatSize(options.peer == null ? plan.tableBytes() : 0),
+                plan.linkMbps(),
+                plan.target().toSeconds(),
+                plan.traffic().seed(),
+                result.formatTable(),
+                csvPath,
+                svgPath));
     return result.isValid() ? 0 : 1;
   }
 }

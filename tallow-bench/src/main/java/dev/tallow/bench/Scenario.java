@@ -60,7 +60,11 @@ public final class Scenario {
       if (system.hasBackups()) {
         system.startFull(plan.getLargeTenant());
         fullComplete =
-            recorder.recordUntil(Phase.FULL, plan.fullWindow(), sample -> testbed.isLinkDown() || system.isFullComplete()) && !testbed.isLinkDown();
+            recorder.recordUntil(
+                    Phase.FULL,
+                    plan.fullWindow(),
+                    sample -> testbed.isLinkDown() || system.isFullComplete())
+                && !testbed.isLinkDown();
       } else {
         recorder.recordUntil(Phase.STEADY, RESTART_DURATION, sample -> false);
       }

@@ -12,6 +12,9 @@ public interface Catalog {
   /** Lists every tenant id, sorted, dropped ones included. Up to a second old. */
   List<TenantId> listTenants() throws IOException;
 
+  /** Lists the tenants that this process has opened, whose state it has without reading a log. */
+  List<TenantId> listOpenTenants();
+
   /**
    * Resolves a namespace to its newest tenant id, or a full id such as {@code acme@17} to itself.
    */

@@ -46,6 +46,11 @@ public final class Repository implements Catalog {
   }
 
   @Override
+  public List<TenantId> listOpenTenants() {
+    return openTenants.keySet().stream().sorted().toList();
+  }
+
+  @Override
   public Optional<TenantId> findTenant(String nameOrId) throws IOException {
     Optional<TenantId> cached = findTenant(tenants.get(), nameOrId);
     return cached.isPresent() ? cached : findTenant(tenants.refresh(), nameOrId);

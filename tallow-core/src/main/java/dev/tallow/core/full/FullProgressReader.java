@@ -37,14 +37,18 @@ public final class FullProgressReader {
     progress = new CachedValue<>(clock, Duration.ofSeconds(1), this::readProgress);
   }
 
-  /** Returns each running full's progress by backup id, in queue order. Up to a second old. */
+  /**
+   * Returns each running full's progress by backup id, in queue order. Up to a second old. It
+   * covers the tenants that this process has opened: reading every other catalog would take longer
+   * than a request may.
+   */
   public Map<String, FullProgress> getProgress() throws IOException {
     return progress.get();
   }
 
   private Map<String, FullProgress> readProgress() throws IOException {
     List<QueuedFull> fulls = new ArrayList<>();
-    for (TenantId tenant : catalog.listTenants()) {
+    for (TenantId tenant : catalog.listOpenTenants()) {
       try {
         readFull(catalog.open(tenant)).ifPresent(fulls::add);
       } catch (IOException e) {
