@@ -1,7 +1,6 @@
 package dev.tallow.plugin.source;
 
 import dev.tallow.plugin.source.JournalRecord.Kind;
-import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -19,7 +18,7 @@ import org.apache.hadoop.hbase.procedure2.Procedure;
 import org.apache.hadoop.hbase.util.Bytes;
 
 /** The active master's journal of operations. Its state belongs to the writer's thread. */
-final class MasterJournal implements Closeable {
+final class MasterJournal {
   private static final String PROCESS_PREFIX = "master,";
 
   /** How long a snapshot restore may take from its RPC hook to its procedure's submission. */
@@ -155,11 +154,6 @@ final class MasterJournal implements Closeable {
           return new ServerSample(
               server, List.of(), lastNumber, heldTenants, List.of(), HeldFiles.listFaults());
         });
-  }
-
-  @Override
-  public void close() {
-    writer.close();
   }
 
   private boolean isRunning(DdlIntent intent) {

@@ -14,12 +14,15 @@ import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.ipc.RemoteException;
 
 /**
  * A directory of immutable records, addressed by relative names. A marker is an empty record; it
  * needs no data block, so it can be created on a filesystem that is out of space.
  */
 final class RecordDirectory {
+  private static final String ATTRIBUTE = "user.tallow.record";
+
   private final FileSystem fileSystem;
   private final Path root;
 
@@ -68,10 +71,7 @@ final class RecordDirectory {
     Path temporary = resolve("tmp/" + UUID.randomUUID());
     boolean renamed = false;
     try {
-      try (FSDataOutputStream output = fileSystem.create(temporary, false)) {
-        output.write(RecordCodec.encode(encoder));
-        output.hsync();
-      }
+      writeContent(temporary, RecordCodec.encode(encoder));
       fileSystem.mkdirs(target.getParent());
       renamed = !exists(name) && fileSystem.rename(temporary, target);
       if (!renamed && !exists(name)) {
@@ -85,9 +85,28 @@ final class RecordDirectory {
     }
   }
 
+  /**
+   * Prefers an extended attribute, which involves only the NameNode. One hung DataNode blocks a
+   * write of data for longer than a hook may wait, and a missed deadline costs a re-baseline.
+   */
+  private void writeContent(Path file, byte[] content) throws IOException {
+    try (FSDataOutputStream output = fileSystem.create(file, false)) {
+      try {
+        fileSystem.setXAttr(file, ATTRIBUTE, content);
+      } catch (RemoteException | UnsupportedOperationException disabledOrTooLarge) {
+        output.write(content);
+        output.hsync();
+      }
+    }
+  }
+
   <T> Optional<T> findRecord(String name, RecordCodec.Decoder<T> decoder) throws IOException {
     try (FSDataInputStream input = fileSystem.open(resolve(name))) {
-      return Optional.of(RecordCodec.decode(input.readAllBytes(), decoder));
+      byte[] content = input.readAllBytes();
+      return Optional.of(
+          RecordCodec.decode(
+              content.length > 0 ? content : fileSystem.getXAttr(resolve(name), ATTRIBUTE),
+              decoder));
     } catch (FileNotFoundException e) {
       return Optional.empty();
     } catch (IOException e) {

@@ -1,6 +1,5 @@
 package dev.tallow.plugin.source;
 
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.concurrent.Callable;
@@ -24,10 +23,14 @@ import org.slf4j.LoggerFactory;
  * <p>A hook waits for its write only until a deadline. After that HBase proceeds, the write is
  * retried until it succeeds, and a flag outside the spool says that the process is backlogged. No
  * sample succeeds meanwhile, and a process that dies with the flag set counts as a loss.
+ *
+ * <p>The writer runs until the process exits. HBase stops its coprocessors at the start of a
+ * shutdown, and goes on rolling WALs, opening regions and accepting writes afterwards.
  */
-final class RecordWriter implements Closeable {
+final class RecordWriter {
   private static final Logger LOG = LoggerFactory.getLogger(RecordWriter.class);
   private static final long DEADLINE_MILLIS = 10_000;
+  private static final long WAIT_STEP_MILLIS = 500;
   private static final long RETRY_MILLIS = 500;
   private static final long POLL_MILLIS = 2_000;
   private static final int MAX_PENDING_WRITES = 10_000;
@@ -81,7 +84,7 @@ final class RecordWriter implements Closeable {
       wait = !backlogged && !disabled;
     }
     try {
-      result.get(wait ? DEADLINE_MILLIS : 0, TimeUnit.MILLISECONDS);
+      waitForResult(result, wait ? DEADLINE_MILLIS : 0);
       return true;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -105,7 +108,7 @@ final class RecordWriter implements Closeable {
     FutureTask<T> task = new FutureTask<>(query);
     writeExecutor.execute(task);
     try {
-      return task.get(DEADLINE_MILLIS, TimeUnit.MILLISECONDS);
+      return waitForResult(task, DEADLINE_MILLIS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while sampling " + process);
@@ -116,10 +119,18 @@ final class RecordWriter implements Closeable {
     }
   }
 
-  @Override
-  public void close() {
-    pollExecutor.shutdownNow();
-    writeExecutor.shutdownNow();
+  /** Waits in steps, so that a pause of this process uses up one step and not the whole timeout. */
+  private static <T> T waitForResult(Future<T> result, long timeoutMillis)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    for (long remaining = timeoutMillis; ; remaining -= WAIT_STEP_MILLIS) {
+      try {
+        return result.get(Math.min(remaining, WAIT_STEP_MILLIS), TimeUnit.MILLISECONDS);
+      } catch (TimeoutException e) {
+        if (remaining <= WAIT_STEP_MILLIS) {
+          throw e;
+        }
+      }
+    }
   }
 
   private synchronized Future<?> enqueue(Write write) {

@@ -44,6 +44,14 @@ final class ServerRecorder {
   /** Keys of the losses that no sample has returned. Guarded by {@link #losses}. */
   private final Set<Set<String>> unreportedLosses = new HashSet<>();
 
+  private static final class ClosedWalException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    ClosedWalException(WAL wal) {
+      super("WAL " + wal + " has no open file");
+    }
+  }
+
   private ServerRecorder(RegionServerServices services) {
     this.services = services;
     this.server = services.getServerName().getServerName();
@@ -61,13 +69,6 @@ final class ServerRecorder {
     return INSTANCES.computeIfAbsent(services, ServerRecorder::new);
   }
 
-  static void closeInstance(RegionServerServices services) {
-    ServerRecorder recorder = INSTANCES.get(services);
-    if (recorder != null) {
-      recorder.writer.close();
-    }
-  }
-
   /** Whether Tallow protects the region. Secondary replicas accept no writes. */
   static boolean isProtected(RegionInfo region) {
     return !region.getTable().isSystemTable()
@@ -82,7 +83,16 @@ final class ServerRecorder {
   void recordOpening(HRegion region) throws IOException {
     RegionInfo info = region.getRegionInfo();
     String tenant = info.getTable().getNamespaceAsString();
-    WalOffset start = getSyncedOffset(trackWal(region.getWAL()));
+    WalOffset start;
+    try {
+      start = getSyncedOffset(trackWal(region.getWAL()));
+    } catch (ClosedWalException e) {
+      if (services.isStopped() || services.isAborted()) {
+        // The region can log nothing, so it can acknowledge nothing.
+        return;
+      }
+      throw e;
+    }
     Configuration configuration = services.getConfiguration();
     long openSequenceId =
         WALSplitUtil.getMaxRegionSequenceId(
@@ -234,6 +244,6 @@ final class ServerRecorder {
         return new WalOffset(WalFileName.parse(file.getName()), length.getAsLong());
       }
     }
-    throw new IOException("WAL " + wal + " has no open file");
+    throw new ClosedWalException(wal);
   }
 }

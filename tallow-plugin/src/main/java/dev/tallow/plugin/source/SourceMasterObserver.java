@@ -59,14 +59,6 @@ public final class SourceMasterObserver implements MasterCoprocessor, MasterObse
   }
 
   @Override
-  @SuppressWarnings("rawtypes")
-  public synchronized void stop(CoprocessorEnvironment environment) {
-    if (journal != null) {
-      journal.close();
-    }
-  }
-
-  @Override
   public Optional<MasterObserver> getMasterObserver() {
     return Optional.of(this);
   }

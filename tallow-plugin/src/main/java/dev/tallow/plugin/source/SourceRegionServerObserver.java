@@ -22,12 +22,6 @@ public final class SourceRegionServerObserver implements RegionServerCoprocessor
   }
 
   @Override
-  @SuppressWarnings("rawtypes")
-  public void stop(CoprocessorEnvironment environment) {
-    ServerRecorder.closeInstance(((HasRegionServerServices) environment).getRegionServerServices());
-  }
-
-  @Override
   public Iterable<Service> getServices() {
     return List.of(
         new SampleService(

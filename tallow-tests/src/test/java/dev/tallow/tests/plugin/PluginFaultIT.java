@@ -142,6 +142,20 @@ class PluginFaultIT {
   }
 
   @Test
+  void recordsNeedNoDataBlock() throws IOException {
+    Path spool = new Path(FIXTURE.getCluster().getSpoolUri());
+    getFileSystem().setQuota(spool, HdfsConstants.QUOTA_DONT_SET, 1);
+    try {
+      rig.putValue(rig.createTenant("blockless", 1), "value");
+    } finally {
+      getFileSystem().setQuota(spool, HdfsConstants.QUOTA_DONT_SET, HdfsConstants.QUOTA_RESET);
+    }
+    rig.probe.catchUp();
+    assertThat(rig.probe.listGaps("blockless")).isEmpty();
+    assertThat(rig.listValues("blockless")).containsExactly("value");
+  }
+
+  @Test
   void h7KillSwitchStopsSamplesAndLeavesAGap() throws IOException {
     TableName table = rig.createTenant("switched", 1);
     String server = rig.findServer(table).getServerName();
