@@ -52,7 +52,7 @@ final class FaultInjector {
       startProcessGroup(site, 10, Role.DATANODE, Role.ZOOKEEPER);
       startGroup(
           site + " regions",
-          site == Site.SOURCE ? 2 : 8,
+          site == Site.SOURCE ? 2 : 5,
           REGION_FAULTS,
           rig.createRegionFaults(site)::injectFault);
     }

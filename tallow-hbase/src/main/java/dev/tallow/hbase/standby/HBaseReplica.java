@@ -110,6 +110,10 @@ final class HBaseReplica implements StandbyReplica {
             "a region of standby table %s runs without the Tallow plugin; set %s in the remote hbase-site.xml"
                 .formatted(table, StandbyPluginSettings.getProperties()));
       }
+      // The master's cache of namespaces can lag a modification.
+      if (!fence.session().equals(Bytes.toString(result.getValue(attribute, attribute)))) {
+        throw new IOException("a region of standby table %s loaded another fence than epoch %d".formatted(table, fence.epoch()));
+      }
     }
   }
 

@@ -1,5 +1,12 @@
 package dev.tallow.hbase.standby;
 
+import org.apache.hadoop.hbase.shaded.protobuf.generated.HBaseProtos;
+import org.apache.hadoop.hbase.shaded.protobuf.ProtobufUtil;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Table;
+import org.jspecify.annotations.Nullable;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.standby.StandbyCluster;
 import dev.tallow.core.standby.StandbyReplica;
@@ -28,7 +35,7 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
   @Override
   public Optional<Holder> inspect(String namespace) throws IOException {
     try (Admin admin = site.getConnection().getAdmin()) {
-      Fence fence = Fence.find(admin.getNamespaceDescriptor(namespace));
+      Fence fence = readFence(namespace);
       if (fence == null) {
         return Optional.empty();
       }
@@ -39,6 +46,17 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
       return Optional.of(new Holder(fence.incarnation(), fence.epoch(), fence.promoted(), tables));
     } catch (NamespaceNotFoundException e) {
       return Optional.empty();
+    }
+  }
+
+  /**
+   * Reads table hbase:namespace. The master answers from a cache that returns to an older
+   * descriptor for a moment when another namespace is created, which would look like data loss.
+   */
+  private @Nullable Fence readFence(String namespace) throws IOException {
+    try (Table table = site.getConnection().getTable(TableName.NAMESPACE_TABLE_NAME)) {
+      byte[] descriptor = table.get(new Get(Bytes.toBytes(namespace))).getValue(TableDescriptorBuilder.NAMESPACE_FAMILY_INFO_BYTES, TableDescriptorBuilder.NAMESPACE_COL_DESC_BYTES);
+      return descriptor == null ? null : Fence.find(ProtobufUtil.toNamespaceDescriptor(HBaseProtos.NamespaceDescriptor.parseFrom(descriptor)));
     }
   }
 

@@ -67,15 +67,21 @@ public final class StandbyRegionObserver implements RegionCoprocessor, RegionObs
     gate.endWrite();
   }
 
-  /** Answers a reload with one cell whose qualifier is the attribute, as proof of coverage. */
+  /**
+   * Answers a reload with one cell whose qualifier is the attribute and whose value is the fence's
+   * session.
+   */
   @Override
   public void preGetOp(
       ObserverContext<RegionCoprocessorEnvironment> context, Get get, List<Cell> result)
       throws IOException {
     if (get.getAttribute(Fence.RELOAD_ATTRIBUTE) != null) {
       gate.reloadAndDrain(context.getEnvironment());
+      Fence fence = gate.getFence(context.getEnvironment());
       byte[] name = Bytes.toBytes(Fence.RELOAD_ATTRIBUTE);
-      result.add(new KeyValue(get.getRow(), name, name, name));
+      result.add(
+          new KeyValue(
+              get.getRow(), name, name, Bytes.toBytes(fence == null ? "" : fence.session())));
       context.bypass();
     }
   }
