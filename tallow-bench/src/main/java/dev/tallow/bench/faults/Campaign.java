@@ -107,12 +107,12 @@ final class Campaign {
     return rig.tenants().get(generator.nextInt(rig.tenants().size()));
   }
 
-  /** A full spool justifies capture losses, so two rounds in three run without one. */
+  /** A full or unreachable spool justifies capture losses, so two rounds in three run without one. */
   private void runRound(int round) throws IOException, InterruptedException {
     log.print("round " + round);
     Set<FaultKind> kinds = EnumSet.copyOf(options.getKinds());
     if (round % 3 != 0) {
-      kinds.remove(FaultKind.SPOOL_FULL);
+      kinds.removeAll(Set.of(FaultKind.SPOOL_FULL, FaultKind.NAMENODE_KILL));
     }
     boolean hasRollback = round % 3 == 2 && kinds.contains(FaultKind.REPOSITORY_ROLLBACK);
     long roundMillis = options.getRoundDuration().toMillis();

@@ -1,5 +1,6 @@
 package dev.tallow.bench.faults;
 
+import dev.tallow.devcluster.Site;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallow.devcluster.client.TallowCli;
 import java.io.IOException;
@@ -98,6 +99,7 @@ final class EventAudit {
         fault.overlaps(event.gapFrom() - SLACK_MILLIS, event.gapTo() + SLACK_MILLIS);
     return switch (fault.kind()) {
       case SPOOL_FULL, TALLOW_DOWN -> isConcurrent && event.type().equals("capture_loss");
+      case NAMENODE_KILL -> isConcurrent && event.type().equals("capture_loss") && fault.target().startsWith(Site.SOURCE.toString());
       case OUTAGE_OVER_CAP ->
           event.type().equals("cap_breach") && event.tenant().equals(fault.target());
       case SPOOL_BIT_FLIP, REPOSITORY_BIT_FLIP ->

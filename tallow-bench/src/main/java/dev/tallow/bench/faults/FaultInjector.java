@@ -44,17 +44,16 @@ final class FaultInjector {
     this.loops = loops;
   }
 
-  void start() throws IOException {
+  void start() {
     startProcessGroup(Site.SOURCE, 4, Role.AGENT);
     startProcessGroup(Site.REMOTE, 4, Role.SERVER);
     for (Site site : Site.values()) {
-      startProcessGroup(site, 12, Role.REGIONSERVER, Role.MASTER);
+      // Restores advance only while the remote HBase is available.
+      startProcessGroup(site, site == Site.SOURCE ? 12 : 30, Role.REGIONSERVER, Role.MASTER);
       startProcessGroup(site, 10, Role.DATANODE, Role.ZOOKEEPER);
-      startGroup(
-          site + " regions",
-          site == Site.SOURCE ? 2 : 5,
-          REGION_FAULTS,
-          rig.createRegionFaults(site)::injectFault);
+      startGroup(site + " regions", site == Site.SOURCE ? 1 : 4, REGION_FAULTS, rig.createRegionFaults(site)::injectFault);
+      List<Node> nameNodes = rig.listNodes(site, Role.NAMENODE);
+      startGroup(site + " NameNode", 150, List.of(FaultKind.NAMENODE_KILL), (kind, random) -> rig.processes().injectFault(kind, nameNodes, random, loops));
     }
     startGroup(
         "link",

@@ -8,6 +8,8 @@ enum FaultKind {
   PAUSE,
   /** SIGTERM, then a start as soon as the process has exited. */
   RESTART,
+  /** A NameNode without a standby is killed and started. */
+  NAMENODE_KILL,
   REGION_MOVE,
   REGION_SPLIT,
   REGION_MERGE,

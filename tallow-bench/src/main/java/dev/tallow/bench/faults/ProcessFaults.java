@@ -58,7 +58,7 @@ final class ProcessFaults {
           terminate(name, process);
         }
         cluster.killNode(name);
-        loops.sleep(kind == FaultKind.KILL ? holdMillis : 0);
+        loops.sleep(kind == FaultKind.RESTART ? 0 : holdMillis);
         cluster.startNode(name);
       }
       fault.markHealed();

@@ -15,10 +15,10 @@ import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.util.Bytes;
 
-/** Changes regions through the stock HBase client. Only requests that HBase accepts are counted. */
+/** Changes regions through the stock HBase client. Only requests that HBase confirms are counted. */
 record RegionFaults(Site site, Connection connection, List<TableName> tables, CampaignLog log) {
   private static final int MAX_REGION_COUNT = 10;
-  private static final int TIMEOUT_SECONDS = 10;
+  private static final int TIMEOUT_SECONDS = 5;
 
   void injectFault(FaultKind kind, SplittableRandom random)
       throws IOException, InterruptedException {
@@ -28,7 +28,8 @@ record RegionFaults(Site site, Connection connection, List<TableName> tables, Ca
       if (!regions.isEmpty() && changeRegion(kind, admin, regions, random)) {
         log.addFault(kind, site.toString(), site + " " + table).markHealed();
       }
-    } catch (ExecutionException | TimeoutException e) {
+    } catch (ExecutionException | TimeoutException | IllegalArgumentException e) {
+      // HBase throws the last for a region that was split or merged since the listing.
       throw new IOException(kind + " of " + table + " did not complete: " + e.getMessage(), e);
     }
   }

@@ -1,5 +1,10 @@
 package dev.tallow.bench.faults;
 
+import org.apache.hadoop.hbase.client.ConnectionFactory;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.conf.Configuration;
+import java.util.Objects;
+import java.util.Map;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Node;
 import dev.tallow.devcluster.Role;
@@ -31,6 +36,7 @@ record Rig(
     List<String> tenants,
     HistoryWorkload history,
     TrafficWorkload traffic,
+    Map<Site, Connection> adminConnections,
     SiteStorage spool,
     SiteStorage repository,
     ProcessFaults processes,
@@ -38,6 +44,7 @@ record Rig(
     implements Closeable {
   private static final int REQUESTS_PER_SECOND = 120;
   private static final int WAL_BYTES_PER_SECOND = 40_000;
+  private static final int ADMIN_TIMEOUT_MILLIS = 4_000;
   private static final int PRELOAD_BYTES = 8_000_000;
 
   /** Creates the tenants and starts their writers. */
@@ -60,10 +67,21 @@ record Rig(
         plan.tenants(),
         history,
         traffic,
+        Map.of(Site.SOURCE, connectAdmin(cluster, Site.SOURCE), Site.REMOTE, connectAdmin(cluster, Site.REMOTE)),
         new SiteStorage(cluster.getSpoolUri(), cluster.loadConfiguration(Site.SOURCE)),
         new SiteStorage(cluster.getRepositoryUri(), cluster.loadConfiguration(Site.REMOTE)),
         new ProcessFaults(cluster, log),
         log);
+  }
+
+  /** Connects with short timeouts, so that a region change on a faulty server is soon given up. */
+  private static Connection connectAdmin(DevCluster cluster, Site site) throws IOException {
+    Configuration configuration = cluster.loadConfiguration(site);
+    configuration.setInt(HConstants.HBASE_CLIENT_RETRIES_NUMBER, 1);
+    configuration.setInt(HConstants.HBASE_RPC_TIMEOUT_KEY, ADMIN_TIMEOUT_MILLIS);
+    configuration.setInt(HConstants.HBASE_CLIENT_OPERATION_TIMEOUT, ADMIN_TIMEOUT_MILLIS);
+    configuration.setInt(HConstants.HBASE_CLIENT_META_OPERATION_TIMEOUT, ADMIN_TIMEOUT_MILLIS);
+    return ConnectionFactory.createConnection(configuration);
   }
 
   DevCluster getCluster() {
@@ -76,7 +94,7 @@ record Rig(
         .toList();
   }
 
-  RegionFaults createRegionFaults(Site site) throws IOException {
+  RegionFaults createRegionFaults(Site site) {
     List<TableName> tables =
         tenants.stream()
             .flatMap(
@@ -84,7 +102,7 @@ record Rig(
                     Stream.of(
                         TableName.valueOf(tenant, "history"), TableName.valueOf(tenant, "data")))
             .toList();
-    return new RegionFaults(site, sites.getConnection(site), tables, log);
+    return new RegionFaults(site, Objects.requireNonNull(adminConnections.get(site)), tables, log);
   }
 
   /** Compares a namespace of the remote site with what the clients of {@code tenant} recorded. */
@@ -99,6 +117,9 @@ record Rig(
         repository;
         history) {
       traffic.close();
+      for (Connection connection : adminConnections.values()) {
+        connection.close();
+      }
     }
   }
 }
