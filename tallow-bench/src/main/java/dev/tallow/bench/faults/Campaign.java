@@ -107,7 +107,9 @@ final class Campaign {
     return rig.tenants().get(generator.nextInt(rig.tenants().size()));
   }
 
-  /** A full or unreachable spool justifies capture losses, so two rounds in three run without one. */
+  /**
+   * A full or unreachable spool justifies capture losses, so two rounds in three run without one.
+   */
   private void runRound(int round) throws IOException, InterruptedException {
     log.print("round " + round);
     Set<FaultKind> kinds = EnumSet.copyOf(options.getKinds());

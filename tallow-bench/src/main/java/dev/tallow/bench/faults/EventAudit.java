@@ -1,7 +1,7 @@
 package dev.tallow.bench.faults;
 
-import dev.tallow.devcluster.Site;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
 import java.io.IOException;
 import java.util.List;
@@ -99,7 +99,10 @@ final class EventAudit {
         fault.overlaps(event.gapFrom() - SLACK_MILLIS, event.gapTo() + SLACK_MILLIS);
     return switch (fault.kind()) {
       case SPOOL_FULL, TALLOW_DOWN -> isConcurrent && event.type().equals("capture_loss");
-      case NAMENODE_KILL -> isConcurrent && event.type().equals("capture_loss") && fault.target().startsWith(Site.SOURCE.toString());
+      case NAMENODE_KILL ->
+          isConcurrent
+              && event.type().equals("capture_loss")
+              && fault.target().startsWith(Site.SOURCE.toString());
       case OUTAGE_OVER_CAP ->
           event.type().equals("cap_breach") && event.tenant().equals(fault.target());
       case SPOOL_BIT_FLIP, REPOSITORY_BIT_FLIP ->

@@ -51,9 +51,17 @@ final class FaultInjector {
       // Restores advance only while the remote HBase is available.
       startProcessGroup(site, site == Site.SOURCE ? 12 : 30, Role.REGIONSERVER, Role.MASTER);
       startProcessGroup(site, 10, Role.DATANODE, Role.ZOOKEEPER);
-      startGroup(site + " regions", site == Site.SOURCE ? 1 : 4, REGION_FAULTS, rig.createRegionFaults(site)::injectFault);
+      startGroup(
+          site + " regions",
+          site == Site.SOURCE ? 1 : 4,
+          REGION_FAULTS,
+          rig.createRegionFaults(site)::injectFault);
       List<Node> nameNodes = rig.listNodes(site, Role.NAMENODE);
-      startGroup(site + " NameNode", 150, List.of(FaultKind.NAMENODE_KILL), (kind, random) -> rig.processes().injectFault(kind, nameNodes, random, loops));
+      startGroup(
+          site + " NameNode",
+          150,
+          List.of(FaultKind.NAMENODE_KILL),
+          (kind, random) -> rig.processes().injectFault(kind, nameNodes, random, loops));
     }
     startGroup(
         "link",

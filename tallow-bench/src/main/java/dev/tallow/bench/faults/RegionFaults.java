@@ -15,7 +15,9 @@ import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.util.Bytes;
 
-/** Changes regions through the stock HBase client. Only requests that HBase confirms are counted. */
+/**
+ * Changes regions through the stock HBase client. Only requests that HBase confirms are counted.
+ */
 record RegionFaults(Site site, Connection connection, List<TableName> tables, CampaignLog log) {
   private static final int MAX_REGION_COUNT = 10;
   private static final int TIMEOUT_SECONDS = 5;

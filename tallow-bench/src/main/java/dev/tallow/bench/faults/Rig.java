@@ -1,10 +1,5 @@
 package dev.tallow.bench.faults;
 
-import org.apache.hadoop.hbase.client.ConnectionFactory;
-import org.apache.hadoop.hbase.HConstants;
-import org.apache.hadoop.conf.Configuration;
-import java.util.Objects;
-import java.util.Map;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Node;
 import dev.tallow.devcluster.Role;
@@ -21,9 +16,14 @@ import dev.tallow.workload.traffic.TrafficWorkload;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.ConnectionFactory;
 
 /**
  * A running cluster with its workloads.
@@ -67,7 +67,11 @@ record Rig(
         plan.tenants(),
         history,
         traffic,
-        Map.of(Site.SOURCE, connectAdmin(cluster, Site.SOURCE), Site.REMOTE, connectAdmin(cluster, Site.REMOTE)),
+        Map.of(
+            Site.SOURCE,
+            connectAdmin(cluster, Site.SOURCE),
+            Site.REMOTE,
+            connectAdmin(cluster, Site.REMOTE)),
         new SiteStorage(cluster.getSpoolUri(), cluster.loadConfiguration(Site.SOURCE)),
         new SiteStorage(cluster.getRepositoryUri(), cluster.loadConfiguration(Site.REMOTE)),
         new ProcessFaults(cluster, log),

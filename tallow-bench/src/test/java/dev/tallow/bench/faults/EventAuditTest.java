@@ -1,10 +1,11 @@
 package dev.tallow.bench.faults;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tallow.devcluster.client.TallowCli;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class EventAuditTest {
   private final CampaignLog log = new CampaignLog();
@@ -16,7 +17,8 @@ class EventAuditTest {
 
   @Test
   void processFaultJustifiesNoLoss() {
-    long time = log.addFault(FaultKind.KILL, "source regionserver", "source-regionserver-1").startTime();
+    long time =
+        log.addFault(FaultKind.KILL, "source regionserver", "source-regionserver-1").startTime();
     addLoss("capture_loss", "acme", time, time + 1);
     addLoss("standby_data_loss", "acme", time, time + 1);
     assertThat(log.listFindings()).hasSize(2);
@@ -43,8 +45,12 @@ class EventAuditTest {
   @Test
   void reportedGapEndsAtTheCutOfTheNextFull() {
     addLoss("capture_loss", "acme", 100, 200);
-    List<TallowCli.BackupStatus> backups = List.of(new TallowCli.BackupStatus("id", "full", "complete", 400, 300, 500));
-    assertThat(Stream.of(99L, 150L, 399L, 400L).map(time -> audit.isGapReported("acme", time, backups))).containsExactly(false, true, true, false);
+    List<TallowCli.BackupStatus> backups =
+        List.of(new TallowCli.BackupStatus("id", "full", "complete", 400, 300, 500));
+    assertThat(
+            Stream.of(99L, 150L, 399L, 400L)
+                .map(time -> audit.isGapReported("acme", time, backups)))
+        .containsExactly(false, true, true, false);
     assertThat(audit.isGapReported("other", 150, backups)).isFalse();
   }
 }

@@ -112,7 +112,9 @@ final class HBaseReplica implements StandbyReplica {
       }
       // The master's cache of namespaces can lag a modification.
       if (!fence.session().equals(Bytes.toString(result.getValue(attribute, attribute)))) {
-        throw new IOException("a region of standby table %s loaded another fence than epoch %d".formatted(table, fence.epoch()));
+        throw new IOException(
+            "a region of standby table %s loaded another fence than epoch %d"
+                .formatted(table, fence.epoch()));
       }
     }
   }

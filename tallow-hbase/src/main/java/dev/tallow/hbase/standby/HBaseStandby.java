@@ -1,12 +1,5 @@
 package dev.tallow.hbase.standby;
 
-import org.apache.hadoop.hbase.shaded.protobuf.generated.HBaseProtos;
-import org.apache.hadoop.hbase.shaded.protobuf.ProtobufUtil;
-import org.apache.hadoop.hbase.util.Bytes;
-import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
-import org.apache.hadoop.hbase.client.Get;
-import org.apache.hadoop.hbase.client.Table;
-import org.jspecify.annotations.Nullable;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.standby.StandbyCluster;
 import dev.tallow.core.standby.StandbyReplica;
@@ -21,6 +14,13 @@ import java.util.stream.Stream;
 import org.apache.hadoop.hbase.NamespaceNotFoundException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.shaded.protobuf.ProtobufUtil;
+import org.apache.hadoop.hbase.shaded.protobuf.generated.HBaseProtos;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.jspecify.annotations.Nullable;
 
 /** The remote HBase cluster as a standby. */
 public final class HBaseStandby implements StandbyCluster, Closeable {
@@ -55,8 +55,17 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
    */
   private @Nullable Fence readFence(String namespace) throws IOException {
     try (Table table = site.getConnection().getTable(TableName.NAMESPACE_TABLE_NAME)) {
-      byte[] descriptor = table.get(new Get(Bytes.toBytes(namespace))).getValue(TableDescriptorBuilder.NAMESPACE_FAMILY_INFO_BYTES, TableDescriptorBuilder.NAMESPACE_COL_DESC_BYTES);
-      return descriptor == null ? null : Fence.find(ProtobufUtil.toNamespaceDescriptor(HBaseProtos.NamespaceDescriptor.parseFrom(descriptor)));
+      byte[] descriptor =
+          table
+              .get(new Get(Bytes.toBytes(namespace)))
+              .getValue(
+                  TableDescriptorBuilder.NAMESPACE_FAMILY_INFO_BYTES,
+                  TableDescriptorBuilder.NAMESPACE_COL_DESC_BYTES);
+      return descriptor == null
+          ? null
+          : Fence.find(
+              ProtobufUtil.toNamespaceDescriptor(
+                  HBaseProtos.NamespaceDescriptor.parseFrom(descriptor)));
     }
   }
 

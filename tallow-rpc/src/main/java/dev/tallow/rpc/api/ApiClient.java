@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -86,8 +87,16 @@ public final class ApiClient {
             .toArray());
   }
 
+  /** Reads, and repeats the read once if its process dies, since another one can answer it. */
   public <T> T get(String path, Class<T> type) throws IOException, InterruptedException {
-    return call(path, null, DEFAULT_TIMEOUT, type);
+    try {
+      return call(path, null, DEFAULT_TIMEOUT, type);
+    } catch (IOException e) {
+      if (!(e.getCause() instanceof SocketException)) {
+        throw e;
+      }
+      return call(path, null, DEFAULT_TIMEOUT, type);
+    }
   }
 
   /** Sends a change once. After an {@link IOException} its outcome is unknown. */

@@ -100,6 +100,19 @@ class ApiServerTest {
   }
 
   @Test
+  void readContinuesOnAnotherProcessWhenItsOwnHasStopped() throws Exception {
+    ApiClient client;
+    try (ApiServer first =
+        newServer(
+            List.of(
+                Route.ofGet("/v1/echo/{name}", request -> new Change("first", Instant.EPOCH))))) {
+      client = newClient("http://127.0.0.1:" + first.getPort() + "," + url);
+      client.get("/v1/echo/second", Change.class);
+    }
+    assertThat(client.get("/v1/echo/second", Change.class).tenantName()).isEqualTo("second");
+  }
+
+  @Test
   void refusalKeepsItsMessage() {
     assertThatThrownBy(() -> newClient(url).get("/v1/refuse", Change.class))
         .hasMessage("not now")
