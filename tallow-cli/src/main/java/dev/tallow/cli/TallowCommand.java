@@ -78,6 +78,7 @@ public final class TallowCommand {
     commands.put("tenant", TenantCommand.class);
     commands.put("plan", PlanCommand.class);
     commands.put("standby", StandbyCommand.class);
+    commands.put("report", ReportCommand.class);
     commands.put("token", TokenCommand.class);
     commands.put("audit", AuditCommand.class);
     commands.put("init", InitCommand.class);

@@ -7,8 +7,11 @@ import dev.tallow.core.access.Tokens;
 import dev.tallow.core.config.ApiSettings;
 import dev.tallow.core.config.SelectionSettings;
 import dev.tallow.core.config.Settings;
+import dev.tallow.core.link.LinkStatus;
 import dev.tallow.core.model.Gap;
 import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.monitor.AlertSource;
+import dev.tallow.core.monitor.Metrics;
 import dev.tallow.core.spool.SpoolState;
 import dev.tallow.core.spool.TenantSpool;
 import dev.tallow.core.status.SourceProbe;
@@ -16,10 +19,12 @@ import dev.tallow.core.status.SourceReporter;
 import dev.tallow.rpc.api.AccessControl;
 import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.ApiServer;
+import dev.tallow.rpc.api.Content;
 import dev.tallow.rpc.api.HttpSiteReader;
 import dev.tallow.rpc.api.Route;
 import dev.tallow.rpc.api.StatusReader;
 import dev.tallow.rpc.api.TenantChange;
+import dev.tallow.rpc.api.Webhook;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,6 +71,14 @@ public final class AgentApi {
                             settings.get(),
                             Tokens.readFile(settings.get(), ApiSettings.SOURCE_TOKEN_FILE)),
                         settings.get())));
+    routes.add(Route.ofGet("/metrics", request -> api.readMetrics(reporter)));
+    Webhook.start(
+        new AlertSource.Source(reporter, settings),
+        context.storage(),
+        settings,
+        context.clock(),
+        context.ownership(),
+        context.tasks());
     routes.add(Route.ofGet("/v1/source/namespaces", request -> api.listNamespaces()));
     for (TenantChange.Action action : TenantChange.Action.values()) {
       routes.add(
@@ -81,6 +94,14 @@ public final class AgentApi {
         routes,
         AccessControl.ofAgent(settings, context.storage(), context.clock()),
         context.tasks());
+  }
+
+  private Content readMetrics(SourceReporter reporter) throws IOException, InterruptedException {
+    return new Content(
+        Metrics.CONTENT_TYPE,
+        Metrics.formatSource(
+            reporter.readReport(null),
+            LinkStatus.readReports(context.storage(), context.clock().millis())));
   }
 
   private List<String> listNamespaces() throws IOException {

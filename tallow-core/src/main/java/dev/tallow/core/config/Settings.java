@@ -31,6 +31,7 @@ public final class Settings {
           RepositorySettings.class,
           RestoreSettings.class,
           StandbySettings.class,
+          MonitoringSettings.class,
           ApiSettings.class);
 
   private final Map<String, Object> values = new HashMap<>();

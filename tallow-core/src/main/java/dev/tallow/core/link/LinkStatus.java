@@ -5,9 +5,11 @@ import dev.tallow.core.store.ObjectStore;
 import dev.tallow.core.store.Storage;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,16 +40,36 @@ public record LinkStatus(
 
   /** Reads the status from the spool or from the repository. */
   public static LinkStatus read(Storage storage, long now) throws IOException {
-    List<AgentLinkReport> reports = new ArrayList<>();
-    for (ObjectStore.Entry entry : storage.objects().list(AgentLinkReport.DIRECTORY)) {
-      String name = AgentLinkReport.DIRECTORY + "/" + entry.name();
+    return combine(List.copyOf(readReports(storage, now).values()));
+  }
+
+  /** Reads the reports that have not expired, by agent name. */
+  public static Map<String, AgentLinkReport> readReports(Storage storage, long now)
+      throws IOException {
+    Map<String, AgentLinkReport> reports = new TreeMap<>();
+    readAdvisory(storage, AgentLinkReport.DIRECTORY, AgentLinkReport.class)
+        .forEach(
+            (name, report) -> {
+              if (report.expiresAt() >= now) {
+                reports.put(
+                    new String(HexFormat.of().parseHex(name), StandardCharsets.UTF_8), report);
+              }
+            });
+    return reports;
+  }
+
+  static <T> Map<String, T> readAdvisory(Storage storage, String directory, Class<T> type)
+      throws IOException {
+    Map<String, T> documents = new TreeMap<>();
+    for (ObjectStore.Entry entry : storage.objects().list(directory)) {
+      String name = directory + "/" + entry.name();
       try {
-        reports.add(storage.readDocument(name, AgentLinkReport.class));
+        documents.put(entry.name(), storage.readDocument(name, type));
       } catch (FileNotFoundException | CorruptObjectException e) {
-        LOG.debug("skipping link report {}, which its agent replaces", name, e);
+        LOG.debug("skipping {}, which its process replaces", name, e);
       }
     }
-    return combine(reports.stream().filter(report -> report.expiresAt() >= now).toList());
+    return documents;
   }
 
   static LinkStatus combine(List<AgentLinkReport> reports) {

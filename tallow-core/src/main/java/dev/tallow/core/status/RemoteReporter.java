@@ -8,7 +8,7 @@ import dev.tallow.core.catalog.StandbyState;
 import dev.tallow.core.catalog.Window;
 import dev.tallow.core.config.PolicySettings;
 import dev.tallow.core.config.Settings;
-import dev.tallow.core.link.LinkStatus;
+import dev.tallow.core.link.LinkPresence;
 import dev.tallow.core.model.Event;
 import dev.tallow.core.model.Gap;
 import dev.tallow.core.model.Segment;
@@ -54,7 +54,7 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
   public RemoteReport readReport(@Nullable String tenant) throws IOException, InterruptedException {
     TenantReports.Result<RemoteTenant> all = reports.collect(tenant);
     return new RemoteReport(
-        LinkStatus.read(storage, clock.millis()),
+        LinkPresence.readStatus(storage, clock.millis()),
         all.reports().stream().mapToLong(report -> report.logEnd().advancedAt()).max().orElse(0),
         all.problems(),
         all.reports().stream()

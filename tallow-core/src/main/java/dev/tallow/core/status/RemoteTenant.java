@@ -1,5 +1,6 @@
 package dev.tallow.core.status;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tallow.core.catalog.StandbyState;
 import dev.tallow.core.catalog.Window;
 import dev.tallow.core.model.TenantId;
@@ -46,6 +47,12 @@ public record RemoteTenant(
 
   /** The input of capacity planning; {@code fullBytes} is the size of the newest full. */
   public record Usage(double rawBytesPerSecond, double storedBytesPerSecond, long fullBytes) {}
+
+  /** Returns the newest restorable cut, or the time of registration if there is none. */
+  @JsonIgnore
+  public long getRecoveryPoint() {
+    return window != null ? window.to() : getId().incarnation();
+  }
 
   public TenantId getId() {
     return TenantId.parse(key);

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the source site knows beyond the tenants' queues. */
 public interface SourceProbe {
+  /** Marks a coverage fault of a process that may only be paused or restarting. */
+  String NO_ANSWER = ": the plugin does not answer: ";
+
   /**
    * The state of the plugin, of capture and of the link.
    *

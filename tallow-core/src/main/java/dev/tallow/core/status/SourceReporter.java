@@ -63,6 +63,7 @@ public final class SourceReporter implements SiteReader<SourceReport> {
         Math.max(0, budget.getQuotaBytes() - segmentBytes),
         health.link(),
         Stream.concat(health.problems().stream(), all.problems().stream()).toList(),
+        health.problems(),
         all.reports().stream().filter(report -> reports.matches(report.key(), namespace)).toList());
   }
 

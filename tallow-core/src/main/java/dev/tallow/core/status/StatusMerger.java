@@ -69,6 +69,7 @@ public final class StatusMerger {
               remote != null,
               remote != null && now - remote.lastReceivedAt() <= maxLagMillis,
               link,
+              source == null ? List.of() : source.coverageFaults(),
               now,
               maxLagMillis,
               settings.get(PolicySettings.TARGET, name));
@@ -92,9 +93,7 @@ public final class StatusMerger {
         Instant.ofEpochMilli(now),
         source == null ? null : source.retainedBytes(),
         source == null ? settings.find(SpoolSettings.CAP).orElse(null) : (Long) source.capBytes(),
-        source != null && isBacklogged && source.growthBytesPerSecond() >= 1
-            ? Math.round(source.headroomBytes() / source.growthBytesPerSecond())
-            : null,
+        source != null && isBacklogged ? source.estimateSecondsUntilCap() : null,
         source == null ? null : source.snapshotBytes(),
         new Status.Link(link.up(), link.sendRate()),
         source != null,

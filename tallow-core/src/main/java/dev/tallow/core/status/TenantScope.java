@@ -27,6 +27,7 @@ public record TenantScope(TenantId tenant) {
             0,
             restrictLink(report.link()),
             List.of(),
+            report.coverageFaults(),
             own);
       }
 

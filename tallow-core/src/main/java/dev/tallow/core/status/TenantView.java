@@ -31,6 +31,7 @@ record TenantView(
     boolean remoteReachable,
     boolean remoteReceiving,
     LinkStatus link,
+    List<String> coverageFaults,
     long now,
     long maxLagMillis,
     Duration target) {
@@ -125,7 +126,31 @@ record TenantView(
           "no chain reaches the end of the log",
           "tallow events --tenant " + name);
     }
-    return diagnoseProgress();
+    return applyCoverageFaults(diagnoseProgress());
+  }
+
+  /**
+   * Regions move, so a fault that a plugin reports endangers every tenant. A process that does not
+   * answer already holds back the tenants that it hosts, so it explains only their stall.
+   */
+  private Diagnosis applyCoverageFaults(Diagnosis progress) {
+    if (!link.up()) {
+      return progress;
+    }
+    return coverageFaults.stream()
+        .filter(
+            fault ->
+                !fault.contains(SourceProbe.NO_ANSWER)
+                    || (source != null
+                        && source.blockingServer() != null
+                        && progress.state() == State.STALLED
+                        && fault.startsWith(source.blockingServer())))
+        .findFirst()
+        .map(
+            fault ->
+                new Diagnosis(
+                    State.STALLED, "capture is not covered: " + fault, "see docs/plugin.md"))
+        .orElse(progress);
   }
 
   private Diagnosis diagnoseProgress() {

@@ -157,6 +157,31 @@ class StatusMergerTest {
     assertThat(plan.repositoryBytes()).isEqualTo(6 * USAGE.fullBytes() + 40_000_000L * 37 * 86_400);
   }
 
+  @Test
+  void reportedPluginFaultStallsACurrentTenantButAnUnrelatedSilentServerDoesNot() {
+    Status.Tenant faulty = mergeWithFault("the master: the WAL cleaner is not loaded");
+
+    assertThat(faulty.state()).isEqualTo(State.STALLED);
+    assertThat(faulty.cause()).contains("the WAL cleaner is not loaded");
+    assertThat(mergeWithFault("rs1" + SourceProbe.NO_ANSWER + "timeout").state())
+        .isEqualTo(State.HEALTHY);
+  }
+
+  private static Status.Tenant mergeWithFault(String fault) {
+    SourceReport source =
+        new SourceReport(
+            100,
+            0L,
+            1000,
+            10,
+            500,
+            newLink(true),
+            List.of(fault),
+            List.of(fault),
+            List.of(newQueue("acme", null)));
+    return merge(source, newCatalog("acme", RECENT, RECENT, null)).tenants().get(0);
+  }
+
   private static Status merge(SourceReport source, RemoteTenant... catalogs) {
     RemoteReport remote =
         new RemoteReport(newLink(source != null), RECENT, List.of(), List.of(catalogs));
@@ -164,7 +189,8 @@ class StatusMergerTest {
   }
 
   private static SourceReport newSource(boolean linkUp, SourceTenant... queues) {
-    return new SourceReport(100, 0L, 1000, 10, 500, newLink(linkUp), List.of(), List.of(queues));
+    return new SourceReport(
+        100, 0L, 1000, 10, 500, newLink(linkUp), List.of(), List.of(), List.of(queues));
   }
 
   private static LinkStatus newLink(boolean up) {

@@ -1,5 +1,6 @@
 package dev.tallow.hbase.wal;
 
+import dev.tallow.core.status.SourceProbe;
 import dev.tallow.plugin.PluginSettings;
 import dev.tallow.plugin.source.LossRecord;
 import dev.tallow.plugin.source.ServerSample;
@@ -66,7 +67,7 @@ public final class PluginMonitor {
       return sampler.call().faults().stream().map(fault -> server + ": " + fault).toList();
     } catch (Exception e) {
       String cause = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
-      return List.of(server + ": the plugin does not answer: " + cause);
+      return List.of(server + SourceProbe.NO_ANSWER + cause);
     }
   }
 }

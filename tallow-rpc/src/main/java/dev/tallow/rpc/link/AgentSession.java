@@ -151,6 +151,10 @@ final class AgentSession extends ServerCall.Listener<byte[]> {
     }
   }
 
+  synchronized boolean hasReceivedWithin(Duration timeout) {
+    return !closed && clock.millis() - receiveTime <= timeout.toMillis();
+  }
+
   private synchronized void close(Status status) {
     if (!closed) {
       closed = true;

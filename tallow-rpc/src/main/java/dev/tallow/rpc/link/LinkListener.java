@@ -113,6 +113,12 @@ public final class LinkListener implements Closeable {
     sessions.forEach(session -> session.maintainStream(timeout));
   }
 
+  /** Whether any agent has sent a message within {@code link.timeout}. */
+  public boolean hasActiveAgent() {
+    Duration timeout = settings.get().get(LinkSettings.TIMEOUT);
+    return sessions.stream().anyMatch(session -> session.hasReceivedWithin(timeout));
+  }
+
   LinkArbiter getArbiter() {
     return arbiter;
   }

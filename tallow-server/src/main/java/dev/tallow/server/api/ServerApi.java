@@ -54,6 +54,7 @@ public final class ServerApi {
                 context.clock())
             .listRoutes());
     routes.addAll(new StandbyRoutes(repository).listRoutes());
+    routes.addAll(MonitoringRoutes.start(context, reporter).listRoutes());
     return new ApiServer(
         settings.get(),
         routes,

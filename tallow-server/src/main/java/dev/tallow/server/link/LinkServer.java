@@ -1,5 +1,6 @@
 package dev.tallow.server.link;
 
+import dev.tallow.core.link.LinkPresence;
 import dev.tallow.core.link.LogReceiver;
 import dev.tallow.rpc.LinkHandlers;
 import dev.tallow.rpc.link.LinkListener;
@@ -7,9 +8,11 @@ import dev.tallow.rpc.link.ServerLink;
 import dev.tallow.server.ServerContext;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 
 /** Accepts agents and stores their log. Other services register their own link methods. */
 public final class LinkServer implements Closeable {
+  private static final Duration PRESENCE_INTERVAL = Duration.ofSeconds(1);
   private static final int STORAGE_THREAD_COUNT = 64;
 
   private final LinkListener listener;
@@ -28,6 +31,17 @@ public final class LinkServer implements Closeable {
   public static LinkServer start(ServerContext context) throws IOException {
     LinkServer server = new LinkServer(context);
     server.listener.start();
+    context
+        .tasks()
+        .repeat(
+            "link-presence",
+            () -> PRESENCE_INTERVAL,
+            () ->
+                LinkPresence.publish(
+                    context.storage(),
+                    context.ownership().getSelf(),
+                    server.listener.hasActiveAgent(),
+                    context.clock().millis()));
     return server;
   }
 

@@ -1,0 +1,113 @@
+package dev.tallow.server.api;
+
+import com.google.common.io.Resources;
+import dev.tallow.core.config.MonitoringSettings;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.monitor.AlertSource;
+import dev.tallow.core.monitor.ComplianceReport;
+import dev.tallow.core.monitor.HistoryRecorder;
+import dev.tallow.core.monitor.HistoryStore;
+import dev.tallow.core.monitor.LinkUsage;
+import dev.tallow.core.monitor.Metrics;
+import dev.tallow.core.status.RemoteReport;
+import dev.tallow.core.status.SiteReader;
+import dev.tallow.core.work.TaskRunner;
+import dev.tallow.rpc.api.ApiException;
+import dev.tallow.rpc.api.ApiRequest;
+import dev.tallow.rpc.api.Content;
+import dev.tallow.rpc.api.Route;
+import dev.tallow.rpc.api.TimelineView;
+import dev.tallow.rpc.api.Webhook;
+import dev.tallow.server.ServerContext;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+
+/** The dashboard, the metrics and the compliance report, with the tasks that feed them. */
+record MonitoringRoutes(
+    ServerContext context,
+    SiteReader<RemoteReport> reporter,
+    HistoryStore history,
+    LinkUsage linkUsage) {
+  private static final Duration DEFAULT_PERIOD = Duration.ofDays(30);
+
+  static MonitoringRoutes start(ServerContext context, SiteReader<RemoteReport> reporter) {
+    HistoryStore history = new HistoryStore(context.storage());
+    HistoryRecorder recorder =
+        new HistoryRecorder(history, reporter, context.settings(), context.clock());
+    LinkUsage linkUsage = new LinkUsage(context.storage(), context.clock());
+    TaskRunner tasks = context.tasks();
+    tasks.repeat(
+        "history",
+        () -> context.settings().get().get(MonitoringSettings.SAMPLE_INTERVAL),
+        () -> {
+          if (context.ownership().owns("monitoring/history")) {
+            recorder.runOnce();
+          }
+        });
+    tasks.repeat("link-usage", () -> LinkUsage.SAMPLE_INTERVAL, linkUsage::runOnce);
+    Webhook.start(
+        new AlertSource.Remote(reporter),
+        context.storage(),
+        context.settings(),
+        context.clock(),
+        context.ownership(),
+        tasks);
+    return new MonitoringRoutes(context, reporter, history, linkUsage);
+  }
+
+  List<Route> listRoutes() throws IOException {
+    return List.of(
+        loadAsset("/", "index.html", "text/html"),
+        loadAsset("/dashboard.css", "dashboard.css", "text/css"),
+        loadAsset("/dashboard.js", "dashboard.js", "text/javascript"),
+        loadAsset("/charts.js", "charts.js", "text/javascript"),
+        loadAsset("/format.js", "format.js", "text/javascript"),
+        Route.ofGet("/metrics", request -> readMetrics()),
+        Route.ofGet("/v1/link", request -> linkUsage.listSamples()),
+        Route.ofGet("/v1/tenants/{tenant}/timeline", this::readTimeline, "from")
+            .withAccess(Route.Access.TENANT),
+        Route.ofGet("/v1/report", this::computeReport, "tenant", "from", "to")
+            .withAccess(Route.Access.TENANT));
+  }
+
+  private static Route loadAsset(String path, String name, String type) throws IOException {
+    Content content =
+        new Content(
+            type + "; charset=utf-8",
+            Resources.toString(
+                Resources.getResource(MonitoringRoutes.class, "dashboard/" + name),
+                StandardCharsets.UTF_8));
+    return Route.ofGet(path, request -> content).withAccess(Route.Access.PUBLIC);
+  }
+
+  private Content readMetrics() throws IOException, InterruptedException {
+    return new Content(
+        Metrics.CONTENT_TYPE,
+        Metrics.formatRemote(
+            reporter.readReport(null), context.settings().get(), context.clock().millis()));
+  }
+
+  private TimelineView readTimeline(ApiRequest request) throws IOException {
+    long from = request.parseTime("from", context.clock().instant(), Instant.EPOCH);
+    return TimelineView.of(
+        context.catalog().open(requireTenant(request.getParameter("tenant"))).refresh(), from);
+  }
+
+  private ComplianceReport computeReport(ApiRequest request) throws IOException {
+    Instant now = context.clock().instant();
+    long to = request.parseTime("to", now, now);
+    long from = request.parseTime("from", now, Instant.ofEpochMilli(to).minus(DEFAULT_PERIOD));
+    String tenant = request.findParameter("tenant");
+    if (tenant != null) {
+      requireTenant(tenant);
+    }
+    return ComplianceReport.compute(history, from, to, tenant);
+  }
+
+  private TenantId requireTenant(String name) throws IOException {
+    return context.catalog().findTenant(name).orElseThrow(() -> ApiException.ofUnknownTenant(name));
+  }
+}

@@ -1,0 +1,42 @@
+const UNKNOWN = '–';
+
+/** Creates an element. Strings among the children become text nodes, never markup. */
+export function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+function formatScaled(value, units) {
+  if (value == null) return UNKNOWN;
+  const exponent = Math.min(units.length - 1, Math.floor(Math.log10(Math.max(1, value)) / 3));
+  const scaled = value / 1000 ** exponent;
+  return `${scaled.toFixed(exponent > 0 && scaled < 100 ? 1 : 0)} ${units[exponent]}`;
+}
+
+export function formatSize(byteCount) {
+  return formatScaled(byteCount, ['B', 'kB', 'MB', 'GB', 'TB', 'PB']);
+}
+
+export function formatRate(bytesPerSecond) {
+  return formatScaled(bytesPerSecond * 8, ['bps', 'kbps', 'Mbps', 'Gbps']);
+}
+
+export function formatDuration(seconds) {
+  if (seconds == null) return UNKNOWN;
+  if (seconds < 60) return `${seconds.toFixed(seconds < 10 ? 1 : 0)} s`;
+  const [major, majorUnit, minor, minorUnit] =
+    seconds < 3600 ? [60, 'min', 1, 's'] : seconds < 86400 ? [3600, 'h', 60, 'min'] : [86400, 'd', 3600, 'h'];
+  const remainder = Math.floor((seconds % major) / minor);
+  return `${Math.floor(seconds / major)} ${majorUnit}` + (remainder ? ` ${remainder} ${minorUnit}` : '');
+}
+
+/** Formats epoch milliseconds or an RFC 3339 time as `YYYY-MM-DD hh:mm:ss` in UTC. */
+export function formatTime(time) {
+  return new Date(time).toISOString().slice(0, 19).replace('T', ' ');
+}
+
+export function formatLabel(name) {
+  return name[0].toUpperCase() + name.slice(1).replaceAll('_', ' ').replace('rebaseline', 're-baseline');
+}
