@@ -55,8 +55,10 @@ public final class LinkUsage {
     if (total > 0) {
       shares = new HashMap<>();
       increases.forEach((type, bytes) -> shares.put(Ascii.toLowerCase(type.name()), bytes / total));
-      }
-if (link.up()) { previousBytes = link.sentBytes(); }
+    }
+    if (link.up()) {
+      previousBytes = link.sentBytes();
+    }
     Map<String, Long> rates = new TreeMap<>();
     shares.forEach((type, share) -> rates.put(type, Math.round(share * link.sendRate())));
     samples.add(new Sample(clock.instant(), link.up(), link.bandwidth(), rates));

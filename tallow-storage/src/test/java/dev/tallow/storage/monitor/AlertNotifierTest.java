@@ -1,5 +1,8 @@
 package dev.tallow.storage.monitor;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.model.Event;
 import dev.tallow.core.monitor.Alert;
@@ -17,8 +20,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class AlertNotifierTest {
   @TempDir Path directory;
@@ -50,7 +51,8 @@ class AlertNotifierTest {
 
   @Test
   void lossesOfManyTenantsAreOneAlertThatOutlastsAFailingReceiver() throws Exception {
-    IntStream.range(0, 400).forEach(i -> site.events.add(Event.of(now, "corruption", "t" + i, "damaged")));
+    IntStream.range(0, 400)
+        .forEach(i -> site.events.add(Event.of(now, "corruption", "t" + i, "damaged")));
     isReceiverDown = true;
     assertThatThrownBy(newNotifier()::runOnce).isInstanceOf(IOException.class);
     now += Duration.ofDays(1).toMillis();

@@ -1,5 +1,7 @@
 package dev.tallow.storage.monitor;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.monitor.ComplianceReport;
 import dev.tallow.core.monitor.HistoryRecorder;
@@ -15,7 +17,6 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class ComplianceReportTest {
   private static final long START = 1_800_000_000_000L;
@@ -49,7 +50,8 @@ class ComplianceReportTest {
                 Instant.ofEpochMilli(lastSampleTime + 36 * HOUR)));
     assertThat(tenant.worstAgeSeconds()).isEqualTo(36 * 3600);
     assertThat(tenant.observedSeconds()).isEqualTo((now - START - MINUTE) / 1000.0);
-    assertThat(computeTenant(lastSampleTime, lastSampleTime + 4 * HOUR).compliancePercent()).isEqualTo(25);
+    assertThat(computeTenant(lastSampleTime, lastSampleTime + 4 * HOUR).compliancePercent())
+        .isEqualTo(25);
     assertThat(computeTenant(START, lastSampleTime + HOUR).compliancePercent()).isEqualTo(100);
   }
 
@@ -73,7 +75,8 @@ class ComplianceReportTest {
   void unreadableTenantKeepsAgeingAndADroppedOneDoesNot() throws Exception {
     HistoryRecorder recorder = newRecorder();
     recordCurrentSamples(recorder, 1);
-    site.report = new RemoteReport(FakeRemoteSite.newLink(true), 0, List.of("unreadable"), List.of());
+    site.report =
+        new RemoteReport(FakeRemoteSite.newLink(true), 0, List.of("unreadable"), List.of());
     now += HOUR;
     recorder.runOnce();
     now += HOUR;

@@ -22,8 +22,17 @@ final class FakeRemoteSite implements SiteReader<RemoteReport> {
   void setTenant(long recoveryPoint, boolean dropped) {
     RemoteTenant tenant =
         new RemoteTenant(
-            "acme@1", recoveryPoint, 0, dropped, false, new Window(1, recoveryPoint), true, null,
-            new RemoteTenant.Position(recoveryPoint, recoveryPoint), null, new RemoteTenant.Usage(0, 0, 0));
+            "acme@1",
+            recoveryPoint,
+            0,
+            dropped,
+            false,
+            new Window(1, recoveryPoint),
+            true,
+            null,
+            new RemoteTenant.Position(recoveryPoint, recoveryPoint),
+            null,
+            new RemoteTenant.Usage(0, 0, 0));
     report = new RemoteReport(newLink(true), 0, List.of(), List.of(tenant));
   }
 

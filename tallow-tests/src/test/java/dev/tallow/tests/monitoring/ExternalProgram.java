@@ -1,5 +1,9 @@
 package dev.tallow.tests.monitoring;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,10 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
-import java.io.File;
 
 /** Runs promtool and Chromium, which the CI script installs. Elsewhere, their tests are skipped. */
 final class ExternalProgram {
@@ -24,7 +24,9 @@ final class ExternalProgram {
   /** Runs a command that must succeed, and returns its standard output. */
   static String runCommand(Path directory, String input, List<String> command)
       throws IOException, InterruptedException {
-    assumeTrue(isInstalled(command.get(0)) || System.getenv("CI") != null, command.get(0) + " is not installed");
+    assumeTrue(
+        isInstalled(command.get(0)) || System.getenv("CI") != null,
+        command.get(0) + " is not installed");
     Path stdout = directory.resolve("stdout");
     Path stderr = directory.resolve("stderr");
     Process process =
@@ -39,7 +41,9 @@ final class ExternalProgram {
       process.descendants().forEach(ProcessHandle::destroyForcibly);
       process.destroyForcibly();
     }
-    assertThat(process.exitValue()).as(Files.readString(stdout) + Files.readString(stderr)).isZero();
+    assertThat(process.exitValue())
+        .as(Files.readString(stdout) + Files.readString(stderr))
+        .isZero();
     return Files.readString(stdout);
   }
 
@@ -48,11 +52,18 @@ final class ExternalProgram {
     List<String> command =
         new ArrayList<>(
             List.of(
-                "chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
-                "--disable-background-networking", "--disable-component-update", "--disable-sync",
+                "chromium",
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
                 "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
                 "--user-data-dir=" + Files.createTempDirectory(directory, "profile"),
-                "--virtual-time-budget=2000", "--dump-dom"));
+                "--virtual-time-budget=2000",
+                "--dump-dom"));
     if (System.getProperty("user.name").equals("root")) {
       command.add("--no-sandbox");
     }

@@ -1,5 +1,9 @@
 package dev.tallow.tests.monitoring;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
 import dev.tallow.core.access.Tokens;
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.config.Settings;
@@ -15,7 +19,12 @@ import dev.tallow.rpc.api.ApiJson;
 import dev.tallow.storage.config.SettingsFile;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,23 +33,11 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.sun.net.httpserver.HttpServer;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
@@ -53,10 +50,15 @@ import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
-/** Tokens, the audit log, alerts, metrics, the dashboard and the report. Later tests read the outage. */
+/**
+ * Tokens, the audit log, alerts, metrics, the dashboard and the report. Later tests read the
+ * outage.
+ */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class MonitoringIT {
   @RegisterExtension
@@ -72,7 +74,8 @@ class MonitoringIT {
   private static final String AGENT = "source-agent-1";
   private static final String SERVER = "remote-server-1";
   private static final byte[] FAMILY = Bytes.toBytes("f");
-  private static final HttpClient HTTP = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   @TempDir Path directory;
 
@@ -100,41 +103,71 @@ class MonitoringIT {
     String useToken = "--set=api.token-file=" + directory.resolve("token");
     String otherBackup = readJson("/v1/tenants/globex/backups").at("/0/id").asText();
     String otherJob =
-        FIXTURE.runJson("restore", "globex", "--latest", "--to-namespace", "copy").get("id").asText();
+        FIXTURE
+            .runJson("restore", "globex", "--latest", "--to-namespace", "copy")
+            .get("id")
+            .asText();
 
-    JsonNode restore = FIXTURE.runJson("restore", "acme", "--latest", "--to-namespace", "copy", useToken);
+    JsonNode restore =
+        FIXTURE.runJson("restore", "acme", "--latest", "--to-namespace", "copy", useToken);
     assertThat(restore.get("row_count").asInt()).isEqualTo(4);
     assertThat(restore.get("namespace").asText()).matches("restore_[0-9a-f]{24}_copy");
     assertThat(FIXTURE.runJson("status", useToken).get("tenants")).hasSize(1);
-    for (String path : List.of("/v1/status", "/v1/events", "/v1/remote/report", "/v1/restores", "/v1/report")) {
-      assertThat(sendRequest(SERVER, token, path, null).body()).as(path).contains("acme").doesNotContain("globex");
+    for (String path :
+        List.of("/v1/status", "/v1/events", "/v1/remote/report", "/v1/restores", "/v1/report")) {
+      assertThat(sendRequest(SERVER, token, path, null).body())
+          .as(path)
+          .contains("acme")
+          .doesNotContain("globex");
     }
-    assertThat(sendRequest(AGENT, token, "/v1/status", null).body()).contains("acme").doesNotContain("globex");
-    for (String path : List.of("/v1/status?tenant=globex", "/v1/tenants/globex/backups", "/v1/tenants/acme@1/drops", "/v1/tenants/globex/timeline", "/v1/audit", "/metrics")) {
+    assertThat(sendRequest(AGENT, token, "/v1/status", null).body())
+        .contains("acme")
+        .doesNotContain("globex");
+    for (String path :
+        List.of(
+            "/v1/status?tenant=globex",
+            "/v1/tenants/globex/backups",
+            "/v1/tenants/acme@1/drops",
+            "/v1/tenants/globex/timeline",
+            "/v1/audit",
+            "/metrics")) {
       assertThat(sendRequest(SERVER, token, path, null).statusCode()).as(path).isEqualTo(403);
     }
-    assertThat(sendRequest(SERVER, token, "/v1/backups/" + otherBackup, null).statusCode()).isEqualTo(404);
-    assertThat(sendRequest(SERVER, token, "/v1/restores/" + otherJob, null).statusCode()).isEqualTo(409);
+    assertThat(sendRequest(SERVER, token, "/v1/backups/" + otherBackup, null).statusCode())
+        .isEqualTo(404);
+    assertThat(sendRequest(SERVER, token, "/v1/restores/" + otherJob, null).statusCode())
+        .isEqualTo(409);
     Map.of(
             Map.of("tenant", "globex", "latest", true, "to_namespace", "x"), 403,
             Map.of("tenant", "acme", "latest", true, "to_namespace", "x", "site", "source"), 403,
             Map.of("tenant", "acme", "backup", otherBackup, "to_namespace", "x"), 409)
-        .forEach((body, expected) -> assertThat(sendRequest(SERVER, token, "/v1/restores", body).statusCode()).isEqualTo(expected));
-    assertThat(sendRequest(AGENT, token, "/v1/tenants/acme/remove", Map.of()).statusCode()).isEqualTo(403);
-    assertThat(sendRequest(SERVER, readToken("source"), "/v1/backups/" + otherBackup + "/expire", Map.of()).statusCode()).isEqualTo(403);
+        .forEach(
+            (body, expected) ->
+                assertThat(sendRequest(SERVER, token, "/v1/restores", body).statusCode())
+                    .isEqualTo(expected));
+    assertThat(sendRequest(AGENT, token, "/v1/tenants/acme/remove", Map.of()).statusCode())
+        .isEqualTo(403);
+    assertThat(
+            sendRequest(
+                    SERVER, readToken("source"), "/v1/backups/" + otherBackup + "/expire", Map.of())
+                .statusCode())
+        .isEqualTo(403);
 
     FIXTURE.runJson("token", "revoke", "acme-admin");
     for (String node : List.of(AGENT, SERVER)) {
       assertThat(sendRequest(node, token, "/v1/status", null).statusCode()).isEqualTo(401);
     }
-    assertThat(FIXTURE.runJson("token", "list").toString()).contains("acme-admin").doesNotContain(token);
+    assertThat(FIXTURE.runJson("token", "list").toString())
+        .contains("acme-admin")
+        .doesNotContain(token);
   }
 
   @Test
   @Order(2)
   void outageIsOneAlertPerSiteAndABreachIsDeliveredDuringIt() throws Exception {
     List<String> alerts = new CopyOnWriteArrayList<>();
-    HttpServer receiver = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    HttpServer receiver =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     receiver.createContext(
         "/",
         exchange -> {
@@ -147,16 +180,19 @@ class MonitoringIT {
     DevCluster cluster = FIXTURE.getCluster();
     try {
       cluster.setLinkUp(false);
-      cluster.updateSetting("alerts.webhook", "http://127.0.0.1:" + receiver.getAddress().getPort() + "/");
+      cluster.updateSetting(
+          "alerts.webhook", "http://127.0.0.1:" + receiver.getAddress().getPort() + "/");
       waitUntil(
           () -> {
             writeRows("globex", 500);
-            return alerts.containsAll(List.of("link_down FIRING []", "source_silent FIRING []", "time_to_cap FIRING []"));
+            return alerts.containsAll(
+                List.of("link_down FIRING []", "source_silent FIRING []", "time_to_cap FIRING []"));
           });
       assertThat(readMetrics(SERVER)).contains("tallow_link_up{site=\"remote\"} 0");
       cluster.updateSetting("tenants.globex.log-cap", "100B");
       waitUntil(() -> alerts.contains("cap_breach FIRING [globex]"));
-      assertThat(readMetrics(AGENT)).contains("tallow_tenant_needs_rebaseline{site=\"source\",tenant=\"globex\"} 1");
+      assertThat(readMetrics(AGENT))
+          .contains("tallow_tenant_needs_rebaseline{site=\"source\",tenant=\"globex\"} 1");
 
       cluster.killNode(SERVER);
       Instant killTime = Instant.now();
@@ -164,13 +200,26 @@ class MonitoringIT {
       cluster.startNode(SERVER);
       Instant healTime = Instant.now();
       cluster.setLinkUp(true);
-      waitUntil(() -> alerts.containsAll(List.of("link_down RESOLVED []", "source_silent RESOLVED []")));
+      waitUntil(
+          () -> alerts.containsAll(List.of("link_down RESOLVED []", "source_silent RESOLVED []")));
       FIXTURE.runJson("wait", "globex", "--time", "now");
 
-      assertThat(alerts).containsOnlyOnce("link_down FIRING []", "cap_breach FIRING [globex]", "source_silent FIRING []");
-      JsonNode tenants = FIXTURE.runJson("report", "--from", killTime.plusSeconds(2).toString(), "--to", healTime.toString()).get("tenants");
+      assertThat(alerts)
+          .containsOnlyOnce(
+              "link_down FIRING []", "cap_breach FIRING [globex]", "source_silent FIRING []");
+      JsonNode tenants =
+          FIXTURE
+              .runJson(
+                  "report",
+                  "--from",
+                  killTime.plusSeconds(2).toString(),
+                  "--to",
+                  healTime.toString())
+              .get("tenants");
       assertThat(tenants.get(0).get("name").asText()).isEqualTo("acme");
-      assertThat(tenants.findValues("compliance_percent")).extracting(JsonNode::asDouble).containsExactly(0.0, 100.0, 100.0);
+      assertThat(tenants.findValues("compliance_percent"))
+          .extracting(JsonNode::asDouble)
+          .containsExactly(0.0, 100.0, 100.0);
     } finally {
       receiver.stop(0);
     }
@@ -180,8 +229,15 @@ class MonitoringIT {
   @Order(3)
   void auditLogNamesTheActorsAfterTheServerWasKilled() throws Exception {
     assertThat(FIXTURE.runJson("audit"))
-        .extracting(entry -> Stream.of("site", "actor", "status_code", "request").map(field -> entry.get(field).asText()).collect(Collectors.joining(" ")))
-        .contains("remote acme-admin 200 POST /v1/restores", "source acme-admin 403 POST /v1/tenants/acme/remove", "remote installation 200 POST /v1/tokens/acme-admin/revoke")
+        .extracting(
+            entry ->
+                Stream.of("site", "actor", "status_code", "request")
+                    .map(field -> entry.get(field).asText())
+                    .collect(Collectors.joining(" ")))
+        .contains(
+            "remote acme-admin 200 POST /v1/restores",
+            "source acme-admin 403 POST /v1/tenants/acme/remove",
+            "remote installation 200 POST /v1/tokens/acme-admin/revoke")
         .anyMatch(entry -> entry.matches("remote source:installation 403 POST .*/expire"));
   }
 
@@ -191,14 +247,24 @@ class MonitoringIT {
     Path rules = Installation.getCurrent().home().resolve("config/prometheus");
     String metrics = readMetrics(AGENT) + readMetrics(SERVER);
 
-    assertThat(Pattern.compile("tallow_\\w+").matcher(Files.readString(rules.resolve("alerts.yaml"))).results())
+    assertThat(
+            Pattern.compile("tallow_\\w+")
+                .matcher(Files.readString(rules.resolve("alerts.yaml")))
+                .results())
         .isNotEmpty()
         .allSatisfy(name -> assertThat(metrics).contains("# TYPE " + name.group() + " "));
     for (String node : List.of(AGENT, SERVER)) {
-      ExternalProgram.runCommand(directory, readMetrics(node), List.of("promtool", "check", "metrics"));
+      ExternalProgram.runCommand(
+          directory, readMetrics(node), List.of("promtool", "check", "metrics"));
     }
-    ExternalProgram.runCommand(directory, "", List.of("promtool", "check", "rules", rules.resolve("alerts.yaml").toString()));
-    ExternalProgram.runCommand(directory, "", List.of("promtool", "test", "rules", rules.resolve("alerts-test.yaml").toString()));
+    ExternalProgram.runCommand(
+        directory,
+        "",
+        List.of("promtool", "check", "rules", rules.resolve("alerts.yaml").toString()));
+    ExternalProgram.runCommand(
+        directory,
+        "",
+        List.of("promtool", "test", "rules", rules.resolve("alerts-test.yaml").toString()));
   }
 
   @Test
@@ -206,16 +272,24 @@ class MonitoringIT {
   void dashboardShowsTheGapAndKeepsMarkupAsText() throws Exception {
     String markup = "<img src=x>";
     Settings settings = new SettingsFile(FIXTURE.getCluster().getConfigFile(), Map.of()).get();
-    Storage storage = RepositoryStore.open(settings, FIXTURE.getCluster().loadConfiguration(Site.REMOTE)).storage();
+    Storage storage =
+        RepositoryStore.open(settings, FIXTURE.getCluster().loadConfiguration(Site.REMOTE))
+            .storage();
     Repository repository = new Repository(storage, InstantSource.system());
     repository
         .open(repository.findTenant("acme").orElseThrow())
         .recordEvent(Event.of(System.currentTimeMillis(), "note", "acme", markup));
 
-    String page = ExternalProgram.renderPage(directory, getUrl(SERVER) + "/#token=" + createToken("wall", "--role", "viewer"));
+    String page =
+        ExternalProgram.renderPage(
+            directory, getUrl(SERVER) + "/#token=" + createToken("wall", "--role", "viewer"));
 
     assertThat(page)
-        .contains("<td class=\"name\">globex</td>", "title=\"Gap (Cap breach)", "title=\"Full (complete)", "title=\"Link down\"")
+        .contains(
+            "<td class=\"name\">globex</td>",
+            "title=\"Gap (Cap breach)",
+            "title=\"Full (complete)",
+            "title=\"Link down\"")
         .contains("&lt;img src=x&gt;")
         .doesNotContain("<img", "Cannot refresh");
     assertThat(ExternalProgram.renderPage(directory, getUrl(SERVER) + "/"))
@@ -244,10 +318,15 @@ class MonitoringIT {
   }
 
   /** Sends a POST, or a GET if {@code body} is null. */
-  private static HttpResponse<String> sendRequest(String node, String token, String path, Object body) {
-    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(getUrl(node) + path)).header("Authorization", "Bearer " + token);
+  private static HttpResponse<String> sendRequest(
+      String node, String token, String path, Object body) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(getUrl(node) + path))
+            .header("Authorization", "Bearer " + token);
     if (body != null) {
-      request.header("Content-Type", "application/json").POST(HttpRequest.BodyPublishers.ofString(ApiJson.MAPPER.valueToTree(body).toString()));
+      request
+          .header("Content-Type", "application/json")
+          .POST(HttpRequest.BodyPublishers.ofString(ApiJson.MAPPER.valueToTree(body).toString()));
     }
     return HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
   }
@@ -263,9 +342,13 @@ class MonitoringIT {
   }
 
   private static void writeRows(String tenant, int rowCount) throws IOException {
-    try (Table table = FIXTURE.getConnection(Site.SOURCE).getTable(TableName.valueOf(tenant, "data"))) {
+    try (Table table =
+        FIXTURE.getConnection(Site.SOURCE).getTable(TableName.valueOf(tenant, "data"))) {
       table.put(
-          Stream.generate(() -> new Put(Bytes.toBytes(UUID.randomUUID().toString())).addColumn(FAMILY, FAMILY, FAMILY))
+          Stream.generate(
+                  () ->
+                      new Put(Bytes.toBytes(UUID.randomUUID().toString()))
+                          .addColumn(FAMILY, FAMILY, FAMILY))
               .limit(rowCount)
               .toList());
     }
