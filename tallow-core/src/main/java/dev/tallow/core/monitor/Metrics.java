@@ -66,7 +66,7 @@ public final class Metrics {
                             byteCount)));
     List<SourceTenant> tenants =
         report.tenants().stream()
-            .filter(tenant -> tenant.id() != null && tenant.mode() != SpoolState.Mode.REMOVED)
+            .filter(tenant -> tenant.id() != null && tenant.mode().isProtected())
             .toList();
     TenantGauges<SourceTenant> gauges = new TenantGauges<>(metrics, tenants, SourceTenant::key);
     gauges.add("retained_bytes", "Log that is not shipped yet.", SourceTenant::retainedBytes);

@@ -38,5 +38,6 @@ export function formatTime(time) {
 }
 
 export function formatLabel(name) {
-  return name[0].toUpperCase() + name.slice(1).replaceAll('_', ' ').replace('rebaseline', 're-baseline');
+  const words = name.replaceAll('_', ' ').replace('rebaseline', 're-baseline');
+  return words[0].toUpperCase() + words.slice(1);
 }
