@@ -28,7 +28,15 @@ import org.apache.hadoop.hbase.client.Admin;
 public final class SourceCleanup {
   /** Only these are deleted, because the spool's URI may name a directory with other content. */
   private static final List<String> SPOOL_DIRECTORIES =
-      List.of("control", "capture", "tenants", "budget", "status", "probes", "monitoring", "access/tokens");
+      List.of(
+          "control",
+          "capture",
+          "tenants",
+          "budget",
+          "status",
+          "probes",
+          "monitoring",
+          "access/tokens");
 
   private SourceCleanup() {}
 

@@ -3,6 +3,7 @@ package dev.tallow.core.link;
 import dev.tallow.core.store.Storage;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.Map;
 
 /**
@@ -15,7 +16,7 @@ public record LinkPresence(long expiresAt, boolean connected) {
 
   public static void publish(Storage repository, String server, boolean connected, long now)
       throws IOException {
-    String name = java.net.URLEncoder.encode(server, StandardCharsets.UTF_8);
+    String name = HexFormat.of().formatHex(server.getBytes(StandardCharsets.UTF_8));
     LinkPresence presence = new LinkPresence(now + LIFETIME_MILLIS, connected);
     repository.objects().replace(DIRECTORY + "/" + name, repository.documents().encode(presence));
   }

@@ -18,6 +18,7 @@ import dev.tallow.hbase.store.RepositoryStore;
 import dev.tallow.rpc.api.ApiJson;
 import dev.tallow.storage.config.SettingsFile;
 import dev.tallow.tests.harness.ClusterFixture;
+import dev.tallow.tests.harness.ExternalProgram;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -93,6 +94,12 @@ class MonitoringIT {
     }
     FIXTURE.runJson("wait", "acme", "--time", "now");
     FIXTURE.runJson("wait", "globex", "--time", "now");
+    // Gives both tenants events.
+    for (String path : List.of("acme/pause", "acme/resume", "globex/pause", "globex/resume")) {
+      assertThat(
+              sendRequest(AGENT, readToken("source"), "/v1/tenants/" + path, Map.of()).statusCode())
+          .isEqualTo(200);
+    }
   }
 
   @Test

@@ -5,8 +5,8 @@ import static org.awaitility.Awaitility.await;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.store.ObjectStore;
 import dev.tallow.storage.store.S3ObjectStore;
+import dev.tallow.tests.harness.ExternalProgram;
 import java.io.Closeable;
-import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** A SeaweedFS server with an S3 endpoint and one bucket, on loopback. */
 public final class S3Server implements Closeable {
@@ -93,8 +92,7 @@ public final class S3Server implements Closeable {
 
   /** Whether SeaweedFS is on the path. The CI script installs it. */
   public static boolean isInstalled() {
-    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
-        .anyMatch(directory -> Files.isExecutable(Path.of(directory, "weed")));
+    return ExternalProgram.isInstalled("weed");
   }
 
   @Override

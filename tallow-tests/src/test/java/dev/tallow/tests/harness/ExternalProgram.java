@@ -1,4 +1,4 @@
-package dev.tallow.tests.monitoring;
+package dev.tallow.tests.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -12,17 +12,17 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
-/** Runs promtool and Chromium, which the CI script installs. Elsewhere, their tests are skipped. */
-final class ExternalProgram {
+/** Programs that the CI script installs. Elsewhere, their tests are skipped. */
+public final class ExternalProgram {
   private ExternalProgram() {}
 
-  static boolean isInstalled(String program) {
+  public static boolean isInstalled(String program) {
     return Stream.of(System.getenv("PATH").split(File.pathSeparator))
         .anyMatch(directory -> Files.isExecutable(Path.of(directory, program)));
   }
 
   /** Runs a command that must succeed, and returns its standard output. */
-  static String runCommand(Path directory, String input, List<String> command)
+  public static String runCommand(Path directory, String input, List<String> command)
       throws IOException, InterruptedException {
     assumeTrue(
         isInstalled(command.get(0)) || System.getenv("CI") != null,
@@ -48,7 +48,8 @@ final class ExternalProgram {
   }
 
   /** Returns the DOM of a page after its scripts have run in headless Chromium. */
-  static String renderPage(Path directory, String url) throws IOException, InterruptedException {
+  public static String renderPage(Path directory, String url)
+      throws IOException, InterruptedException {
     List<String> command =
         new ArrayList<>(
             List.of(
