@@ -18,8 +18,7 @@ import org.apache.hadoop.hbase.HConstants;
 final class Campaign {
   static final long CAP_BYTES = 100_000_000;
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(5);
-  private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(10);
-  private static final int RESTORE_THREAD_COUNT = 6;
+  private static final int RESTORE_THREAD_COUNT = 10;
 
   private final Rig rig;
   private final CampaignLog log;
@@ -54,7 +53,7 @@ final class Campaign {
         runOverloadPhases();
       }
       copies.queueNewBackups();
-      long deadline = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+      long deadline = System.nanoTime() + options.getDrainTimeout().toNanos();
       while (copies.getPendingCount() > 0 && System.nanoTime() < deadline) {
         Thread.sleep(500);
       }

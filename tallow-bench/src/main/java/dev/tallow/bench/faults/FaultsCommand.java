@@ -69,6 +69,9 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "After a finding, keep the cluster running until Ctrl-C.")
   boolean waitOnFailure;
 
+  @Option(names = "--drain-timeout", paramLabel = "T", description = "Time for the restores that remain at the end (default ${DEFAULT-VALUE}).")
+  String drainTimeout = "30m";
+
   /** What {@code --json} prints. */
   record Result(
       long seed,
@@ -106,6 +109,10 @@ public final class FaultsCommand implements Callable<Integer> {
     return parseDuration("--round", roundDuration);
   }
 
+  Duration getDrainTimeout() {
+    return parseDuration("--drain-timeout", drainTimeout);
+  }
+
   boolean isDone(int injectedCount, Duration elapsed) {
     return injectedCount >= faultCount
         || (duration != null && elapsed.compareTo(parseDuration("--duration", duration)) >= 0);
@@ -121,8 +128,8 @@ public final class FaultsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (getRoundDuration().isZero() || isDone(0, Duration.ZERO)) {
-      throw new ConfigException("--faults, --duration and --round must be positive");
+    if (getRoundDuration().isZero() || getDrainTimeout().isZero() || isDone(0, Duration.ZERO)) {
+      throw new ConfigException("--faults, --duration, --round and --drain-timeout must be positive");
     }
     ClusterSpec spec = buildSpec();
     CampaignLog log = new CampaignLog();

@@ -16,7 +16,7 @@ class EventAuditTest {
   }
 
   @Test
-  void processFaultJustifiesNoLoss() {
+  void processFaultJustifiesNoArbitraryLoss() {
     long time =
         log.addFault(FaultKind.KILL, "source regionserver", "source-regionserver-1").startTime();
     addLoss("capture_loss", "acme", time, time + 1);

@@ -1,5 +1,6 @@
 package dev.tallow.plugin.source;
 
+import java.io.IOException;
 import dev.tallow.plugin.CompactionOptions;
 import dev.tallow.plugin.source.ServerRecords.LoadIntent;
 import java.util.ArrayList;
@@ -203,9 +204,20 @@ final class RegionHooks implements RegionObserver {
           PurgeRecorder purge = runningPurges.get(store);
           if (purge != null && request != null && purge.observes(request)) {
             runningPurges.remove(store, purge);
-            purge.logPurge();
+            logPurge(purge);
           }
         });
+  }
+
+  /** On a server that is aborting, the purge's intent remains and reports the loss with its cause. */
+  private void logPurge(PurgeRecorder purge) throws IOException {
+    try {
+      purge.logPurge();
+    } catch (IOException e) {
+      if (!services.isAborted()) {
+        throw e;
+      }
+    }
   }
 
   @Override
