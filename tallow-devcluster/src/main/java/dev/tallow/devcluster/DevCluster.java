@@ -23,6 +23,8 @@ public final class DevCluster {
   private static final int CONTROL_TIMEOUT_MILLIS = 10_000;
 
   private final ClusterFiles files;
+  private final Object startLock = new Object();
+  private boolean startsForbidden;
 
   private DevCluster(ClusterFiles files) {
     this.files = files;
@@ -100,9 +102,14 @@ public final class DevCluster {
   /** Starts a node from the current jars unless it is running, and waits until it listens. */
   public void startNode(String name) throws IOException, InterruptedException {
     NodeProcess process = new NodeProcess(files, getNode(name));
-    if (process.findProcess().isEmpty()) {
-      process.start(
-          new NodeCommands(Installation.getCurrent(), files).buildCommand(process.node()));
+    synchronized (startLock) {
+      if (startsForbidden) {
+        throw new IOException("cannot start " + name + ": the cluster is being removed");
+      }
+      if (process.findProcess().isEmpty()) {
+        process.start(
+            new NodeCommands(Installation.getCurrent(), files).buildCommand(process.node()));
+      }
     }
     process.waitUntilListening();
   }
@@ -219,6 +226,13 @@ public final class DevCluster {
 
   public ClusterSpec getSpec() {
     return files.spec();
+  }
+
+  /** Keeps other threads, which run on during a shutdown hook, from starting nodes again. */
+  void forbidStarts() {
+    synchronized (startLock) {
+      startsForbidden = true;
+    }
   }
 
   ClusterFiles getFiles() {

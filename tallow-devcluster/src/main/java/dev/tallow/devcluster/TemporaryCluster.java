@@ -97,6 +97,9 @@ public final class TemporaryCluster implements Closeable {
   }
 
   private synchronized void removeCluster() throws IOException {
+    if (cluster != null) {
+      cluster.forbidStarts();
+    }
     if (Files.exists(directory.resolve(ClusterFiles.SPEC_FILE))) {
       DevCluster.open(directory).stopUnchecked();
     }

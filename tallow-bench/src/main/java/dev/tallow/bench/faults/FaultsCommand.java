@@ -69,7 +69,10 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "After a finding, keep the cluster running until Ctrl-C.")
   boolean waitOnFailure;
 
-  @Option(names = "--drain-timeout", paramLabel = "T", description = "Time for the restores that remain at the end (default ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--drain-timeout",
+      paramLabel = "T",
+      description = "Time for the restores that remain at the end (default ${DEFAULT-VALUE}).")
   String drainTimeout = "30m";
 
   /** What {@code --json} prints. */
@@ -129,7 +132,8 @@ public final class FaultsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (getRoundDuration().isZero() || getDrainTimeout().isZero() || isDone(0, Duration.ZERO)) {
-      throw new ConfigException("--faults, --duration, --round and --drain-timeout must be positive");
+      throw new ConfigException(
+          "--faults, --duration, --round and --drain-timeout must be positive");
     }
     ClusterSpec spec = buildSpec();
     CampaignLog log = new CampaignLog();

@@ -1,8 +1,8 @@
 package dev.tallow.plugin.source;
 
-import java.io.IOException;
 import dev.tallow.plugin.CompactionOptions;
 import dev.tallow.plugin.source.ServerRecords.LoadIntent;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -209,7 +209,9 @@ final class RegionHooks implements RegionObserver {
         });
   }
 
-  /** On a server that is aborting, the purge's intent remains and reports the loss with its cause. */
+  /**
+   * On a server that is aborting, the purge's intent remains and reports the loss with its cause.
+   */
   private void logPurge(PurgeRecorder purge) throws IOException {
     try {
       purge.logPurge();
