@@ -1,19 +1,16 @@
 package dev.tallow.agent.api;
 
 import dev.tallow.core.link.LinkStatus;
-import dev.tallow.core.model.Event;
 import dev.tallow.core.status.SourceProbe;
 import dev.tallow.core.store.CachedValue;
 import dev.tallow.core.store.ObjectStore;
 import dev.tallow.core.store.Storage;
 import dev.tallow.hbase.wal.PluginMonitor;
-import dev.tallow.plugin.source.LossRecord;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** Reads the source's health from the spool directory alone, so it works with every agent down. */
 public final class SpoolProbe implements SourceProbe {
@@ -45,18 +42,7 @@ public final class SpoolProbe implements SourceProbe {
         null,
         LinkStatus.read(storage, clock.millis()),
         List.of(),
-        plugin.listLosses().stream().flatMap(SpoolProbe::convertLoss).toList());
-  }
-
-  /** A loss whose tenants are unknown becomes one event without a tenant. */
-  private static Stream<Event> convertLoss(LossRecord loss) {
-    String type = loss.capBreach() ? "cap_breach" : "capture_loss";
-    Stream<String> tenants =
-        loss.tenants().isEmpty() ? Stream.of((String) null) : loss.tenants().stream();
-    return tenants.map(
-        tenant ->
-            new Event(
-                loss.time(), type, tenant, "backup", loss.fromTime(), loss.time(), loss.message()));
+        plugin.listLossEvents());
   }
 
   private long measureBatches() throws IOException {

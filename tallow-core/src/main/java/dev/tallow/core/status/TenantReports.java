@@ -1,12 +1,12 @@
 package dev.tallow.core.status;
 
+import com.google.common.net.UrlEscapers;
 import dev.tallow.core.model.Event;
 import dev.tallow.core.store.CachedValue;
 import dev.tallow.core.store.ObjectStore;
 import dev.tallow.core.store.Storage;
 import dev.tallow.core.work.Ownership;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -83,7 +83,7 @@ public final class TenantReports<T extends TenantReport> {
         }
       }
     }
-    String name = java.net.URLEncoder.encode(ownership.getSelf(), StandardCharsets.UTF_8);
+    String name = UrlEscapers.urlFormParameterEscaper().escape(ownership.getSelf());
     storage.objects().replace(DIRECTORY + "/" + name, storage.documents().encode(reports));
     for (ObjectStore.Entry entry : storage.objects().list(DIRECTORY)) {
       if (clock.millis() - entry.modifiedTime() > MAX_FILE_AGE_MILLIS) {

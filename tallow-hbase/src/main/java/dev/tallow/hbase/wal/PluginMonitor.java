@@ -1,6 +1,7 @@
 package dev.tallow.hbase.wal;
 
 import dev.tallow.core.status.SourceProbe;
+import dev.tallow.core.model.Event;
 import dev.tallow.plugin.PluginSettings;
 import dev.tallow.plugin.source.LossRecord;
 import dev.tallow.plugin.source.ServerSample;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 
 /** Reports the source plugin's state and sets its kill switch. It needs no running agent. */
@@ -69,5 +71,21 @@ public final class PluginMonitor {
       String cause = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
       return List.of(server + SourceProbe.NO_ANSWER + cause);
     }
+  }
+
+  /** Returns one event for each tenant of each loss. */
+  public List<Event> listLossEvents() throws IOException {
+    return listLosses().stream().flatMap(PluginMonitor::convertLoss).toList();
+  }
+
+  /** A loss whose tenants are unknown becomes one event without a tenant. */
+  private static Stream<Event> convertLoss(LossRecord loss) {
+    String type = loss.capBreach() ? "cap_breach" : "capture_loss";
+    Stream<String> tenants =
+        loss.tenants().isEmpty() ? Stream.of((String) null) : loss.tenants().stream();
+    return tenants.map(
+        tenant ->
+            new Event(
+                loss.time(), type, tenant, "backup", loss.fromTime(), loss.time(), loss.message()));
   }
 }
