@@ -11,6 +11,8 @@ The catalog's `target_missed` events cannot carry a report: a tenant keeps 200 e
 | Derive it from the backups' completion times | The recovery point advances with the log, not with backups, and expiry erases the record |
 | Fold samples into hourly periods of miss intervals (chosen) | 720 objects a month. The recovery point is held constant between samples, so downtime needs no special case |
 
+Computing a report on 400 tenants and 30 days (720 periods, 3.1 MB, synthetic samples, local files) took 1.8, 0.8 and 1.1 s on a heavily loaded machine.
+
 A period is rewritten under a new name at each sample, and the longest version wins. That needs no lock. A recorder that was paused would have overwritten good history with a long miss, so after two intervals without a sample it reads the newest period again.
 
 ## The remote `link.up` stayed true 20 s into an outage

@@ -299,6 +299,12 @@ class MonitoringIT {
             "title=\"Link down\"")
         .contains("&lt;img src=x&gt;")
         .doesNotContain("<img", "Cannot refresh");
+    assertThat(
+            ExternalProgram.renderPage(
+                directory,
+                getUrl(SERVER) + "/#token=" + createToken("acme-wall", "--tenant", "acme")))
+        .contains("<td class=\"name\">acme</td>", "title=\"Restorable")
+        .doesNotContain("globex", "Cannot refresh");
     assertThat(ExternalProgram.renderPage(directory, getUrl(SERVER) + "/"))
         .contains("<form id=\"sign-in\" class=\"card\">")
         .doesNotContain("globex");

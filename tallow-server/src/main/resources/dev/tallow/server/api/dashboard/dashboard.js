@@ -11,6 +11,7 @@ const TOKEN_KEY = 'tallow-token';
 let pageIndex = 0;
 let refreshCount = 0;
 let refreshTimer;
+let tokenWithoutLinkAccess;
 
 const getElement = (id) => document.getElementById(id);
 const setChildren = (id, ...children) => getElement(id).replaceChildren(...children);
@@ -25,6 +26,14 @@ async function fetchJson(path, ...absentStatuses) {
   const body = await response.json();
   if (!response.ok) throw Object.assign(new Error(body.error), { status: response.status });
   return body;
+}
+
+/** A tenant's token is refused once only, because each denial is an audit entry. */
+async function fetchLinkSamples() {
+  const token = sessionStorage.getItem(TOKEN_KEY);
+  const samples = token === tokenWithoutLinkAccess ? null : await fetchJson('link', 403);
+  if (!samples) tokenWithoutLinkAccess = token;
+  return samples;
 }
 
 function isInsideTarget(tenant) {
@@ -144,7 +153,7 @@ async function refresh() {
   }
   try {
     const [status, samples, events] =
-      await Promise.all([fetchJson('status'), fetchJson('link', 403), fetchJson(`events?limit=${EVENT_COUNT}`)]);
+      await Promise.all([fetchJson('status'), fetchLinkSamples(), fetchJson(`events?limit=${EVENT_COUNT}`)]);
     const page = await fetchPage(status);
     if (sequence !== refreshCount) return;
     renderProblems(status.problems);
