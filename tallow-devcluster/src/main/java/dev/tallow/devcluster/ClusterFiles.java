@@ -21,6 +21,7 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
   static final String HOST = "127.0.0.1";
   static final String DEFAULT_CAP = "10GB";
   static final String SPEC_FILE = "spec.json";
+  private static final String API_CERTIFICATE = "api";
 
   Path getConfigFile() {
     return directory.resolve("tallow.yaml");
@@ -84,6 +85,11 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
     return spec.getHost(Site.SOURCE, Role.LINK) + ":" + port;
   }
 
+  /** The API needs HTTPS outside loopback. */
+  String getApiScheme() {
+    return spec.isMultiHost() ? "https://" : "http://";
+  }
+
   private Path getKeyFile() {
     return directory.resolve("repository.key");
   }
@@ -106,6 +112,16 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
     writeTallowConfig();
     if (!Files.exists(getTlsDirectory())) {
       Certificates.generate(getTlsDirectory());
+      if (spec.isMultiHost()) {
+        Certificates.generateApiCertificate(
+            getTlsDirectory(),
+            API_CERTIFICATE,
+            spec.listNodes().stream()
+                .filter(node -> List.of(Role.AGENT, Role.SERVER, Role.LINK).contains(node.role()))
+                .map(Node::host)
+                .distinct()
+                .toList());
+      }
     }
     JsonFiles.writeJson(getLinkFile(), new LinkConditions(true, true, spec.getLinkMbps(), 0));
     JsonFiles.writeJson(
@@ -140,11 +156,17 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
         "link.servers",
         joinAddresses(Site.REMOTE, "", node -> getProxyAddress(node.getProxiedLinkPort())));
     values.put("link.tls-directory", getTlsDirectory().toString());
-    values.put("api.source", joinAddresses(Site.SOURCE, "http://", Node::getAddress));
-    values.put("api.remote", joinAddresses(Site.REMOTE, "http://", Node::getAddress));
+    values.put("api.source", joinAddresses(Site.SOURCE, getApiScheme(), Node::getAddress));
+    values.put("api.remote", joinAddresses(Site.REMOTE, getApiScheme(), Node::getAddress));
     values.put("repository.key-file", getKeyFile().toString());
     values.put("api.token-file", getTokenFile().toString());
     values.put("api.source-token-file", getSourceTokenFile().toString());
+    if (spec.isMultiHost()) {
+      String certificate = getTlsDirectory().resolve(API_CERTIFICATE + ".pem").toString();
+      values.put("api.tls-certificate", certificate);
+      values.put("api.tls-trust", certificate);
+      values.put("api.tls-key", getTlsDirectory().resolve(API_CERTIFICATE + ".key").toString());
+    }
     values.put("log.cap", DEFAULT_CAP);
     values.put("capture.interval", "500ms");
     values.put("log.seal-interval", "2s");

@@ -130,6 +130,8 @@ record NodeCommands(Installation installation, ClusterFiles files) {
             + otherSite
             + "="
             + files.joinAddresses(
-                otherSite, "http://", peer -> files.getProxyAddress(peer.getProxiedApiPort())));
+                otherSite,
+                files.getApiScheme(),
+                peer -> files.getProxyAddress(peer.getProxiedApiPort())));
   }
 }
