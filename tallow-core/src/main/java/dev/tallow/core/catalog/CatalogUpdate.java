@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds one commit. Each step sees the state that the earlier steps produced. */
 final class CatalogUpdate {
+  /** Shorter idle ranges are not worth an entry in the log. */
+  private static final long MIN_KEPT_IDLE_MILLIS = 5_000;
+
   private final TenantId tenant;
   private final long now;
   private final List<CatalogChange> changes = new ArrayList<>();
@@ -68,6 +71,19 @@ final class CatalogUpdate {
   void appendIdleRange() {
     if (idleRange != null && state.logEnd() > 0 && canAppend(idleRange)) {
       append(idleRange);
+    }
+  }
+
+  /**
+   * Keeps a long idle range that precedes {@code segment}. Otherwise the segment would cover it,
+   * and the standby's sync point would go back to the start of the range until the segment is
+   * applied.
+   */
+  void appendLongIdleRange(Segment segment) {
+    if (idleRange != null
+        && idleRange.to() < segment.to()
+        && idleRange.to() - state.logEnd() >= MIN_KEPT_IDLE_MILLIS) {
+      appendIdleRange();
     }
   }
 

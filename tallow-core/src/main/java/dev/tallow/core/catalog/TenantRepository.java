@@ -109,6 +109,8 @@ public final class TenantRepository implements TenantCatalog {
                 if (segment.gap() != null) {
                   // Cuts in the idle range were reported restorable, so the gap starts after it.
                   update.appendIdleRange();
+                } else if (update.canAppend(segment)) {
+                  update.appendLongIdleRange(segment);
                 }
                 if (update.canAppend(segment)) {
                   update.requireLiveParts(segment);

@@ -14,8 +14,10 @@ import dev.tallow.core.catalog.Window;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.model.Event;
 import dev.tallow.core.model.Gap;
+import dev.tallow.core.model.Operation;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.Segment;
+import dev.tallow.core.model.TimedOperation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -119,6 +121,23 @@ class ChainTest {
         sealedTo);
     assertThat(Chains.findNewestWindow(catalog.refresh()).orElseThrow().to())
         .isEqualTo(sealedTo + 400);
+  }
+
+  @Test
+  void segmentAfterALongIdleRangeStartsAtItsEnd() throws IOException {
+    long sealedTo = fixture.completeFull().cut();
+    long idleTo = sealedTo + 60_000;
+    fixture.repository.recordIdleRanges(Map.of(TENANT, Segment.ofIdle(sealedTo, idleTo)));
+    TimedOperation operation = new TimedOperation(idleTo + 1, new Operation.DropTable("t"));
+
+    catalog.appendSegments(
+        List.of(new Segment(sealedTo, idleTo + 900, List.of(), List.of(operation), null)),
+        sealedTo);
+
+    assertThat(catalog.refresh().listSegments(sealedTo, Long.MAX_VALUE))
+        .filteredOn(segment -> !segment.isIdle())
+        .extracting(Segment::from)
+        .containsExactly(idleTo);
   }
 
   @Test
