@@ -23,7 +23,7 @@ import java.util.concurrent.Semaphore;
 /** Runs this agent's share of WAL capture and sequencing. */
 public final class CaptureService implements CaptureClock {
   private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(500);
-  private static final int SEALER_THREADS = 8;
+  private static final int SEALER_THREADS = 16;
   private static final int ENCODER_THREADS = 4;
   private static final int SOURCE_THREADS = 128;
 

@@ -133,11 +133,15 @@ final class CapEnforcer {
     ledger.lower(tenant, quota, remainingBytes);
   }
 
-  /** Gives back a quota's unused space if there is much of it, and returns whether there was. */
+  /**
+   * Gives back a quota's unused space if there is much of it, and returns whether it did. While
+   * half of the budget is free, a tenant keeps its quota for its next segment.
+   */
   boolean maybeLowerQuota(String tenant, long usedBytes) throws IOException {
-    long quota = ledger.getCached().get(tenant);
+    QuotaLedger.Quotas quotas = ledger.getCached();
+    long quota = quotas.get(tenant);
     long slackBytes = getSlackBytes();
-    if (quota <= usedBytes + 2 * slackBytes) {
+    if (quota <= usedBytes + 2 * slackBytes || quotas.getTotal() <= getBudgetBytes() / 2) {
       return false;
     }
     ledger.lower(tenant, quota, usedBytes + slackBytes);
