@@ -4,6 +4,7 @@ import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.TableSchema;
 import dev.tallow.hbase.SchemaConverter;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -61,6 +62,10 @@ final class SnapshotFiles {
             fileSystem,
             directory,
             SnapshotDescriptionUtils.readSnapshotInfo(fileSystem, directory));
+    if (manifest.getTableDescriptor() == null) {
+      throw new FileNotFoundException(
+          "snapshot " + snapshotName + " has no manifest; it may have been deleted");
+    }
     table = manifest.getTableDescriptor().getTableName();
     schema = SchemaConverter.fromHBase(manifest.getTableDescriptor());
     for (SnapshotRegionManifest regionManifest : manifest.getRegionManifests()) {
