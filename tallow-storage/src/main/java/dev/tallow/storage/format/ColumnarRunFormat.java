@@ -1,5 +1,7 @@
 package dev.tallow.storage.format;
 
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.store.Checksums;
 import dev.tallow.core.store.CorruptObjectException;
@@ -8,6 +10,8 @@ import dev.tallow.core.store.RunFormat;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 
 /** Runs as columnar blocks followed by an index; docs/formats.md has the layout. */
 public final class ColumnarRunFormat implements RunFormat {
@@ -23,6 +27,11 @@ public final class ColumnarRunFormat implements RunFormat {
 
   /** The first read of a larger run; it nearly always holds the whole index. */
   private static final int TAIL_BYTES = 16 << 10;
+
+  /** Runs at most one read for each open cursor; idle threads exit. */
+  private static final Executor PREFETCHER =
+      Executors.newCachedThreadPool(
+          new ThreadFactoryBuilder().setNameFormat("block-prefetch-%d").setDaemon(true).build());
 
   @Override
   public Writer newWriter(Effort effort) {
@@ -49,7 +58,11 @@ public final class ColumnarRunFormat implements RunFormat {
     }
     if (object.size() > SMALL_RUN_BYTES) {
       return new RunReader(
-          name, object.size(), source.read(object.size() - TAIL_BYTES, TAIL_BYTES), source);
+          name,
+          object.size(),
+          source.read(object.size() - TAIL_BYTES, TAIL_BYTES),
+          source,
+          PREFETCHER);
     }
     byte[] content = source.read(0, (int) object.size());
     if (Checksums.compute(content) != object.checksum()) {
@@ -64,6 +77,7 @@ public final class ColumnarRunFormat implements RunFormat {
         name,
         content.length,
         content,
-        (offset, length) -> Arrays.copyOfRange(content, (int) offset, (int) offset + length));
+        (offset, length) -> Arrays.copyOfRange(content, (int) offset, (int) offset + length),
+        MoreExecutors.directExecutor());
   }
 }

@@ -1,22 +1,30 @@
 package dev.tallow.storage.format;
 
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Futures;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.store.CorruptObjectException;
 import dev.tallow.core.store.RunFormat;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Holds a run's index and fetches blocks on demand. Thread-safe; its cursors are not. */
 final class RunReader implements RunFormat.Reader {
   private final String name;
   private final Source source;
+  private final Executor prefetcher;
   private final List<RunFormat.Block> blocks;
 
   /** The offset of each block, with one more for the end of the last. */
@@ -28,8 +36,13 @@ final class RunReader implements RunFormat.Reader {
     byte[] read(long offset, int length) throws IOException;
   }
 
-  /** Opens a run of {@code size} bytes that ends with {@code tail}. */
-  RunReader(String name, long size, byte[] tail, Source source) throws IOException {
+  /**
+   * Opens a run of {@code size} bytes that ends with {@code tail}. While a cursor decodes a block,
+   * {@code prefetcher} reads its next one.
+   */
+  RunReader(String name, long size, byte[] tail, Source source, Executor prefetcher)
+      throws IOException {
+    this.prefetcher = prefetcher;
     this.name = name;
     this.source = source;
     int footerEnd = tail.length - Integer.BYTES;
@@ -103,16 +116,30 @@ final class RunReader implements RunFormat.Reader {
     return low;
   }
 
-  private BlockDecoder openBlock(int index) throws IOException {
+  private byte[] readBlock(int index) throws IOException {
     long offset = offsets.get(index);
-    byte[] bytes = source.read(offset, (int) (offsets.get(index + 1) - offset));
-    return new BlockDecoder(Crc.verify(name, "block " + index, bytes), blocks.get(index));
+    return source.read(offset, (int) (offsets.get(index + 1) - offset));
+  }
+
+  private static byte[] waitForBlock(Future<byte[]> read) throws IOException {
+    try {
+      return read.get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for a block");
+    } catch (ExecutionException e) {
+      Throwable cause = Objects.requireNonNull(e.getCause());
+      Throwables.throwIfInstanceOf(cause, IOException.class);
+      Throwables.throwIfUnchecked(cause);
+      throw new IOException(cause);
+    }
   }
 
   private final class Cursor implements CellCursor {
     private final String table;
     private final KeyRange range;
     private int nextBlockIndex;
+    private @Nullable Future<byte[]> nextBlock;
     private @Nullable BlockDecoder decoder;
 
     Cursor(String table, KeyRange range) {
@@ -128,7 +155,7 @@ final class RunReader implements RunFormat.Reader {
         if (cell != null && range.endsAfter(cell.row())) {
           return cell;
         }
-        if (cell != null || !hasNextBlock()) {
+        if (cell != null || !isInRange(nextBlockIndex)) {
           close();
           return null;
         }
@@ -137,15 +164,28 @@ final class RunReader implements RunFormat.Reader {
       }
     }
 
-    private boolean hasNextBlock() {
-      return nextBlockIndex < blocks.size()
-          && blocks.get(nextBlockIndex).table().equals(table)
-          && range.endsAfter(blocks.get(nextBlockIndex).firstRow());
+    private BlockDecoder openBlock(int index) throws IOException {
+      Future<byte[]> prefetched = nextBlock;
+      nextBlock = null;
+      byte[] bytes = prefetched == null ? readBlock(index) : waitForBlock(prefetched);
+      BlockDecoder opened =
+          new BlockDecoder(Crc.verify(name, "block " + index, bytes), blocks.get(index));
+      if (isInRange(index + 1)) {
+        nextBlock = Futures.submit(() -> readBlock(index + 1), prefetcher);
+      }
+      return opened;
+    }
+
+    private boolean isInRange(int index) {
+      return index < blocks.size()
+          && blocks.get(index).table().equals(table)
+          && range.endsAfter(blocks.get(index).firstRow());
     }
 
     @Override
     public void close() {
       decoder = null;
+      nextBlock = null;
       nextBlockIndex = blocks.size();
     }
   }
