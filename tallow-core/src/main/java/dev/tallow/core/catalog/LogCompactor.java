@@ -25,6 +25,7 @@ public final class LogCompactor {
   private static final int MIN_GROUP_SIZE = 12;
   private static final int MAX_GROUP_SIZE = 48;
   private static final long MAX_PART_BYTES = 64 << 20;
+  private static final long MAX_UNAPPLIED_BYTES = 512 << 20;
 
   /** Rewriting a segment below this size costs less than opening it, so it joins any group. */
   private static final long SMALL_SEGMENT_BYTES = 256 << 10;
@@ -94,29 +95,42 @@ public final class LogCompactor {
     List<Segment> candidates = new ArrayList<>();
     for (Segment segment : state.log().subList(0, Math.max(0, state.log().size() - 1))) {
       boolean mergeable =
-          segment.gap() == null && segment.getRawBytes() < maxBytes / MIN_GROUP_SIZE;
+          segment.gap() == null
+              && segment.getRawBytes() < getGroupLimit(state, segment, maxBytes) / MIN_GROUP_SIZE;
       if (mergeable) {
         candidates.add(segment);
       }
       if (!mergeable || !boundaries.subSet(segment.from(), false, segment.to(), true).isEmpty()) {
-        List<Segment> group = selectTier(candidates, maxBytes);
+        List<Segment> group = selectTier(state, candidates, maxBytes);
         if (!group.isEmpty()) {
           return group;
         }
         candidates.clear();
       }
     }
-    return selectTier(candidates, maxBytes);
+    return selectTier(state, candidates, maxBytes);
+  }
+
+  /**
+   * The standby applies a segment as a unit, so log that it has yet to apply stays in small ones.
+   */
+  private static long getGroupLimit(CatalogState state, Segment segment, long maxBytes) {
+    boolean unapplied =
+        state.standby().phase() == StandbyState.Phase.FOLLOWING
+            && segment.from() >= state.standby().watermark();
+    return unapplied ? Math.min(maxBytes, MAX_UNAPPLIED_BYTES) : maxBytes;
   }
 
   /** Returns the oldest long run in which no segment holds more than a third of the bytes. */
-  private static List<Segment> selectTier(List<Segment> candidates, long maxBytes) {
+  private static List<Segment> selectTier(
+      CatalogState state, List<Segment> candidates, long maxBytes) {
     for (int start = 0; start + MIN_GROUP_SIZE <= candidates.size(); start++) {
       long totalBytes = 0;
       long largestBytes = 0;
       int groupEnd = start;
+      long limitBytes = getGroupLimit(state, candidates.get(start), maxBytes);
       for (int end = start;
-          end < Math.min(candidates.size(), start + MAX_GROUP_SIZE) && totalBytes < maxBytes;
+          end < Math.min(candidates.size(), start + MAX_GROUP_SIZE) && totalBytes < limitBytes;
           end++) {
         totalBytes += candidates.get(end).getRawBytes();
         largestBytes = Math.max(largestBytes, candidates.get(end).getRawBytes());

@@ -39,6 +39,9 @@ final class TableStep {
   private final Options options;
   private final long maxStaleTimestamp;
 
+  /** Bounds the tombstones that the standby had before this step. */
+  private final long maxStoredTimestamp;
+
   /** Bounds the tombstones that an interrupted repair may have removed; negative if none. */
   private final long maxRemovedTimestamp;
 
@@ -69,8 +72,8 @@ final class TableStep {
     this.maxStaleTimestamp =
         options.purge() ? Long.MAX_VALUE : writer.getTombstones().maxStaleTimestamp();
     StandbyState.Tombstones stored = writer.getTombstones();
-    this.maxRemovedTimestamp =
-        options.repairing() ? Math.max(stored.maxTimestamp(), stored.maxStaleTimestamp()) : -1;
+    this.maxStoredTimestamp = Math.max(stored.maxTimestamp(), stored.maxStaleTimestamp());
+    this.maxRemovedTimestamp = options.repairing() ? maxStoredTimestamp : -1;
     this.nextCell = this.log.next();
   }
 
@@ -160,7 +163,14 @@ final class TableStep {
   private boolean needsRawCells(RowChange change) {
     return change.hasResets()
         || !change.getOrderedCells().isEmpty()
-        || change.getUnorderedCells().stream().anyMatch(this::isBackdatedPut);
+        || change.getUnorderedCells().stream()
+            .anyMatch(cell -> isBackdatedPut(cell) && mayBeMasked(change, cell));
+  }
+
+  /** A purge makes every tombstone stale, but a put that none can mask needs no read. */
+  private boolean mayBeMasked(RowChange change, Cell put) {
+    return put.timestamp() <= maxStoredTimestamp
+        || !change.getTombstones().listMasking(put).isEmpty();
   }
 
   private boolean isBackdatedPut(Cell cell) {
