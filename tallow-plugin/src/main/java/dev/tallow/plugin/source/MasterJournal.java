@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.master.MasterServices;
@@ -36,6 +37,12 @@ final class MasterJournal {
     this.writer =
         new RecordWriter(master.getConfiguration(), process, cause -> createLossWrite("", cause));
     writer.write(control -> recover(control.getJournal(), process));
+  }
+
+  /** Whether a master has let an operation proceed whose record is not in the journal yet. */
+  static boolean isBacklogged(Configuration configuration) throws IOException {
+    return new ClusterFlags(configuration)
+        .listBacklogged().stream().anyMatch(process -> process.startsWith(PROCESS_PREFIX));
   }
 
   /** Records an operation that needs no intent. */

@@ -104,6 +104,11 @@ final class ServerRecorder {
     long number = recordCounter.incrementAndGet();
     RecordWriter.Write write =
         control -> {
+          // A generation that the master has yet to write would order this region's entries before
+          // the creation of their table, which a restore would then replay over them.
+          if (MasterJournal.isBacklogged(configuration)) {
+            throw new IOException("the master has not written its pending records yet");
+          }
           long generation = control.getJournal().readGeneration(info.getTable());
           RegionPresence presence =
               new RegionPresence(

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.tallow.core.capture.RegionEpoch;
+import dev.tallow.core.capture.WalEntry;
 import dev.tallow.core.capture.WalPosition;
 import dev.tallow.core.model.Gap;
 import dev.tallow.core.model.Operation;
@@ -14,6 +16,7 @@ import dev.tallow.plugin.source.LossRecord;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.fs.Path;
@@ -139,6 +142,14 @@ class PluginFaultIT {
     assertThat(rig.probe.listGaps("full")).isNotEmpty();
     assertThat(rig.probe.listOperations("full"))
         .hasAtLeastOneElementOfType(Operation.CreateTable.class);
+    assertThat(
+            rig.probe.listEntries("full", WalEntry.Payload.class).stream()
+                .filter(entry -> entry.epoch() != null)
+                .min(Comparator.comparing(WalEntry::epoch, RegionEpoch.ORDER))
+                .orElseThrow()
+                .payload())
+        .as("the table's creation precedes its regions")
+        .isInstanceOf(WalEntry.Change.class);
   }
 
   @Test
