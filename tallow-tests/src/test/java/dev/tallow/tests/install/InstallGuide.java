@@ -1,0 +1,129 @@
+package dev.tallow.tests.install;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.tests.harness.CommandResult;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Runs the commands of docs/install.md from an archive, with its example values replaced. */
+final class InstallGuide {
+  private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(10);
+  private static final Pattern SCRIPT = Pattern.compile("(?s)```sh\n(.*?)```");
+
+  private final Path directory;
+  private final Map<String, String> pendingScripts = new TreeMap<>();
+  private final Map<String, String> replacements = new LinkedHashMap<>();
+
+  /** Installs under {@code directory}, which stands for the host's root. */
+  InstallGuide(Path checkout, Path directory) throws IOException {
+    this.directory = directory;
+    for (String section : Files.readString(checkout.resolve("docs/install.md")).split("\n## ")) {
+      String script =
+          SCRIPT
+              .matcher(section)
+              .results()
+              .map(match -> match.group(1))
+              .collect(Collectors.joining());
+      if (!script.isEmpty()) {
+        pendingScripts.put(section.lines().findFirst().orElseThrow(), script);
+      }
+    }
+    replaceValue("/opt", Files.createDirectory(directory.resolve("opt")));
+    replaceValue("/etc/tallow", getConfigDirectory());
+    replaceValue("-xzf ", "-xzf " + checkout.resolve("tallow-dist/target") + "/");
+  }
+
+  Path getConfigDirectory() {
+    return directory.resolve("etc");
+  }
+
+  void replaceValue(String example, Object value) {
+    replacements.put(example, value.toString());
+  }
+
+  Set<String> listPendingSections() {
+    return pendingScripts.keySet();
+  }
+
+  /** Runs a section's commands, which must succeed, and returns their output. */
+  String runSection(String heading) throws IOException, InterruptedException {
+    return runScript(replaceExamples(pendingScripts.remove(heading)), 0).stdout();
+  }
+
+  CommandResult runScript(String script, int expectedExitCode)
+      throws IOException, InterruptedException {
+    Path stdout = Files.createTempFile(directory, "script", ".stdout");
+    Path stderr = Files.createTempFile(directory, "script", ".stderr");
+    Process process =
+        buildShell(script).redirectOutput(stdout.toFile()).redirectError(stderr.toFile()).start();
+    try {
+      assertThat(process.waitFor(COMMAND_TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+          .as(script)
+          .isTrue();
+      CommandResult result =
+          new CommandResult(
+              process.exitValue(), Files.readString(stdout), Files.readString(stderr));
+      assertThat(result.exitCode()).as("%s: %s", script, result).isEqualTo(expectedExitCode);
+      return result;
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  /**
+   * Starts the command of the role's systemd unit, with its configuration in {@code
+   * configDirectory}.
+   */
+  Process startUnit(String role, Path configDirectory, String options) throws IOException {
+    String command =
+        Files.readAllLines(directory.resolve("opt/tallow/systemd/tallow-" + role + ".service"))
+            .stream()
+            .filter(line -> line.startsWith("ExecStart="))
+            .findFirst()
+            .orElseThrow()
+            .replace("ExecStart=", "exec ")
+            .replace("%H", role + "1.example")
+            .replace("/etc/tallow", "CONFIG_DIRECTORY");
+    return buildShell(
+            replaceExamples(command).replace("CONFIG_DIRECTORY", configDirectory.toString())
+                + " "
+                + options)
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.resolve(role + ".log").toFile()))
+        .start();
+  }
+
+  /** Replaces in one pass, so that a value is never taken for an example. */
+  private String replaceExamples(String script) {
+    return Pattern.compile(
+            replacements.keySet().stream().map(Pattern::quote).collect(Collectors.joining("|")))
+        .matcher(script)
+        .replaceAll(match -> Matcher.quoteReplacement(replacements.get(match.group())));
+  }
+
+  private ProcessBuilder buildShell(String script) {
+    ProcessBuilder builder =
+        new ProcessBuilder("bash", "-e", "-c", script).directory(directory.toFile());
+    builder
+        .environment()
+        .put(
+            "PATH",
+            directory.resolve("opt/tallow/bin") + File.pathSeparator + System.getenv("PATH"));
+    builder
+        .environment()
+        .put("TALLOW_CONFIG", getConfigDirectory().resolve("tallow.yaml").toString());
+    return builder;
+  }
+}
