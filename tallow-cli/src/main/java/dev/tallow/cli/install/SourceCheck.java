@@ -37,6 +37,7 @@ public final class SourceCheck extends SiteCheck {
 
   // HBase's defaults, which it does not expose.
   private static final long DEFAULT_CLEANER_INTERVAL_MILLIS = 600_000;
+  private static final long DEFAULT_HFILE_TTL_MILLIS = 300_000;
   private static final long DEFAULT_WAL_TTL_MILLIS = 600_000;
 
   public SourceCheck(Settings settings) {
@@ -81,10 +82,10 @@ public final class SourceCheck extends SiteCheck {
                 configuration.getLong(
                         "hbase.master.cleaner.interval", DEFAULT_CLEANER_INTERVAL_MILLIS)
                     / 1000,
-                configuration.getLong(TimeToLiveLogCleaner.TTL_CONF_KEY, DEFAULT_WAL_TTL_MILLIS)
+                configuration.getLong("hbase.master.logcleaner.ttl", DEFAULT_WAL_TTL_MILLIS)
                     / 1000,
                 configuration.getLong(
-                        TimeToLiveHFileCleaner.TTL_CONF_KEY, TimeToLiveHFileCleaner.DEFAULT_TTL)
+                        "hbase.master.hfilecleaner.ttl", DEFAULT_HFILE_TTL_MILLIS)
                     / 1000));
   }
 

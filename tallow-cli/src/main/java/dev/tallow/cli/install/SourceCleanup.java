@@ -1,5 +1,6 @@
 package dev.tallow.cli.install;
 
+import dev.tallow.storage.store.StagedObjectStore;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SiteSettings;
 import dev.tallow.core.full.SnapshotSource;
@@ -36,7 +37,7 @@ public final class SourceCleanup {
           "status",
           "probes",
           "monitoring",
-          "access/tokens");
+          "access/tokens", StagedObjectStore.STAGING_DIRECTORY);
 
   private SourceCleanup() {}
 
@@ -89,7 +90,7 @@ public final class SourceCleanup {
         snapshots.deleteSnapshot(snapshot);
       }
       ObjectStore store = ObjectStores.open(spool, site.getConfiguration());
-      for (String directory : result.directories()) {
+      for (String directory : SPOOL_DIRECTORIES) {
         store.delete(directory);
       }
       return result;

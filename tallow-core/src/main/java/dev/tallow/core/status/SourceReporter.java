@@ -1,5 +1,6 @@
 package dev.tallow.core.status;
 
+import dev.tallow.core.config.SelectionSettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SpoolSettings;
 import dev.tallow.core.model.Event;
@@ -74,7 +75,8 @@ public final class SourceReporter implements SiteReader<SourceReport> {
     String namespace = getNamespace(tenant);
     List<Event> siteEvents = new ArrayList<>();
     for (Event event : probe.readHealth().events()) {
-      if (namespace == null || event.tenant() == null || namespace.equals(event.tenant())) {
+      String name = event.tenant();
+      if (name == null || ((namespace == null || namespace.equals(name)) && SelectionSettings.isIncluded(settings.get(), name))) {
         trimToUnsealed(event).ifPresent(siteEvents::add);
       }
     }

@@ -1,5 +1,6 @@
 package dev.tallow.tests.install;
 
+import dev.tallow.storage.store.StagedObjectStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -223,11 +224,10 @@ class InstallationIT {
           .containsExactly("operators-own");
     }
     await().atMost(TIMEOUT).until(() -> files.listStatus(archive).length == 0);
-    assertThat(
-            files
-                .getContentSummary(new org.apache.hadoop.fs.Path(cluster.getSpoolUri()))
-                .getLength())
-        .isZero();
+    // The plugin is still loaded, and records its kill switch.
+    assertThat(files.listStatus(new org.apache.hadoop.fs.Path(cluster.getSpoolUri())))
+        .extracting(status -> status.getPath().getName())
+        .isSubsetOf("control");
   }
 
   private Process startUnit(String role, Path configDirectory, int port) throws IOException {
