@@ -22,8 +22,6 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Durability;
 import org.apache.hadoop.hbase.client.TableDescriptor;
-import org.apache.hadoop.hbase.master.cleaner.TimeToLiveHFileCleaner;
-import org.apache.hadoop.hbase.master.cleaner.TimeToLiveLogCleaner;
 
 /** Tests the source site. It needs no agent and no link. */
 public final class SourceCheck extends SiteCheck {
@@ -82,10 +80,8 @@ public final class SourceCheck extends SiteCheck {
                 configuration.getLong(
                         "hbase.master.cleaner.interval", DEFAULT_CLEANER_INTERVAL_MILLIS)
                     / 1000,
-                configuration.getLong("hbase.master.logcleaner.ttl", DEFAULT_WAL_TTL_MILLIS)
-                    / 1000,
-                configuration.getLong(
-                        "hbase.master.hfilecleaner.ttl", DEFAULT_HFILE_TTL_MILLIS)
+                configuration.getLong("hbase.master.logcleaner.ttl", DEFAULT_WAL_TTL_MILLIS) / 1000,
+                configuration.getLong("hbase.master.hfilecleaner.ttl", DEFAULT_HFILE_TTL_MILLIS)
                     / 1000));
   }
 

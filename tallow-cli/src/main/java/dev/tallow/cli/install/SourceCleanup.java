@@ -1,6 +1,5 @@
 package dev.tallow.cli.install;
 
-import dev.tallow.storage.store.StagedObjectStore;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SiteSettings;
 import dev.tallow.core.full.SnapshotSource;
@@ -15,6 +14,7 @@ import dev.tallow.hbase.wal.PluginMonitor;
 import dev.tallow.plugin.source.SourceMasterObserver;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
 import dev.tallow.storage.Storages;
+import dev.tallow.storage.store.StagedObjectStore;
 import java.io.IOException;
 import java.net.URI;
 import java.time.InstantSource;
@@ -37,7 +37,8 @@ public final class SourceCleanup {
           "status",
           "probes",
           "monitoring",
-          "access/tokens", StagedObjectStore.STAGING_DIRECTORY);
+          "access/tokens",
+          StagedObjectStore.STAGING_DIRECTORY);
 
   private SourceCleanup() {}
 

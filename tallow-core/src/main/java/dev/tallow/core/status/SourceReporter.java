@@ -76,7 +76,9 @@ public final class SourceReporter implements SiteReader<SourceReport> {
     List<Event> siteEvents = new ArrayList<>();
     for (Event event : probe.readHealth().events()) {
       String name = event.tenant();
-      if (name == null || ((namespace == null || namespace.equals(name)) && SelectionSettings.isIncluded(settings.get(), name))) {
+      if (name == null
+          || ((namespace == null || namespace.equals(name))
+              && SelectionSettings.isIncluded(settings.get(), name))) {
         trimToUnsealed(event).ifPresent(siteEvents::add);
       }
     }

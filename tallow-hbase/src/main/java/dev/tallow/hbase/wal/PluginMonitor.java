@@ -59,7 +59,9 @@ public final class PluginMonitor {
   private ServerSample sampleRegionServer(SampleClient client, String server) throws IOException {
     ServerSample sample = client.sampleRegionServer(server);
     if (!cluster.control().getServer(server).isCovered()) {
-      throw new IOException(PluginSettings.SPOOL_KEY + " differs from the agents' spool, or the spool was deleted; restart the server");
+      throw new IOException(
+          PluginSettings.SPOOL_KEY
+              + " differs from the agents' spool, or the spool was deleted; restart the server");
     }
     return sample;
   }

@@ -1,6 +1,5 @@
 package dev.tallow.tests.install;
 
-import dev.tallow.storage.store.StagedObjectStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
