@@ -72,8 +72,12 @@ final class ChainBuilder {
     return logEnd;
   }
 
+  String getFullDirectory() {
+    return catalog.getFullDirectory(full.id());
+  }
+
   String getChunkPath(FullManifest.Chunk chunk) {
-    return catalog.getFullDirectory(full.id()) + "/" + chunk.runs().get(0).name();
+    return getFullDirectory() + "/" + chunk.runs().get(0).name();
   }
 
   FullManifest.Chunk storeChunk(String table, KeyRange range, List<Cell> cells) throws IOException {

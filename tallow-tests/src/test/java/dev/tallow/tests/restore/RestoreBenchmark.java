@@ -20,6 +20,12 @@ import dev.tallow.hbase.restore.TableLoader;
 import dev.tallow.server.ServerContext;
 import dev.tallow.server.restore.RestoreService;
 import dev.tallow.tests.harness.ClusterFixture;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.store.RunFormat;
+import dev.tallow.core.store.Storage;
+import dev.tallow.core.work.Ownership;
+import dev.tallow.tests.harness.CpuTimes;
+import java.util.Arrays;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,7 +47,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * T9: restores a full plus 672 uncompacted log parts, and writes the same result by puts. The
+ * T9: restores a full plus 672 uncompacted log parts, and replays the same chain by puts. The
  * restore runs in this process, so that the process's CPU time is the server's. See
  * docs/restore.md.
  */
@@ -56,6 +62,8 @@ class RestoreBenchmark {
               .withHeap(Role.REGIONSERVER, "4g"));
 
   private static final int PART_COUNT = 672;
+  private static final int SERVER_COUNT = Integer.getInteger("benchmark.servers", 1);
+  private static final int RUN_COUNT = Integer.getInteger("benchmark.runs", 4);
   private static final int COLUMN_COUNT = 10;
   private static final int VALUE_BYTES = Integer.getInteger("benchmark.value-bytes", 100);
   private static final int ROW_BYTES = COLUMN_COUNT * (VALUE_BYTES + 37);
@@ -76,6 +84,13 @@ class RestoreBenchmark {
           .toList();
   private final int[] versions = new int[ROW_COUNT];
 
+  /** The full's chunks, then the log's parts. */
+  private final List<StoredRun> storedRuns = new ArrayList<>();
+
+  private record StoredRun(String directory, ObjectRef object) {}
+
+  private record Member(String getSelf, List<String> getMembers) implements Ownership {}
+
   @FunctionalInterface
   private interface Step<T> {
     T run(int index) throws IOException;
@@ -85,42 +100,57 @@ class RestoreBenchmark {
   void measureRestore() throws Exception {
     try (RestoreClient client = new RestoreClient(FIXTURE.getCluster());
         TaskRunner tasks = new TaskRunner()) {
-      buildChain(new ChainBuilder(client.getContext().storage(), "large"));
       RestoreContext context = client.getContext();
-      RestoreService.start(
-          new ServerContext(
-              context.settings(),
-              context.clock(),
-              context.ownership(),
-              tasks,
-              client.getSite(),
-              context.storage(),
-              context.catalog()));
-      for (int run = 0; run < 4; run++) {
+      ChainBuilder chain = new ChainBuilder(context.storage(), "large");
+      buildChain(chain);
+      List<String> members = IntStream.range(0, SERVER_COUNT).mapToObj(Integer::toString).toList();
+      for (String member : members) {
+        RestoreService.start(
+            new ServerContext(
+                context.settings(),
+                context.clock(),
+                new Member(member, members),
+                tasks,
+                client.getSite(),
+                context.storage(),
+                context.catalog()));
+      }
+      for (int run = 0; run < RUN_COUNT; run++) {
         String namespace = "run" + run;
         measure(
             "restore", () -> client.restore(RestoreClient.createRequest("large", null, namespace)));
-        checkRows(TableName.valueOf(namespace, "replayed"));
       }
-      new TableLoader(client.getSite()).createTable(descriptor, splitKeys);
-      measure("puts", () -> runParallel(CHUNK_COUNT, 4, this::putChunk));
+      for (int run = 0; run < RUN_COUNT; run++) {
+        checkRows(TableName.valueOf("run" + run, "replayed"));
+      }
+      if (!Boolean.getBoolean("benchmark.skip-puts")) {
+        RunFormat format = context.storage().getRunFormat(chain.getCatalog().getTenant());
+        measure(
+            "puts",
+            () -> {
+              new TableLoader(client.getSite()).createTable(descriptor, splitKeys);
+              runParallel(
+                  storedRuns.size(),
+                  4 * SERVER_COUNT,
+                  index -> replayRun(format, context.storage(), storedRuns.get(index)));
+            });
+        checkRows(descriptor.getTableName());
+      }
     }
   }
 
   private static void measure(String name, Task task) throws Exception {
-    Duration cpuBefore = getCpuTime();
+    double cpuBefore = CpuTimes.getOwnSeconds();
+    double clusterCpuBefore = CpuTimes.getSeconds(FIXTURE.getCluster(), "remote-");
     long start = System.nanoTime();
     task.run();
     double seconds = (System.nanoTime() - start) / 1e9;
-    double cpuSeconds = getCpuTime().minus(cpuBefore).toMillis() / 1e3;
+    double cpuSeconds = CpuTimes.getOwnSeconds() - cpuBefore;
     double megabytes = (double) ROW_COUNT * ROW_BYTES / 1e6;
     System.out.printf(
-        "BENCHMARK %s: %.0f MB in %.1f s (%.0f MB/s), %.1f CPU s (%.0f MB/s per core)%n",
-        name, megabytes, seconds, megabytes / seconds, cpuSeconds, megabytes / cpuSeconds);
-  }
-
-  private static Duration getCpuTime() {
-    return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+        "BENCHMARK %s: %.0f MB in %.1f s (%.0f MB/s), %.1f CPU s (%.0f MB/s per core), HBase and HDFS %.1f CPU s%n",
+        name, megabytes, seconds, megabytes / seconds, cpuSeconds, megabytes / cpuSeconds,
+        CpuTimes.getSeconds(FIXTURE.getCluster(), "remote-") - clusterCpuBefore);
   }
 
   private void buildChain(ChainBuilder chain) throws Exception {
@@ -135,6 +165,8 @@ class RestoreBenchmark {
               return chain.storeChunk(table, new KeyRange(start, end), createChunk(index));
             });
     chain.addTable(descriptor, splitKeys, chunks);
+    chunks.forEach(
+        chunk -> storedRuns.add(new StoredRun(chain.getFullDirectory(), chunk.runs().get(0))));
     chain.storeFull(NamespaceSettings.DEFAULT);
     List<ObjectRef> parts =
         runParallel(
@@ -150,6 +182,7 @@ class RestoreBenchmark {
                     chain.getBaseTime() + index + 1));
     for (int index = 0; index < PART_COUNT; index++) {
       chain.appendPart(parts.get(index));
+      storedRuns.add(new StoredRun(chain.getCatalog().getDirectory(), parts.get(index)));
       for (int row : selectRows(index).toArray()) {
         versions[row] = index + 1;
       }
@@ -188,18 +221,24 @@ class RestoreBenchmark {
     return "user" + (1_000_000_000 + index);
   }
 
-  private int putChunk(int index) throws IOException {
-    try (BufferedMutator mutator =
-        FIXTURE.getConnection(Site.REMOTE).getBufferedMutator(descriptor.getTableName())) {
-      for (int row = index * ROWS_PER_CHUNK; row < (index + 1) * ROWS_PER_CHUNK; row++) {
-        Put put = new Put(ChainBuilder.toBytes(formatRow(row)));
-        for (Cell cell : createRow(row, versions[row])) {
+  /** Later versions have greater timestamps, so runs can be replayed in any order. */
+  private StoredRun replayRun(RunFormat format, Storage storage, StoredRun run) throws IOException {
+    TableName name = descriptor.getTableName();
+    try (BufferedMutator mutator = FIXTURE.getConnection(Site.REMOTE).getBufferedMutator(name);
+        CellCursor cells =
+            format
+                .open(storage.objects(), run.directory(), run.object())
+                .read(name.getQualifierAsString(), KeyRange.ALL)) {
+      Cell cell = cells.next();
+      while (cell != null) {
+        Put put = new Put(cell.row());
+        for (; cell != null && Arrays.equals(cell.row(), put.getRow()); cell = cells.next()) {
           put.add(CellConverter.toHBase(cell));
         }
         mutator.mutate(put);
       }
     }
-    return index;
+    return run;
   }
 
   private void checkRows(TableName name) throws Exception {

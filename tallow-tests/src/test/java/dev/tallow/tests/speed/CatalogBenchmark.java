@@ -1,0 +1,89 @@
+package dev.tallow.tests.speed;
+
+import dev.tallow.core.catalog.Catalog;
+import dev.tallow.core.catalog.Repository;
+import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.model.ObjectRef;
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.work.TaskRunner;
+import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.devcluster.DevCluster;
+import dev.tallow.devcluster.Site;
+import dev.tallow.hbase.store.RepositoryStore;
+import dev.tallow.storage.config.SettingsFile;
+import dev.tallow.tests.harness.ClusterFixture;
+import dev.tallow.tests.harness.CpuTimes;
+import dev.tallow.core.store.Checksums;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Futures;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** T12: durable catalog commits of one segment each, over 400 tenants, encrypted on HDFS. */
+class CatalogBenchmark {
+  private static final int TENANT_COUNT = 400;
+  private static final int THREAD_COUNT = Integer.getInteger("benchmark.threads", 64);
+  private static final int COMMITS_PER_PHASE = 25;
+
+  @RegisterExtension
+  static final ClusterFixture FIXTURE =
+      new ClusterFixture(new ClusterSpec().withoutPlugin().withAgents(0).withServers(0));
+
+  @Test
+  void measureCommits() throws IOException {
+    Catalog catalog = openCatalog();
+    try (TaskRunner tasks = new TaskRunner()) {
+      ExecutorService executor = tasks.newExecutor("committer", THREAD_COUNT);
+      for (String phase : List.of("cold", "warm")) {
+        double cpuBefore = CpuTimes.getOwnSeconds();
+        long start = System.nanoTime();
+        IntStream.range(0, TENANT_COUNT)
+            .mapToObj(index -> catalog.open(new TenantId("tenant" + index, 1)))
+            .map(tenant -> executor.submit(() -> appendSegments(tenant)))
+            .toList()
+            .forEach(Futures::getUnchecked);
+        int commitCount = TENANT_COUNT * COMMITS_PER_PHASE;
+        System.out.printf(
+            "BENCHMARK catalog, %s: %.0f commits/s, %.2f CPU ms each%n",
+            phase,
+            commitCount * 1e9 / (System.nanoTime() - start),
+            1e3 * (CpuTimes.getOwnSeconds() - cpuBefore) / commitCount);
+      }
+    }
+    Catalog reopened = openCatalog();
+    assertThat(reopened.listTenants()).hasSize(TENANT_COUNT);
+    for (TenantId tenant : reopened.listTenants()) {
+      assertThat(reopened.open(tenant).refresh().logEnd()).isEqualTo(2 * COMMITS_PER_PHASE);
+    }
+  }
+
+  private static Catalog openCatalog() throws IOException {
+    DevCluster cluster = FIXTURE.getCluster();
+    Settings settings = new SettingsFile(cluster.getConfigFile(), Map.of()).get();
+    return new Repository(
+        RepositoryStore.open(settings, cluster.loadConfiguration(Site.REMOTE)).storage(),
+        InstantSource.system());
+  }
+
+  private static long appendSegments(TenantCatalog tenant) throws IOException {
+    long logEnd = tenant.getState().logEnd();
+    byte[] content = {1};
+    // Only the commits are measured, so the segments name parts that are not stored.
+    ObjectRef stored = tenant.storePart(new ObjectRef("", 1, Checksums.compute(content), 1), content);
+    for (int index = 0; index < COMMITS_PER_PHASE; index++) {
+      List<ObjectRef> parts = List.of(new ObjectRef(stored.name() + index, 1, 0, 1));
+      logEnd =
+          tenant.appendSegments(List.of(new Segment(logEnd, logEnd + 1, parts, List.of(), null)), 0);
+    }
+    return logEnd;
+  }
+}
