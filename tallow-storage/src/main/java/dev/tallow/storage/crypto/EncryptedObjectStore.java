@@ -37,7 +37,7 @@ public final class EncryptedObjectStore implements ObjectStore {
     if (stored.length % FrameCipher.STORED_FRAME_BYTES == 0) {
       throw new CorruptObjectException(name, "it is truncated at " + stored.length + " bytes");
     }
-    return decrypt(name, stored, 0);
+    return decrypt(name, stored, 0, 0, stored.length);
   }
 
   @Override
@@ -52,7 +52,7 @@ public final class EncryptedObjectStore implements ObjectStore {
             name,
             firstFrame * FrameCipher.STORED_FRAME_BYTES,
             Math.toIntExact(frameCount * FrameCipher.STORED_FRAME_BYTES));
-    return ObjectStore.slice(decrypt(name, stored, firstFrame), skippedBytes, maxLength);
+    return decrypt(name, stored, firstFrame, skippedBytes, maxLength);
   }
 
   @Override
@@ -77,7 +77,7 @@ public final class EncryptedObjectStore implements ObjectStore {
     return new FrameCipher(keys.getOrCreateKey(getScope(name)), name).encrypt(content);
   }
 
-  private byte[] decrypt(String name, byte[] stored, long firstFrame) throws IOException {
+  private byte[] decrypt(String name, byte[] stored, long firstFrame, int skippedBytes, int maxLength) throws IOException {
     String scope = getScope(name);
     byte[] key =
         keys.findKey(scope)
@@ -89,10 +89,10 @@ public final class EncryptedObjectStore implements ObjectStore {
                             + " cannot be decrypted: the repository has no key for "
                             + scope));
     try {
-      return new FrameCipher(key, name).decrypt(stored, firstFrame);
+      return new FrameCipher(key, name).decrypt(stored, firstFrame, skippedBytes, maxLength);
     } catch (CorruptObjectException e) {
       if (keys.hasKeyChanged(scope, key)) {
-        return decrypt(name, stored, firstFrame);
+        return decrypt(name, stored, firstFrame, skippedBytes, maxLength);
       }
       throw e;
     }
