@@ -21,7 +21,7 @@ final class RangeTombstones<L extends Comparable<L>> {
 
   /** Returns the greatest limit among the tombstones at or above {@code timestamp}. */
   @Nullable L findLimit(long timestamp) {
-    Map.Entry<Long, L> entry = limits.ceilingEntry(timestamp);
+    Map.Entry<Long, L> entry = limits.isEmpty() ? null : limits.ceilingEntry(timestamp);
     return entry == null ? null : entry.getValue();
   }
 

@@ -1,5 +1,6 @@
 package dev.tallow.core.model;
 
+import java.util.Arrays;
 import java.io.IOException;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -68,13 +69,16 @@ public final class CellCursors {
 
   /**
    * Consecutive cells mostly come from one input, so that input stays outside the heap and each of
-   * its cells costs one comparison.
+   * its rows costs one comparison.
    */
   private static final class MergingCursor implements CellCursor {
     private final List<CellCursor> inputs;
     private final PriorityQueue<Head> waiting = new PriorityQueue<>();
     private @Nullable Head current;
     private boolean started;
+
+    /** A row array that is known to sort before the rows of all waiting inputs. */
+    private byte @Nullable [] leadingRow;
 
     MergingCursor(List<CellCursor> inputs) {
       this.inputs = inputs;
@@ -94,13 +98,22 @@ public final class CellCursors {
       Head head = current;
       Cell cell = head == null ? null : head.cursor.next();
       if (head != null && cell != null) {
-        head.cell = cell;
         Head rival = waiting.peek();
-        if (rival == null || head.compareTo(rival) <= 0) {
+        if (rival == null || cell.row() == leadingRow) {
           return cell;
         }
+        int rowOrder = Arrays.compareUnsigned(cell.row(), rival.cell.row());
+        if (rowOrder < 0) {
+          leadingRow = cell.row();
+          return cell;
+        }
+        if (rowOrder == 0 && Cell.ORDER.compare(cell, rival.cell) <= 0) {
+          return cell;
+        }
+        head.cell = cell;
         waiting.add(head);
       }
+      leadingRow = null;
       current = waiting.poll();
       return current == null ? null : current.cell;
     }

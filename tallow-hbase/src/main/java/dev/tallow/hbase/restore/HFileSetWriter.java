@@ -1,5 +1,6 @@
 package dev.tallow.hbase.restore;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.io.Closer;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.KeyRange;
@@ -40,6 +41,9 @@ final class HFileSetWriter implements Closeable {
   private final Map<byte[], StoreFileWriter> writers = new TreeMap<>(Bytes.BYTES_COMPARATOR);
   private final Map<byte[], List<Path>> files = new TreeMap<>(Bytes.BYTES_COMPARATOR);
   private KeyRange region = KeyRange.ALL;
+  private byte[] currentRow = Cell.EMPTY;
+  private byte[] currentFamily = Cell.EMPTY;
+  private @Nullable StoreFileWriter currentWriter;
 
   HFileSetWriter(
       Configuration configuration, Path directory, TableDescriptor table, byte[][] regionStartKeys)
@@ -52,16 +56,23 @@ final class HFileSetWriter implements Closeable {
   }
 
   void append(Cell cell) throws IOException {
-    if (writers.isEmpty() || !region.endsAfter(cell.row())) {
+    // Consecutive cells mostly share their row and family arrays.
+    if (writers.isEmpty() || (cell.row() != currentRow && !region.endsAfter(cell.row()))) {
       close();
       byte[] end = regionStartKeys.higher(cell.row());
       region = new KeyRange(cell.row(), end == null ? Cell.EMPTY : end);
     }
-    StoreFileWriter writer = writers.get(cell.family());
-    if (writer == null) {
-      writer = createWriter(cell.family());
-      writers.put(cell.family(), writer);
+    StoreFileWriter writer = currentWriter;
+    if (writer == null || cell.family() != currentFamily) {
+      writer = writers.get(cell.family());
+      if (writer == null) {
+        writer = createWriter(cell.family());
+        writers.put(cell.family(), writer);
+      }
+      currentWriter = writer;
+      currentFamily = cell.family();
     }
+    currentRow = cell.row();
     writer.append(CellConverter.toHBase(cell));
   }
 
@@ -108,6 +119,7 @@ final class HFileSetWriter implements Closeable {
     try (Closer closer = Closer.create()) {
       writers.values().forEach(writer -> closer.register(() -> finishFile(writer)));
       writers.clear();
+ currentWriter = null;
     }
   }
 

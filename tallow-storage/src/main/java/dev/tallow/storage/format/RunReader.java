@@ -142,6 +142,9 @@ final class RunReader implements RunFormat.Reader {
     private @Nullable Future<byte[]> nextBlock;
     private @Nullable BlockDecoder decoder;
 
+    /** The part of {@code range} that restricts the current block; mostly none does. */
+    private KeyRange blockRange = KeyRange.ALL;
+
     Cursor(String table, KeyRange range) {
       this.table = table;
       this.range = range;
@@ -151,8 +154,8 @@ final class RunReader implements RunFormat.Reader {
     @Override
     public @Nullable Cell next() throws IOException {
       while (true) {
-        Cell cell = decoder == null ? null : decoder.readCell(range.start());
-        if (cell != null && range.endsAfter(cell.row())) {
+        Cell cell = decoder == null ? null : decoder.readCell(blockRange.start());
+        if (cell != null && blockRange.endsAfter(cell.row())) {
           return cell;
         }
         if (cell != null || !isInRange(nextBlockIndex)) {
@@ -160,7 +163,9 @@ final class RunReader implements RunFormat.Reader {
           return null;
         }
         decoder = openBlock(nextBlockIndex);
-        nextBlockIndex++;
+        RunFormat.Block block = blocks.get(nextBlockIndex++);
+        blockRange =
+            range.contains(block.firstRow()) && range.contains(block.lastRow()) ? KeyRange.ALL : range;
       }
     }
 
