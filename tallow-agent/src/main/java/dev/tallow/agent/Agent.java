@@ -72,7 +72,8 @@ public final class Agent implements Closeable {
         () -> walSource.publishBudget(new CapBudget(file.get().get(SpoolSettings.CAP))));
     CaptureService capture = CaptureService.start(context, walSource);
     LinkService link = resources.register(LinkService.start(context));
-    FullService fulls = FullService.start(context, link.getClient(), capture);
+    capture.startSealPolling(link.getClient());
+ FullService fulls = FullService.start(context, link.getClient(), capture);
     resources.register(AgentApi.start(context, capture, fulls));
   }
 

@@ -1,5 +1,11 @@
 package dev.tallow.cli;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import dev.tallow.rpc.api.ApiException;
+import dev.tallow.rpc.api.ApiClient;
+import java.util.Map;
+import dev.tallow.core.link.SealRequests;
 import dev.tallow.core.catalog.StandbyState;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.status.RemoteTenant;
@@ -16,6 +22,9 @@ import picocli.CommandLine.Parameters;
 /** {@code tallow wait}. */
 @Command(description = "Wait until the recovery point or the sync point reaches a time.")
 final class WaitCommand extends Subcommand {
+  private static final Logger LOG = LoggerFactory.getLogger(WaitCommand.class);
+  private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(2);
+
   @Parameters(paramLabel = "TENANT")
   String tenant;
 
@@ -33,6 +42,7 @@ final class WaitCommand extends Subcommand {
   Duration timeout = Duration.ofMinutes(5);
 
   private String position = "does not exist yet";
+ private boolean sealRequested;
 
   enum ConsumerName {
     BACKUP,
@@ -57,7 +67,8 @@ final class WaitCommand extends Subcommand {
                     Optional<Instant> current = lookup.findReport().map(this::findWatermark);
                     current.ifPresent(value -> position = "is " + Times.formatTime(value));
                     progress.update("the " + subject + " " + position);
-                    return current.filter(value -> !value.isBefore(time));
+                    if (current.filter(time::isAfter).isPresent()) { maybeRequestSeal(); }
+ return current.filter(value -> !value.isBefore(time));
                   },
                   () ->
                       "the %s %s and has not reached %s; run 'tallow explain %s'"
@@ -67,6 +78,24 @@ final class WaitCommand extends Subcommand {
         new Result(tenant, consumer, time, watermark),
         () -> "The " + subject + " " + position + ".");
     return 0;
+  }
+
+  /** Only shortens the wait, so a caller that may not make changes waits for the regular seal. */
+  private void maybeRequestSeal() throws InterruptedException {
+    if (sealRequested || time.isAfter(Instant.now())) {
+      return;
+    }
+    sealRequested = true;
+    try {
+      getRemoteApi()
+          .post(
+              ApiClient.formatPath("/v1/tenants/%s/seal", tenant),
+              Map.of(),
+              SEAL_TIMEOUT,
+              SealRequests.Tenants.class);
+    } catch (IOException | ApiException e) {
+      LOG.debug("cannot request an early seal of tenant {}", tenant, e);
+    }
   }
 
   private @Nullable Instant findWatermark(RemoteTenant report) {

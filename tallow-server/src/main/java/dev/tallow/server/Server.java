@@ -1,5 +1,8 @@
 package dev.tallow.server;
 
+import dev.tallow.core.link.SealRequests;
+import dev.tallow.rpc.link.ServerLink;
+import dev.tallow.rpc.LinkHandlers;
 import com.google.common.io.Closer;
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.config.ConfigException;
@@ -68,8 +71,11 @@ public final class Server implements Closeable {
     ChainService.start(context, repository);
     resources.register(StandbyService.start(context));
     RestoreService restores = resources.register(RestoreService.start(context));
-    FullReceiver.start(context, resources.register(LinkServer.start(context)).getHandlers());
-    resources.register(ServerApi.start(context, repository, restores));
+    LinkHandlers handlers = resources.register(LinkServer.start(context)).getHandlers();
+    FullReceiver.start(context, handlers);
+    SealRequests seals = new SealRequests();
+    handlers.register(ServerLink.LIST_SEAL_REQUESTS, (poll, payload) -> seals.listTenants());
+    resources.register(ServerApi.start(context, repository, restores, seals));
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.tallow.agent.capture;
 
+import dev.tallow.core.link.SealRequests;
+import dev.tallow.rpc.link.ServerLink;
+import dev.tallow.rpc.LinkClient;
 import com.google.common.collect.Comparators;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.core.capture.CaptureClock;
@@ -24,6 +27,7 @@ import java.util.concurrent.Semaphore;
 public final class CaptureService implements CaptureClock {
   private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(500);
   private static final int SEALER_THREADS = 16;
+  private static final Duration SEAL_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final int ENCODER_THREADS = 4;
   private static final int SOURCE_THREADS = 128;
 
@@ -112,9 +116,23 @@ public final class CaptureService implements CaptureClock {
     return shards.getView().getProgress(tenant);
   }
 
-  /** Seals the tenant's acknowledged changes without waiting for the seal interval. */
-  public void requestSeal(String tenant) throws IOException {
-    sequencer.requestSeal(tenant);
+  /** Polls the servers for tenants whose log an operator waits for, and seals those it owns early. */
+  public void startSealPolling(LinkClient link) {
+    context
+        .tasks()
+        .repeat(
+            "seal-poll",
+            () -> SEAL_POLL_INTERVAL,
+            () -> {
+              for (SealRequests.Tenants requested :
+                  link.broadcast(ServerLink.LIST_SEAL_REQUESTS, new SealRequests.Poll())) {
+                for (String tenant : requested.names()) {
+                  if (context.ownership().owns(tenant)) {
+                    sequencer.requestSeal(tenant);
+                  }
+                }
+              }
+            });
   }
 
   @Override

@@ -99,9 +99,12 @@ public final class Sequencer implements CaptureClock {
     return List.copyOf(tenants);
   }
 
-  /** Seals the changes that were durable before this call as soon as they are captured. */
+  /**
+   * Seals the changes that were durable before this call as soon as they are captured. Does nothing
+   * while an earlier request is pending, so that repeated calls cannot postpone the seal.
+   */
   public void requestSeal(String tenant) throws IOException {
-    requests.put(tenant, startBarrier(tenant));
+    if (!requests.containsKey(tenant)) { requests.put(tenant, startBarrier(tenant)); }
   }
 
   /** Seals the tenant's segments that are due, and reports the idle range that follows them. */

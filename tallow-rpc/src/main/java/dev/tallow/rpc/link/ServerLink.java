@@ -1,5 +1,6 @@
 package dev.tallow.rpc.link;
 
+import dev.tallow.core.link.SealRequests;
 import dev.tallow.core.link.AgentLinkReport;
 import dev.tallow.core.link.Lane;
 import dev.tallow.core.link.LogReceiver;
@@ -13,6 +14,9 @@ import java.util.Objects;
 
 /** The typed requests that a server handles. {@link AgentLink} is the other end. */
 public final class ServerLink implements LinkHandlers {
+  public static final RpcMethod<SealRequests.Poll, SealRequests.Tenants> LIST_SEAL_REQUESTS =
+      new RpcMethod<>("log.seal", SealRequests.Poll.class, SealRequests.Tenants.class);
+
   static final String SHIPMENT = "log";
   static final String IDLE = "idle";
   static final String STATUS = "status";

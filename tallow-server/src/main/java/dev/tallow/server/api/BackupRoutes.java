@@ -1,5 +1,6 @@
 package dev.tallow.server.api;
 
+import dev.tallow.core.link.SealRequests;
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.Repository;
@@ -26,7 +27,7 @@ import java.util.List;
 
 /** Starts, lists, cancels, expires and verifies backups. */
 record BackupRoutes(
-    Repository repository, Storage storage, FullProgressReader fulls, InstantSource clock) {
+    Repository repository, Storage storage, FullProgressReader fulls, SealRequests seals, InstantSource clock) {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
   private static final long POLL_MILLIS = 100;
 
@@ -35,7 +36,8 @@ record BackupRoutes(
         Route.ofGet("/v1/tenants/{tenant}/backups", this::listBackups)
             .withAccess(Route.Access.TENANT),
         Route.ofPost("/v1/tenants/{tenant}/backups", this::startBackup, "timeout"),
-        Route.ofPost("/v1/tenants/{tenant}/verify", this::verifyTenant, "deep"),
+        Route.ofPost("/v1/tenants/{tenant}/seal", this::requestSeal),
+Route.ofPost("/v1/tenants/{tenant}/verify", this::verifyTenant, "deep"),
         Route.ofGet("/v1/backups/{id}", this::getBackup).withAccess(Route.Access.TENANT),
         Route.ofPost("/v1/backups/{id}/cancel", this::cancelBackup, "dry_run"),
         Route.ofPost("/v1/backups/{id}/expire", this::expireBackup, "dry_run"));
@@ -88,8 +90,15 @@ record BackupRoutes(
                     Instant.ofEpochMilli(time),
                     Times.formatDuration(timeout.toMillis() / 1000.0)));
       }
-      Thread.sleep(POLL_MILLIS);
+      seals.add(name);
+ Thread.sleep(POLL_MILLIS);
     }
+  }
+
+  private SealRequests.Tenants requestSeal(ApiRequest request) throws IOException {
+    String name = getTenant(request).name();
+    seals.add(name);
+    return new SealRequests.Tenants(List.of(name));
   }
 
   private VerifyResult verifyTenant(ApiRequest request) throws IOException {

@@ -1,5 +1,6 @@
 package dev.tallow.server.api;
 
+import dev.tallow.core.link.SealRequests;
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.full.FullProgressReader;
@@ -26,7 +27,7 @@ public final class ServerApi {
 
   /** Starts publishing reports and serving on {@code api.listen}. */
   public static ApiServer start(
-      ServerContext context, Repository repository, RestoreService restores) throws IOException {
+      ServerContext context, Repository repository, RestoreService restores, SealRequests seals) throws IOException {
     Supplier<Settings> settings = context.settings();
     RemoteReporter reporter =
         new RemoteReporter(
@@ -50,8 +51,7 @@ public final class ServerApi {
         new BackupRoutes(
                 repository,
                 context.storage(),
-                new FullProgressReader(context.storage(), repository, context.clock()),
-                context.clock())
+                new FullProgressReader(context.storage(), repository, context.clock()), seals, context.clock())
             .listRoutes());
     routes.addAll(new StandbyRoutes(repository).listRoutes());
     routes.addAll(MonitoringRoutes.start(context, reporter).listRoutes());
