@@ -29,7 +29,7 @@ record NodeCommands(Installation installation, ClusterFiles files) {
     command.add(getMarker(files, node));
     command.add("@" + installation.home().resolve("config/jvm.options"));
     command.add("-Xmx" + files.spec().getHeap(role));
-    command.add("-Xms32m");
+    command.add(isTallow ? "-XX:InitialRAMPercentage=100" : "-Xms32m");
     command.add("-XX:+ExitOnOutOfMemoryError");
     command.add("-XX:-UsePerfData");
     boolean hasOwnHost = files.spec().isMultiHost();
