@@ -73,7 +73,7 @@ public final class Agent implements Closeable {
     CaptureService capture = CaptureService.start(context, walSource);
     LinkService link = resources.register(LinkService.start(context));
     capture.startSealPolling(link.getClient());
- FullService fulls = FullService.start(context, link.getClient(), capture);
+    FullService fulls = FullService.start(context, link.getClient(), capture);
     resources.register(AgentApi.start(context, capture, fulls));
   }
 

@@ -1,20 +1,20 @@
 package dev.tallow.cli;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import dev.tallow.rpc.api.ApiException;
-import dev.tallow.rpc.api.ApiClient;
-import java.util.Map;
-import dev.tallow.core.link.SealRequests;
 import dev.tallow.core.catalog.StandbyState;
+import dev.tallow.core.link.SealRequests;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.status.RemoteTenant;
 import dev.tallow.core.status.Times;
+import dev.tallow.rpc.api.ApiClient;
+import dev.tallow.rpc.api.ApiException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -42,7 +42,7 @@ final class WaitCommand extends Subcommand {
   Duration timeout = Duration.ofMinutes(5);
 
   private String position = "does not exist yet";
- private boolean sealRequested;
+  private boolean sealRequested;
 
   enum ConsumerName {
     BACKUP,
@@ -67,8 +67,10 @@ final class WaitCommand extends Subcommand {
                     Optional<Instant> current = lookup.findReport().map(this::findWatermark);
                     current.ifPresent(value -> position = "is " + Times.formatTime(value));
                     progress.update("the " + subject + " " + position);
-                    if (current.filter(time::isAfter).isPresent()) { maybeRequestSeal(); }
- return current.filter(value -> !value.isBefore(time));
+                    if (current.filter(time::isAfter).isPresent()) {
+                      maybeRequestSeal();
+                    }
+                    return current.filter(value -> !value.isBefore(time));
                   },
                   () ->
                       "the %s %s and has not reached %s; run 'tallow explain %s'"

@@ -1,19 +1,19 @@
 package dev.tallow.server;
 
-import dev.tallow.core.link.SealRequests;
-import dev.tallow.rpc.link.ServerLink;
-import dev.tallow.rpc.LinkHandlers;
 import com.google.common.io.Closer;
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.RepositorySettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SiteSettings;
+import dev.tallow.core.link.SealRequests;
 import dev.tallow.core.store.Storage;
 import dev.tallow.core.work.Ownership;
 import dev.tallow.core.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.store.RepositoryStore;
+import dev.tallow.rpc.LinkHandlers;
+import dev.tallow.rpc.link.ServerLink;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
 import dev.tallow.server.api.ServerApi;
 import dev.tallow.server.chain.ChainService;

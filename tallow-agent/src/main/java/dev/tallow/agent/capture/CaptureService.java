@@ -1,8 +1,5 @@
 package dev.tallow.agent.capture;
 
-import dev.tallow.core.link.SealRequests;
-import dev.tallow.rpc.link.ServerLink;
-import dev.tallow.rpc.LinkClient;
 import com.google.common.collect.Comparators;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.core.capture.CaptureClock;
@@ -13,10 +10,13 @@ import dev.tallow.core.capture.ShardCapture;
 import dev.tallow.core.capture.Shards;
 import dev.tallow.core.capture.WalSource;
 import dev.tallow.core.config.CaptureSettings;
+import dev.tallow.core.link.SealRequests;
 import dev.tallow.core.sequence.BatchCollector;
 import dev.tallow.core.sequence.Sequencer;
 import dev.tallow.core.sequence.ShardWorker;
 import dev.tallow.core.work.TaskRunner;
+import dev.tallow.rpc.LinkClient;
+import dev.tallow.rpc.link.ServerLink;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -116,7 +116,9 @@ public final class CaptureService implements CaptureClock {
     return shards.getView().getProgress(tenant);
   }
 
-  /** Polls the servers for tenants whose log an operator waits for, and seals those it owns early. */
+  /**
+   * Polls the servers for tenants whose log an operator waits for, and seals those it owns early.
+   */
   public void startSealPolling(LinkClient link) {
     context
         .tasks()

@@ -1,10 +1,10 @@
 package dev.tallow.core.link;
 
+import com.google.common.cache.CacheBuilder;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import com.google.common.cache.CacheBuilder;
 
 /**
  * The tenants whose log a client of this server waits for. Agents poll them and seal early. A lost

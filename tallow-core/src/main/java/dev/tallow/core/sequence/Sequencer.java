@@ -104,7 +104,9 @@ public final class Sequencer implements CaptureClock {
    * while an earlier request is pending, so that repeated calls cannot postpone the seal.
    */
   public void requestSeal(String tenant) throws IOException {
-    if (!requests.containsKey(tenant)) { requests.put(tenant, startBarrier(tenant)); }
+    if (!requests.containsKey(tenant)) {
+      requests.put(tenant, startBarrier(tenant));
+    }
   }
 
   /** Seals the tenant's segments that are due, and reports the idle range that follows them. */

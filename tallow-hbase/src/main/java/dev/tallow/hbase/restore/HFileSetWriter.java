@@ -1,6 +1,5 @@
 package dev.tallow.hbase.restore;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.io.Closer;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.KeyRange;
@@ -27,6 +26,7 @@ import org.apache.hadoop.hbase.regionserver.StoreUtils;
 import org.apache.hadoop.hbase.security.EncryptionUtil;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes sorted cells as one HFile per region and family, in each family's format. Values of a MOB
@@ -119,7 +119,7 @@ final class HFileSetWriter implements Closeable {
     try (Closer closer = Closer.create()) {
       writers.values().forEach(writer -> closer.register(() -> finishFile(writer)));
       writers.clear();
- currentWriter = null;
+      currentWriter = null;
     }
   }
 

@@ -1,9 +1,9 @@
 package dev.tallow.rpc.link;
 
-import dev.tallow.core.link.SealRequests;
 import dev.tallow.core.link.AgentLinkReport;
 import dev.tallow.core.link.Lane;
 import dev.tallow.core.link.LogReceiver;
+import dev.tallow.core.link.SealRequests;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.store.DocumentFormat;
 import dev.tallow.core.store.Storage;

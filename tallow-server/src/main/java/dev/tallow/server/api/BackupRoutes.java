@@ -1,6 +1,5 @@
 package dev.tallow.server.api;
 
-import dev.tallow.core.link.SealRequests;
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.Repository;
@@ -8,6 +7,7 @@ import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.catalog.Verifier;
 import dev.tallow.core.config.Units;
 import dev.tallow.core.full.FullProgressReader;
+import dev.tallow.core.link.SealRequests;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.status.Times;
@@ -27,7 +27,11 @@ import java.util.List;
 
 /** Starts, lists, cancels, expires and verifies backups. */
 record BackupRoutes(
-    Repository repository, Storage storage, FullProgressReader fulls, SealRequests seals, InstantSource clock) {
+    Repository repository,
+    Storage storage,
+    FullProgressReader fulls,
+    SealRequests seals,
+    InstantSource clock) {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
   private static final long POLL_MILLIS = 100;
 
@@ -37,7 +41,7 @@ record BackupRoutes(
             .withAccess(Route.Access.TENANT),
         Route.ofPost("/v1/tenants/{tenant}/backups", this::startBackup, "timeout"),
         Route.ofPost("/v1/tenants/{tenant}/seal", this::requestSeal),
-Route.ofPost("/v1/tenants/{tenant}/verify", this::verifyTenant, "deep"),
+        Route.ofPost("/v1/tenants/{tenant}/verify", this::verifyTenant, "deep"),
         Route.ofGet("/v1/backups/{id}", this::getBackup).withAccess(Route.Access.TENANT),
         Route.ofPost("/v1/backups/{id}/cancel", this::cancelBackup, "dry_run"),
         Route.ofPost("/v1/backups/{id}/expire", this::expireBackup, "dry_run"));
@@ -91,7 +95,7 @@ Route.ofPost("/v1/tenants/{tenant}/verify", this::verifyTenant, "deep"),
                     Times.formatDuration(timeout.toMillis() / 1000.0)));
       }
       seals.add(name);
- Thread.sleep(POLL_MILLIS);
+      Thread.sleep(POLL_MILLIS);
     }
   }
 

@@ -1,9 +1,9 @@
 package dev.tallow.server.api;
 
-import dev.tallow.core.link.SealRequests;
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.full.FullProgressReader;
+import dev.tallow.core.link.SealRequests;
 import dev.tallow.core.status.RemoteReporter;
 import dev.tallow.rpc.api.AccessControl;
 import dev.tallow.rpc.api.ApiServer;
@@ -27,7 +27,8 @@ public final class ServerApi {
 
   /** Starts publishing reports and serving on {@code api.listen}. */
   public static ApiServer start(
-      ServerContext context, Repository repository, RestoreService restores, SealRequests seals) throws IOException {
+      ServerContext context, Repository repository, RestoreService restores, SealRequests seals)
+      throws IOException {
     Supplier<Settings> settings = context.settings();
     RemoteReporter reporter =
         new RemoteReporter(
@@ -51,7 +52,9 @@ public final class ServerApi {
         new BackupRoutes(
                 repository,
                 context.storage(),
-                new FullProgressReader(context.storage(), repository, context.clock()), seals, context.clock())
+                new FullProgressReader(context.storage(), repository, context.clock()),
+                seals,
+                context.clock())
             .listRoutes());
     routes.addAll(new StandbyRoutes(repository).listRoutes());
     routes.addAll(MonitoringRoutes.start(context, reporter).listRoutes());

@@ -77,7 +77,9 @@ public final class EncryptedObjectStore implements ObjectStore {
     return new FrameCipher(keys.getOrCreateKey(getScope(name)), name).encrypt(content);
   }
 
-  private byte[] decrypt(String name, byte[] stored, long firstFrame, int skippedBytes, int maxLength) throws IOException {
+  private byte[] decrypt(
+      String name, byte[] stored, long firstFrame, int skippedBytes, int maxLength)
+      throws IOException {
     String scope = getScope(name);
     byte[] key =
         keys.findKey(scope)

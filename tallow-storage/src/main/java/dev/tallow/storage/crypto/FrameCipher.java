@@ -1,22 +1,18 @@
 package dev.tallow.storage.crypto;
 
-import com.google.crypto.tink.subtle.Random;
-import java.math.RoundingMode;
 import com.google.common.math.IntMath;
-import javax.crypto.spec.SecretKeySpec;
-import javax.crypto.spec.GCMParameterSpec;
-import javax.crypto.Cipher;
 import com.google.common.primitives.Longs;
-import com.google.crypto.tink.Aead;
-import com.google.crypto.tink.subtle.AesGcmJce;
 import com.google.crypto.tink.subtle.Hkdf;
+import com.google.crypto.tink.subtle.Random;
 import dev.tallow.core.store.CorruptObjectException;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
-import java.util.Arrays;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Encrypts one object as a series of AES-GCM frames, so that a range decrypts without the rest. The
@@ -45,13 +41,15 @@ final class FrameCipher {
     this.name = name;
     try {
       cipher = Cipher.getInstance("AES/GCM/NoPadding");
- key = new SecretKeySpec(
+      key =
+          new SecretKeySpec(
               Hkdf.computeHkdf(
                   "HmacSha256",
                   dataKey,
                   null,
                   name.getBytes(StandardCharsets.UTF_8),
-                  MasterKeys.KEY_BYTES), "AES");
+                  MasterKeys.KEY_BYTES),
+              "AES");
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot derive the key of object " + name, e);
     }
@@ -71,7 +69,8 @@ final class FrameCipher {
         stored.put(FORMAT_VERSION).put(Random.randBytes(NONCE_BYTES));
         startFrame(Cipher.ENCRYPT_MODE, stored.array(), frameStart, index);
         int length = Math.min(content.length - start, PLAIN_FRAME_BYTES);
-        int sealedLength = cipher.doFinal(content, start, length, stored.array(), stored.position());
+        int sealedLength =
+            cipher.doFinal(content, start, length, stored.array(), stored.position());
         stored.position(stored.position() + sealedLength);
       }
     } catch (GeneralSecurityException e) {
@@ -125,7 +124,8 @@ final class FrameCipher {
       startFrame(Cipher.DECRYPT_MODE, stored, start, index);
       cipher.doFinal(stored, start + HEADER_BYTES, length - HEADER_BYTES, target, offset);
     } catch (GeneralSecurityException e) {
-      throw new CorruptObjectException(name, "frame " + index + " fails its authentication checksum");
+      throw new CorruptObjectException(
+          name, "frame " + index + " fails its authentication checksum");
     }
   }
 

@@ -165,7 +165,9 @@ final class RunReader implements RunFormat.Reader {
         decoder = openBlock(nextBlockIndex);
         RunFormat.Block block = blocks.get(nextBlockIndex++);
         blockRange =
-            range.contains(block.firstRow()) && range.contains(block.lastRow()) ? KeyRange.ALL : range;
+            range.contains(block.firstRow()) && range.contains(block.lastRow())
+                ? KeyRange.ALL
+                : range;
       }
     }
 

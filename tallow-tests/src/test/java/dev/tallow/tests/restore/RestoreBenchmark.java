@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Futures;
 import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.FullManifest;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.NamespaceSettings;
 import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.restore.RestoreContext;
+import dev.tallow.core.store.RunFormat;
+import dev.tallow.core.store.Storage;
+import dev.tallow.core.work.Ownership;
 import dev.tallow.core.work.Task;
 import dev.tallow.core.work.TaskRunner;
 import dev.tallow.devcluster.ClusterSpec;
@@ -20,15 +24,10 @@ import dev.tallow.hbase.restore.TableLoader;
 import dev.tallow.server.ServerContext;
 import dev.tallow.server.restore.RestoreService;
 import dev.tallow.tests.harness.ClusterFixture;
-import dev.tallow.core.model.CellCursor;
-import dev.tallow.core.store.RunFormat;
-import dev.tallow.core.store.Storage;
-import dev.tallow.core.work.Ownership;
 import dev.tallow.tests.harness.CpuTimes;
-import java.util.Arrays;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
@@ -149,7 +148,12 @@ class RestoreBenchmark {
     double megabytes = (double) ROW_COUNT * ROW_BYTES / 1e6;
     System.out.printf(
         "BENCHMARK %s: %.0f MB in %.1f s (%.0f MB/s), %.1f CPU s (%.0f MB/s per core), HBase and HDFS %.1f CPU s%n",
-        name, megabytes, seconds, megabytes / seconds, cpuSeconds, megabytes / cpuSeconds,
+        name,
+        megabytes,
+        seconds,
+        megabytes / seconds,
+        cpuSeconds,
+        megabytes / cpuSeconds,
         CpuTimes.getSeconds(FIXTURE.getCluster(), "remote-") - clusterCpuBefore);
   }
 

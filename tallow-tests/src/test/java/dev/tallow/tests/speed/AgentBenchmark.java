@@ -1,5 +1,7 @@
 package dev.tallow.tests.speed;
 
+import static org.awaitility.Awaitility.await;
+
 import dev.tallow.core.work.Task;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.DevCluster;
@@ -16,8 +18,6 @@ import dev.tallow.workload.traffic.TrafficWorkload;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.awaitility.Awaitility.await;
-
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
@@ -76,7 +76,9 @@ class AgentBenchmark {
       measure("backlog", traffic, bytesBefore, () -> waitUntilRestorable(traffic, cut));
       for (String tenant : traffic.getTenants().subList(20, 22)) {
         String namespace = cli.restoreTime(tenant, cut);
-        traffic.check(tenant, FIXTURE.getConnection(Site.REMOTE), namespace, Cut.at(cut)).requireValid();
+        traffic
+            .check(tenant, FIXTURE.getConnection(Site.REMOTE), namespace, Cut.at(cut))
+            .requireValid();
       }
     }
   }
@@ -107,6 +109,12 @@ class AgentBenchmark {
     double megabytes = (traffic.getWalBytes() - bytesBefore) / 1e6;
     System.out.printf(
         "BENCHMARK %d agents, %s: %.0f MB in %.1f s (%.0f MB/s), %.1f CPU s (%.0f MB/s per core)%n",
-        AGENT_COUNT, name, megabytes, seconds, megabytes / seconds, cpuSeconds, megabytes / cpuSeconds);
+        AGENT_COUNT,
+        name,
+        megabytes,
+        seconds,
+        megabytes / seconds,
+        cpuSeconds,
+        megabytes / cpuSeconds);
   }
 }

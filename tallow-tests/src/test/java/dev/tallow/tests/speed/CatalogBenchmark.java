@@ -1,5 +1,8 @@
 package dev.tallow.tests.speed;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Futures;
 import dev.tallow.core.catalog.Catalog;
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.catalog.TenantCatalog;
@@ -7,6 +10,7 @@ import dev.tallow.core.config.Settings;
 import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.model.Segment;
 import dev.tallow.core.model.TenantId;
+import dev.tallow.core.store.Checksums;
 import dev.tallow.core.work.TaskRunner;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.DevCluster;
@@ -15,7 +19,6 @@ import dev.tallow.hbase.store.RepositoryStore;
 import dev.tallow.storage.config.SettingsFile;
 import dev.tallow.tests.harness.ClusterFixture;
 import dev.tallow.tests.harness.CpuTimes;
-import dev.tallow.core.store.Checksums;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
@@ -23,9 +26,6 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import com.google.common.util.concurrent.Futures;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** T12: durable catalog commits of one segment each, over 400 tenants, encrypted on HDFS. */
@@ -78,11 +78,13 @@ class CatalogBenchmark {
     long logEnd = tenant.getState().logEnd();
     byte[] content = {1};
     // Only the commits are measured, so the segments name parts that are not stored.
-    ObjectRef stored = tenant.storePart(new ObjectRef("", 1, Checksums.compute(content), 1), content);
+    ObjectRef stored =
+        tenant.storePart(new ObjectRef("", 1, Checksums.compute(content), 1), content);
     for (int index = 0; index < COMMITS_PER_PHASE; index++) {
       List<ObjectRef> parts = List.of(new ObjectRef(stored.name() + index, 1, 0, 1));
       logEnd =
-          tenant.appendSegments(List.of(new Segment(logEnd, logEnd + 1, parts, List.of(), null)), 0);
+          tenant.appendSegments(
+              List.of(new Segment(logEnd, logEnd + 1, parts, List.of(), null)), 0);
     }
     return logEnd;
   }

@@ -1,5 +1,7 @@
 package dev.tallow.tests.speed;
 
+import static org.awaitility.Awaitility.await;
+
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Role;
 import dev.tallow.devcluster.Site;
@@ -12,11 +14,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
-import static org.awaitility.Awaitility.await;
-
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.client.Admin;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
@@ -45,7 +45,8 @@ class CommandBenchmark {
     long start = System.nanoTime();
     try (TrafficWorkload traffic =
             new TrafficWorkload(
-                FIXTURE.getConnection(Site.SOURCE), TrafficPlan.of(1, List.of(Shape.JSON), 100_000, 1));
+                FIXTURE.getConnection(Site.SOURCE),
+                TrafficPlan.of(1, List.of(Shape.JSON), 100_000, 1));
         Admin admin = FIXTURE.getConnection(Site.SOURCE).getAdmin()) {
       traffic.start();
       for (int index = 1; index < TENANT_COUNT; index++) {

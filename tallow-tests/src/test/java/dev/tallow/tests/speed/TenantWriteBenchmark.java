@@ -1,5 +1,7 @@
 package dev.tallow.tests.speed;
 
+import com.google.common.math.Quantiles;
+import com.google.common.util.concurrent.Futures;
 import dev.tallow.core.work.TaskRunner;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Role;
@@ -14,17 +16,15 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import com.google.common.math.Quantiles;
-import com.google.common.util.concurrent.Futures;
-import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
@@ -35,7 +35,8 @@ class TenantWriteBenchmark {
   private static final boolean STOCK = Boolean.getBoolean("benchmark.stock");
   private static final int WRITER_COUNT = 8;
   private static final int TENANT_COUNT = 4;
-  private static final Duration PHASE_DURATION = Duration.ofSeconds(Long.getLong("benchmark.seconds", 20));
+  private static final Duration PHASE_DURATION =
+      Duration.ofSeconds(Long.getLong("benchmark.seconds", 20));
   private static final byte[] FAMILY = {'f'};
 
   @RegisterExtension static final ClusterFixture FIXTURE = new ClusterFixture(createSpec());
@@ -80,7 +81,8 @@ class TenantWriteBenchmark {
           .toList()
           .forEach(result -> latencies.addAll(Futures.getUnchecked(result)));
     }
-    double cpuSeconds = CpuTimes.getSeconds(FIXTURE.getCluster(), "source-regionserver") - cpuBefore;
+    double cpuSeconds =
+        CpuTimes.getSeconds(FIXTURE.getCluster(), "source-regionserver") - cpuBefore;
     Map<Integer, Double> percentiles = Quantiles.percentiles().indexes(50, 99).compute(latencies);
     System.out.printf(
         "BENCHMARK %s, %s: %d puts/s, median %.0f us, p99 %.0f us, RegionServer CPU %.0f us per put%n",
