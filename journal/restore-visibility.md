@@ -53,3 +53,5 @@ no marker and a failed job never drops another party's table.
 | an older value of the same key at the source | a flush counted a put that a version tombstone in a store file masks, and dropped the visible one | the source's answer changes without a write, so both are valid; the generator avoids such puts |
 | one version more or less under NEW_VERSION_BEHAVIOR | HBase attaches a version tombstone to the range tombstones that it has seen so far, and misses one with a lower timestamp | not reproduced; documented, and the generator keeps that family's range tombstones at the top |
 | one version missing under NEW_VERSION_BEHAVIOR | after a version delete, an overwrite makes HBase forget that the overwritten put had pushed out an older one, which returns unless a major compaction came between | not reproduced; documented, and the generator avoids such overwrites |
+
+The last three rows were reviewed later; see [plugin-exact-columns.md](plugin-exact-columns.md).

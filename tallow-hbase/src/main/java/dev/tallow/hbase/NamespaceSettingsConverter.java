@@ -21,6 +21,7 @@ import org.apache.hadoop.hbase.client.security.SecurityCapability;
 import org.apache.hadoop.hbase.quotas.QuotaFilter;
 import org.apache.hadoop.hbase.quotas.QuotaSettings;
 import org.apache.hadoop.hbase.quotas.QuotaTableUtil;
+import org.apache.hadoop.hbase.security.User;
 import org.apache.hadoop.hbase.security.access.GetUserPermissionsRequest;
 import org.apache.hadoop.hbase.security.access.Permission;
 import org.apache.hadoop.hbase.security.access.ShadedAccessControlUtil;
@@ -64,7 +65,8 @@ public final class NamespaceSettingsConverter {
 
   /**
    * Creates or modifies {@code namespace}, and sets its quotas and grants and those of its existing
-   * tables. Returns a warning for each kind of setting that the cluster cannot hold.
+   * tables. Other grants are revoked. Returns a warning for each kind of setting that the cluster
+   * cannot hold.
    */
   public static List<String> apply(
       Connection connection, String namespace, NamespaceSettings settings) throws IOException {
@@ -79,6 +81,9 @@ public final class NamespaceSettingsConverter {
       }
       for (TableName table : admin.listTableNamesByNamespace(namespace)) {
         tableNames.put(table.getQualifierAsString(), table.getQualifierAsString());
+      }
+      if (hasAuthorization(admin)) {
+        revokeOtherGrants(admin, namespace, parseGrants(settings.permissions()));
       }
       return applyQuotasAndGrants(admin, settings, new Target(namespace, tableNames, true));
     }
@@ -115,7 +120,7 @@ public final class NamespaceSettingsConverter {
     }
     if (settings.permissions().length > 0) {
       if (hasAuthorization(admin)) {
-        applyGrants(admin, new ByteArrayInputStream(settings.permissions()), target);
+        applyGrants(admin, parseGrants(settings.permissions()), target);
       } else {
         warnings.add("grants were not applied: the target cluster does not enforce authorization");
       }
@@ -164,26 +169,49 @@ public final class NamespaceSettingsConverter {
     }
   }
 
-  private static byte[] readGrants(Admin admin, String namespace) throws IOException {
+  private static List<UserPermission> listGrants(Admin admin, String namespace) throws IOException {
     List<UserPermission> grants =
         new ArrayList<>(
             admin.getUserPermissions(GetUserPermissionsRequest.newBuilder(namespace).build()));
     for (TableName table : admin.listTableNamesByNamespace(namespace)) {
       grants.addAll(admin.getUserPermissions(GetUserPermissionsRequest.newBuilder(table).build()));
     }
+    return grants;
+  }
+
+  private static byte[] readGrants(Admin admin, String namespace) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    for (UserPermission grant : grants) {
+    for (UserPermission grant : listGrants(admin, namespace)) {
       ShadedAccessControlUtil.toUserPermission(grant).writeDelimitedTo(output);
     }
     return output.toByteArray();
   }
 
-  private static void applyGrants(Admin admin, InputStream input, Target target)
-      throws IOException {
+  private static List<UserPermission> parseGrants(byte[] serialized) throws IOException {
+    List<UserPermission> grants = new ArrayList<>();
+    InputStream input = new ByteArrayInputStream(serialized);
     while (input.available() > 0) {
-      UserPermission grant =
+      grants.add(
           ShadedAccessControlUtil.toUserPermission(
-              AccessControlProtos.UserPermission.parseDelimitedFrom(input));
+              AccessControlProtos.UserPermission.parseDelimitedFrom(input)));
+    }
+    return grants;
+  }
+
+  /** The caller keeps the grants that HBase gave it for creating the tables. */
+  private static void revokeOtherGrants(
+      Admin admin, String namespace, List<UserPermission> expected) throws IOException {
+    String caller = User.getCurrent().getShortName();
+    for (UserPermission grant : listGrants(admin, namespace)) {
+      if (!expected.contains(grant) && !grant.getUser().equals(caller)) {
+        admin.revoke(grant);
+      }
+    }
+  }
+
+  private static void applyGrants(Admin admin, List<UserPermission> grants, Target target)
+      throws IOException {
+    for (UserPermission grant : grants) {
       Permission.Builder renamed = null;
       if (grant.getPermission() instanceof TablePermission permission) {
         TableName table = target.findTable(permission.getTableName());

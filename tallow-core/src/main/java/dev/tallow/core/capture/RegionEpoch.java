@@ -8,8 +8,9 @@ import java.util.Comparator;
  * smaller {@code (regionId, openSequenceId)} committed all its entries first.
  *
  * <p>Creating, truncating or dropping a table is an epoch of its own over {@link KeyRange#ALL},
- * whose region id lies above the regions it removes and below the regions it creates. Only such an
- * epoch has the open sequence id zero.
+ * whose region id lies above the regions it removes and below the regions it creates. Adding a
+ * family is one that only precedes the regions that reopen. Only such an epoch has the open
+ * sequence id zero.
  */
 public record RegionEpoch(String encodedName, long regionId, long openSequenceId, KeyRange range) {
   public static final Comparator<RegionEpoch> ORDER =

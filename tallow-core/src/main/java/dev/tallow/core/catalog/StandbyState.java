@@ -45,17 +45,22 @@ public record StandbyState(
    * @param fencedEpoch the epoch that last wrote; a standby that reports a lower one has lost data
    * @param tables whether each table is enabled
    * @param repairing whether the pending step may have removed tombstones from the standby
+   * @param mark the last time passed to the standby's {@code advanceMark}
    */
   public record Replica(
-      long fencedEpoch, Map<String, Boolean> tables, Tombstones tombstones, boolean repairing) {
-    public static final Replica NONE = new Replica(0, Map.of(), Tombstones.NONE, false);
+      long fencedEpoch,
+      Map<String, Boolean> tables,
+      Tombstones tombstones,
+      boolean repairing,
+      long mark) {
+    public static final Replica NONE = new Replica(0, Map.of(), Tombstones.NONE, false, 0);
 
     public Replica withFencedEpoch(long epoch) {
-      return new Replica(epoch, tables, tombstones, repairing);
+      return new Replica(epoch, tables, tombstones, repairing, mark);
     }
 
     public Replica withRepairing() {
-      return new Replica(fencedEpoch, tables, tombstones, true);
+      return new Replica(fencedEpoch, tables, tombstones, true, mark);
     }
   }
 

@@ -115,6 +115,17 @@ final class CandidateSource implements Closeable {
     }
   }
 
+  /** Returns what the chain restores at the cut of {@code table}'s snapshot. */
+  Rows readAtCut(FullState state, FullState.Table table, KeyRange keys, long maxRawBytes)
+      throws IOException {
+    TenantImage image = getBasis(state, table).image();
+    Optional<TenantImage.TableImage> found =
+        image == null ? Optional.empty() : image.findTable(table.getName());
+    return found.isEmpty()
+        ? new Rows(List.of())
+        : Rows.read(found.get().read(keys, table.logFrom()), maxRawBytes);
+  }
+
   private static boolean covers(List<Chunk> chunks, KeyRange keys) {
     byte[] position = keys.start();
     for (Chunk chunk : chunks) {

@@ -144,8 +144,12 @@ final class ChunkReceiver {
       }
       if (request.step() == Step.COMPARE) {
         long maxRawBytes = MAX_CANDIDATE_CHUNKS * settings.get().get(FullSettings.CHUNK_SIZE);
+        CandidateSource source = full.getCandidates();
+        KeyRange keys = request.keys();
         session.comparison =
-            new Comparison(full.getCandidates().build(state, table, request.keys(), maxRawBytes));
+            new Comparison(
+                source.build(state, table, keys, maxRawBytes),
+                () -> source.readAtCut(state, table, keys, maxRawBytes));
       }
       Comparison comparison = session.comparison;
       if (comparison == null) {

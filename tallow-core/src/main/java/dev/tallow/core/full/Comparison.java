@@ -8,6 +8,7 @@ import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellCursors;
 import dev.tallow.core.model.TableSchema;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -18,12 +19,20 @@ import org.jspecify.annotations.Nullable;
 /** The server's copy of one chunk, which it changes until its digest equals the agent's. */
 final class Comparison {
   private final CandidateSource.Candidate candidate;
+  private final RowsReader rowsAtCut;
   private Rows rows;
   private @Nullable RowSketch sketch;
   private long[] differenceSymbols = new long[0];
   private @Nullable ChunkReply sketchReply;
 
-  Comparison(CandidateSource.Candidate candidate) {
+  /** Reads the chunk's rows from the chain, at the end of the snapshot's window. */
+  @FunctionalInterface
+  interface RowsReader {
+    Rows read() throws IOException;
+  }
+
+  Comparison(CandidateSource.Candidate candidate, RowsReader rowsAtCut) {
+    this.rowsAtCut = rowsAtCut;
     this.candidate = candidate;
     rows = candidate.rows();
   }
@@ -32,11 +41,18 @@ final class Comparison {
     return rows;
   }
 
-  /** Whether an unbroken chain would restore other puts than {@code snapshotRows} has. */
-  boolean contradictsChain(Rows snapshotRows) {
-    return candidate.exact()
-        && snapshotRows != candidate.rows()
-        && !Arrays.equals(snapshotRows.computePutDigest(), candidate.rows().computePutDigest());
+  /**
+   * Whether an unbroken chain would restore other puts than {@code snapshotRows} has. Cutoffs do
+   * not say whether the snapshot holds a bulk load, so rows that the rest of its window changes are
+   * not judged.
+   */
+  boolean contradictsChain(Rows snapshotRows) throws IOException {
+    if (!candidate.exact() || snapshotRows == candidate.rows()) {
+      return false;
+    }
+    Set<ByteBuffer> differing = candidate.rows().listRowsWithOtherPuts(snapshotRows);
+    return !differing.isEmpty()
+        && !candidate.rows().listRowsWithOtherPuts(rowsAtCut.read()).containsAll(differing);
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.tallow.core.full;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hasher;
 import dev.tallow.core.image.CellResolver;
 import dev.tallow.core.model.Cell;
@@ -9,10 +10,15 @@ import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
 import dev.tallow.core.store.RunFormat;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 
 /** Canonical cells in memory, with a hash of each row. Hashes leave out sequence ids. */
 final class Rows {
@@ -93,10 +99,20 @@ final class Rows {
     return Arrays.copyOf(hasher.hash().asBytes(), DIGEST_LENGTH);
   }
 
-  /** Digests the puts alone: when tombstones are purged is not visible to a scan. */
-  byte[] computePutDigest() {
-    return new Rows(cells.stream().filter(cell -> cell.type() == CellType.PUT).toList())
-        .computeDigest();
+  /** Lists the rows whose puts differ: when tombstones are purged is not visible to a scan. */
+  Set<ByteBuffer> listRowsWithOtherPuts(Rows other) {
+    return Sets.symmetricDifference(hashPuts().entrySet(), other.hashPuts().entrySet()).stream()
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  private Map<ByteBuffer, Long> hashPuts() {
+    Rows puts = new Rows(cells.stream().filter(cell -> cell.type() == CellType.PUT).toList());
+    Map<ByteBuffer, Long> hashByRow = new HashMap<>();
+    for (int row = 0; row < puts.rowCount; row++) {
+      hashByRow.put(ByteBuffer.wrap(puts.cells.get(puts.ends[row] - 1).row()), puts.hashes[row]);
+    }
+    return hashByRow;
   }
 
   long[] listRowIds() {

@@ -6,6 +6,7 @@ import dev.tallow.core.capture.SliceCodec;
 import dev.tallow.core.capture.WalSource;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.CellType;
 import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.model.Segment;
 import dev.tallow.core.model.TenantId;
@@ -29,6 +30,10 @@ final class SegmentBuilder {
   /** Captured changes that can never be read again. */
   static final class LostInputException extends IOException {
     private static final long serialVersionUID = 1L;
+
+    LostInputException(String message) {
+      super(message);
+    }
 
     LostInputException(IOException cause) {
       super("captured changes cannot be read: " + cause.getMessage(), cause);
@@ -110,6 +115,12 @@ final class SegmentBuilder {
   private void addBulkLoad(String reference, long time, PartWriter writer) throws IOException {
     try (CellCursor cells = source.readBulkLoad(reference)) {
       for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
+        // Only a write through the WAL comes with a column reset.
+        if (cell.type() == CellType.DELETE_VERSION
+            || cell.type() == CellType.DELETE_FAMILY_VERSION) {
+          throw new LostInputException(
+              "a bulk load deletes single versions, and the log lacks the versions that this exposes");
+        }
         writer.add(cell.withPosition(time, cell.sequenceId()));
       }
     } catch (IOException e) {

@@ -87,7 +87,8 @@ final class Timeline {
       for (Slice.Marker marker : markers) {
         if (marker.isJournaled()) {
           RegionEpoch epoch = marker.epoch();
-          if (epoch != null) {
+          // Earlier epochs go on writing after a schema change, and lack its new families.
+          if (epoch != null && !(marker.operation() instanceof Operation.AlterTable)) {
             orderEpochsBefore(marker.table(), epoch);
             floor = Math.max(floor, computeFloor(marker.table(), epoch));
           }

@@ -44,12 +44,14 @@ final class BaselineLoader {
       tables.put(name, table.isEnabled());
     }
     replica.applySettings(image.getImage().getSettings());
+    replica.advanceMark(0, image.getCut());
     return new StandbyState.Replica(
         epoch,
         tables,
         new StandbyState.Tombstones(
             maxTombstoneTimestamp.get(), StandbyState.Tombstones.NONE.maxStaleTimestamp()),
-        false);
+        false,
+        image.getCut());
   }
 
   /** Queues only a few ranges at a time, so that a large table does not delay other baselines. */

@@ -229,6 +229,7 @@ public final class StandbyApplier implements Closeable {
         owner != null
             && owned
             && owner.epoch() >= standby.replica().fencedEpoch()
+            && owner.mark() >= standby.replica().mark()
             && (standby.hasPendingStep()
                 || owner.tables().equals(standby.replica().tables().keySet()));
     if (standby.watermark() > 0 && !intact) {

@@ -19,6 +19,6 @@ public interface StandbyCluster {
    */
   StandbyReplica claim(TenantId tenant, long epoch) throws IOException, InterruptedException;
 
-  /** Who holds a namespace, and which tables it has. */
-  record Holder(long incarnation, long epoch, boolean promoted, Set<String> tables) {}
+  /** Who holds a namespace, which tables it has, and its greatest mark or zero. */
+  record Holder(long incarnation, long epoch, boolean promoted, Set<String> tables, long mark) {}
 }

@@ -56,6 +56,13 @@ public interface StandbyReplica extends Closeable {
    */
   void purgeTombstones(String table, List<Cell> tombstones) throws IOException;
 
+  /**
+   * Stores {@code time} in the standby, where a return to an older state loses it with the cells.
+   *
+   * @throws IOException if the standby's greatest mark is below {@code expectedTime}
+   */
+  void advanceMark(long expectedTime, long time) throws IOException;
+
   /** Makes the namespace an ordinary, writable one, with {@code settings} if they are known. */
   void promote(@Nullable NamespaceSettings settings) throws IOException;
 }

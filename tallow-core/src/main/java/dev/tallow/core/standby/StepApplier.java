@@ -68,7 +68,8 @@ final class StepApplier implements Closeable {
       long maxTimestamp = Math.max(tombstones.maxTimestamp(), tombstones.maxStaleTimestamp());
       tombstones = new StandbyState.Tombstones(maxTimestamp, maxTimestamp);
     }
-    return new StandbyState.Replica(epoch, tables, tombstones, false);
+    replica.advanceMark(state.standby().replica().mark(), step.to());
+    return new StandbyState.Replica(epoch, tables, tombstones, false, step.to());
   }
 
   private void applyOperation(Operation operation) throws IOException {

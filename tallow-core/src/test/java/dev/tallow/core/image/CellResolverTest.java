@@ -59,6 +59,19 @@ class CellResolverTest {
   }
 
   @Test
+  void tombstonesThatACompactionRetainedStillMask() throws IOException {
+    add(DELETE_VERSION, 10).add(DELETE_VERSION, 30).add(DELETE_VERSION, 20);
+    add(PUT, 10).add(PUT, 20).add(PUT, 30);
+    var purge =
+        new Operation.PurgeTombstones(
+            "t", KeyRange.ALL, NAME, 3, new Operation.RetainedTombstones(3, 30));
+    assertThat(
+            describe(
+                CellResolver.resolve(sort(history), createSchema(3, false), List.of(purge), 0)))
+        .containsExactly("DELETE_VERSION@30#2", "DELETE_VERSION@20#3", "PUT@10#4");
+  }
+
+  @Test
   void columnResetKeepsADiscardedVersionFromReturning() throws IOException {
     add(PUT, 1).add(PUT, 2).add(PUT, 3).add(DELETE_VERSION, 3).add(COLUMN_RESET, Long.MAX_VALUE);
     history.add(history.get(1).withPosition(5, 5));

@@ -7,6 +7,7 @@ import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.TableSchema;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.standby.StandbyReplica;
+import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.restore.TableLoader;
@@ -22,6 +23,7 @@ import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.TableNotFoundException;
 import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.RegionLocator;
 import org.apache.hadoop.hbase.client.Result;
@@ -38,11 +40,16 @@ final class HBaseReplica implements StandbyReplica {
   private static final Logger LOG = LoggerFactory.getLogger(HBaseReplica.class);
 
   private final Session session;
+
+  /** Not bound to the session, which may write only to fenced namespaces. */
+  private final HBaseSite site;
+
   private final String namespace;
   private final Fence fence;
   private final TableLoader loader;
 
-  HBaseReplica(Session session, TenantId tenant, long epoch) {
+  HBaseReplica(Session session, HBaseSite site, TenantId tenant, long epoch) {
+    this.site = site;
     this.session = session;
     this.namespace = tenant.name();
     this.fence = new Fence(tenant.incarnation(), epoch, session.getId(), false);
@@ -58,6 +65,7 @@ final class HBaseReplica implements StandbyReplica {
   }
 
   void installFence() throws IOException {
+    StandbyMarks.createTableIfMissing(site.getConnection());
     try (Admin admin = openAdmin()) {
       if (NamespaceSettingsConverter.createNamespace(
           admin, namespace, Map.of(Fence.PROPERTY, fence.format()))) {
@@ -235,6 +243,19 @@ final class HBaseReplica implements StandbyReplica {
   @Override
   public void purgeTombstones(String table, List<Cell> tombstones) throws IOException {
     new CellClient(session, qualify(table)).purgeTombstones(tombstones);
+  }
+
+  @Override
+  public void advanceMark(long expectedTime, long time) throws IOException {
+    Connection connection = site.getConnection();
+    TenantId tenant = new TenantId(namespace, fence.incarnation());
+    long mark = StandbyMarks.readMark(connection, tenant);
+    if (mark < expectedTime) {
+      throw new IOException(
+          "the standby of %s has mark %d, but acknowledged %d"
+              .formatted(tenant, mark, expectedTime));
+    }
+    StandbyMarks.writeMark(connection, tenant, time);
   }
 
   @Override

@@ -43,7 +43,14 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
           Stream.of(admin.listTableNamesByNamespace(namespace))
               .map(TableName::getQualifierAsString)
               .collect(Collectors.toSet());
-      return Optional.of(new Holder(fence.incarnation(), fence.epoch(), fence.promoted(), tables));
+      return Optional.of(
+          new Holder(
+              fence.incarnation(),
+              fence.epoch(),
+              fence.promoted(),
+              tables,
+              StandbyMarks.readMark(
+                  site.getConnection(), new TenantId(namespace, fence.incarnation()))));
     } catch (NamespaceNotFoundException e) {
       return Optional.empty();
     }
@@ -71,7 +78,7 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
 
   @Override
   public StandbyReplica claim(TenantId tenant, long epoch) throws IOException {
-    HBaseReplica replica = new HBaseReplica(acquireSession(tenant.name()), tenant, epoch);
+    HBaseReplica replica = new HBaseReplica(acquireSession(tenant.name()), site, tenant, epoch);
     try {
       replica.installFence();
       return replica;

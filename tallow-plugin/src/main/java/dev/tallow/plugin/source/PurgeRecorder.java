@@ -1,6 +1,7 @@
 package dev.tallow.plugin.source;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -12,6 +13,8 @@ import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.HStoreFile;
 import org.apache.hadoop.hbase.regionserver.InternalScanner;
+import org.apache.hadoop.hbase.regionserver.KeyValueScanner;
+import org.apache.hadoop.hbase.regionserver.NonReversedNonLazyKeyValueScanner;
 import org.apache.hadoop.hbase.regionserver.ScannerContext;
 import org.apache.hadoop.hbase.regionserver.Shipper;
 import org.apache.hadoop.hbase.regionserver.StoreFile;
@@ -22,7 +25,7 @@ import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequest;
  * Observes the output of a compaction of all of a store's files, and logs which tombstones it
  * dropped. The compaction's commit and the WAL marker are not atomic, so an intent covers both.
  */
-final class PurgeRecorder implements InternalScanner, Shipper {
+final class PurgeRecorder extends NonReversedNonLazyKeyValueScanner implements InternalScanner {
   private static final long COMMIT_POLL_INTERVAL_MS = 50;
 
   private final HStore store;
@@ -154,7 +157,7 @@ final class PurgeRecorder implements InternalScanner, Shipper {
     return store.getRegionInfo().getEncodedName() + "." + store.getColumnFamilyName().hashCode();
   }
 
-  /** The compactor releases the blocks that it has read only through a {@link Shipper}. */
+  /** The MOB compactor releases the blocks that it has read only through a KeyValueScanner. */
   @Override
   public void shipped() throws IOException {
     if (input instanceof Shipper shipper) {
@@ -163,7 +166,31 @@ final class PurgeRecorder implements InternalScanner, Shipper {
   }
 
   @Override
-  public void close() throws IOException {
-    input.close();
+  public Cell peek() {
+    return ((KeyValueScanner) input).peek();
+  }
+
+  @Override
+  public Cell next() throws IOException {
+    return ((KeyValueScanner) input).next();
+  }
+
+  @Override
+  public boolean seek(Cell key) throws IOException {
+    return ((KeyValueScanner) input).seek(key);
+  }
+
+  @Override
+  public boolean reseek(Cell key) throws IOException {
+    return ((KeyValueScanner) input).reseek(key);
+  }
+
+  @Override
+  public void close() {
+    try {
+      input.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -263,14 +263,18 @@ public final class SourceMasterObserver implements MasterCoprocessor, MasterObse
         () -> {
           Optional<String> cause = RetentionChange.findIrreproducible(previous, current);
           if (cause.isPresent()) {
-            long procedureId = getIntent(ModifyTableProcedure.class, table).procedureId();
             getJournal()
-                .begin(
-                    new DdlIntent(table, procedureId, false),
-                    Kind.INVALIDATE_TABLE,
-                    Bytes.toBytes(cause.get()));
+                .begin(getModifyIntent(table), Kind.INVALIDATE_TABLE, Bytes.toBytes(cause.get()));
           }
-          getJournal().append(Kind.ALTER_TABLE, table, TableDescriptorBuilder.toByteArray(current));
+          byte[] descriptor = TableDescriptorBuilder.toByteArray(current);
+          if (previous.getColumnFamilyNames().containsAll(current.getColumnFamilyNames())) {
+            getJournal().append(Kind.ALTER_TABLE, table, descriptor);
+          } else {
+            // The generation orders the new family's cells after the change, whatever the clocks
+            // say.
+            getJournal()
+                .beginGeneration(getModifyIntent(table), Kind.ALTER_TABLE, List.of(descriptor));
+          }
         });
   }
 
@@ -358,6 +362,10 @@ public final class SourceMasterObserver implements MasterCoprocessor, MasterObse
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private DdlIntent getModifyIntent(TableName table) throws IOException {
+    return new DdlIntent(table, getIntent(ModifyTableProcedure.class, table).procedureId(), false);
   }
 
   private DdlIntent getIntent(Class<?> procedureType, TableName table) throws IOException {

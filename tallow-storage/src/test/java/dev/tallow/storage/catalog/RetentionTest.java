@@ -125,6 +125,25 @@ class RetentionTest {
   }
 
   @Test
+  void collectionKeepsTheChunksOfARunningFull(@TempDir Path directory) throws IOException {
+    RepositoryFixture fixture = new RepositoryFixture(directory);
+    Backup old = fixture.completeFull();
+    fixture.completeFull();
+    String id = fixture.catalog.startFull(Backup.Reason.OPERATOR, false).id();
+    long logFrom = fixture.appendRow();
+    fixture.storage.objects().create(fixture.catalog.getFullDirectory(id) + "/chunk", new byte[1]);
+    fixture.catalog.expire(old.id());
+    fixture.time.addAndGet(Duration.ofHours(28).toMillis());
+    fixture.collect(Map.of("policy.retention", "40s"));
+
+    assertThat(fixture.list("fulls/" + id)).hasSize(1);
+    fixture.storeFull(id, logFrom, fixture.appendRow());
+    assertThat(fixture.getBackup(id).state()).isEqualTo(Backup.State.COMPLETE);
+    assertThat(fixture.readLog(Chains.planBackup(TENANT, fixture.catalog.refresh(), id)))
+        .hasSize(1);
+  }
+
+  @Test
   void pausedWriterCannotCommitAPartThatWasCollected(@TempDir Path directory) throws IOException {
     RepositoryFixture fixture = new RepositoryFixture(directory);
     long logEnd = fixture.appendRow();

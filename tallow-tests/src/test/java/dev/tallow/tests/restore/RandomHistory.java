@@ -45,7 +45,7 @@ import org.apache.hadoop.hbase.util.Bytes;
 final class RandomHistory {
   static final int TIMESTAMP_COUNT = 10;
   private static final int ROW_COUNT = 120;
-  private static final List<String> QUALIFIERS = List.of("a", "b");
+  private static final List<String> QUALIFIERS = List.of("a", "b", "");
   private static final int TTL_SECONDS = (int) Duration.ofDays(1).toSeconds();
 
   private final Connection connection;
@@ -237,7 +237,9 @@ final class RandomHistory {
   private Mutation createMutation(String rowText, ColumnFamilyDescriptor descriptor) {
     byte[] row = Bytes.toBytes(rowText);
     byte[] family = descriptor.getName();
-    String column = QUALIFIERS.get(random.nextInt(QUALIFIERS.size()));
+    // Under NEW_VERSION_BEHAVIOR, HBase's own scans fail on the empty qualifier's tombstones.
+    int qualifierCount = QUALIFIERS.size() - (descriptor.isNewVersionBehavior() ? 1 : 0);
+    String column = QUALIFIERS.get(random.nextInt(qualifierCount));
     byte[] qualifier = Bytes.toBytes(column);
     int offset = random.nextInt(TIMESTAMP_COUNT);
     boolean expired =

@@ -24,6 +24,7 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
     final NavigableMap<Cell, Cell> cells = new TreeMap<>(Cell::compareKeys);
     long incarnation;
     long epoch;
+    long mark;
     boolean hasTable;
     NamespaceSettings settings;
   }
@@ -38,7 +39,8 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
                     copy.incarnation,
                     copy.epoch,
                     false,
-                    copy.hasTable ? Set.of(NamespaceHistory.TABLE) : Set.of()));
+                    copy.hasTable ? Set.of(NamespaceHistory.TABLE) : Set.of(),
+                    copy.mark));
   }
 
   @Override
@@ -136,6 +138,11 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
     @Override
     public void loadCells(String table, CellCursor cells) throws IOException {
       writeCells(table, Invariant.readCells(cells));
+    }
+
+    @Override
+    public void advanceMark(long expectedTime, long time) throws IOException {
+      apply(() -> copy.mark = Math.max(copy.mark, time));
     }
 
     @Override

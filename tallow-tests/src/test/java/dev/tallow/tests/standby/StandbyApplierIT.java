@@ -29,6 +29,7 @@ import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.restore.TableLoader;
 import dev.tallow.hbase.standby.HBaseStandby;
+import dev.tallow.hbase.standby.StandbyMarks;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -42,6 +43,7 @@ import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
@@ -346,6 +348,20 @@ class StandbyApplierIT {
   void lostCopyOfIdleTenantIsNoticedAndReplaced() throws Exception {
     ScriptedTenant tenant = createTenant("lost");
     resources.register(cluster.claim(tenant.id, 100)).dropNamespace();
+    tenant.applyAndCompare();
+    assertThat(tenant.listEventTypes()).containsExactly("standby_data_loss");
+  }
+
+  @Test
+  void h10StandbyThatReturnsToAnOlderStateWithinAnEpochIsNoticed() throws Exception {
+    ScriptedTenant tenant = createTenant("rewound");
+    tenant.logCell(PUT, "r1", "d:q", 1);
+    tenant.applyAndCompare();
+    try (Table marks = connection.getTable(StandbyMarks.TABLE)) {
+      marks.delete(
+          new Delete(StandbyMarks.formatRow(tenant.id), tenant.getState().replica().mark()));
+    }
+    tenant.logCell(PUT, "r2", "d:q", 1);
     tenant.applyAndCompare();
     assertThat(tenant.listEventTypes()).containsExactly("standby_data_loss");
   }

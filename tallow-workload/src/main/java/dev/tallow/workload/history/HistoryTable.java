@@ -152,7 +152,7 @@ final class HistoryTable {
       }
       RandomMutation mutation = new RandomMutation(kind, Bytes.toBytes(key), current, random);
       Request request = sendOnce(mutation.toString(), mutation::send);
-      row.recordRequest(request);
+      row.recordRequest(request, mutation::settlesCell);
       outcome = Optional.of(request.outcome());
       readRow(key, row);
     } catch (IOException e) {

@@ -44,6 +44,7 @@ final class RandomMutation {
   private final byte[] qualifier;
   private final long timestamp;
   private final byte @Nullable [] currentValue;
+  private long deleteTimestamp = HConstants.LATEST_TIMESTAMP;
 
   RandomMutation(MutationKind kind, byte[] row, Result current, SplittableRandom random) {
     this.kind = kind;
@@ -114,6 +115,24 @@ final class RandomMutation {
     }
   }
 
+  /**
+   * Whether the sent request decides if {@code cell}, as {@code family:qualifier@timestamp=value},
+   * exists, whatever a flush did to it. A version delete does so for its whole column.
+   */
+  boolean settlesCell(String cell) {
+    boolean sameFamily = cell.startsWith(Bytes.toString(family) + ":");
+    boolean sameColumn =
+        cell.startsWith(Bytes.toString(family) + ":" + Bytes.toString(qualifier) + "@");
+    long cellTimestamp = Long.parseLong(cell.substring(cell.indexOf('@') + 1, cell.indexOf('=')));
+    return switch (kind) {
+      case DELETE_ROW -> true;
+      case DELETE_FAMILY -> sameFamily && cellTimestamp <= deleteTimestamp;
+      case DELETE_COLUMN, ROW_MUTATIONS -> sameColumn && cellTimestamp <= deleteTimestamp;
+      case DELETE_VERSION, DELETE_LATEST_VERSION, DELETE_FAMILY_VERSION -> sameColumn;
+      default -> false;
+    };
+  }
+
   @Override
   public String toString() {
     return kind
@@ -156,7 +175,8 @@ final class RandomMutation {
   }
 
   private long drawDeleteTimestamp() {
-    return random.nextBoolean() ? timestamp : HConstants.LATEST_TIMESTAMP;
+    deleteTimestamp = random.nextBoolean() ? timestamp : HConstants.LATEST_TIMESTAMP;
+    return deleteTimestamp;
   }
 
   private byte[] drawFamily() {

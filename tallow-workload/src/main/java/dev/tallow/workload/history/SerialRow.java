@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -27,7 +28,8 @@ final class SerialRow implements RowRecord {
    * A state of the row.
    *
    * @param unstableChanges each set of cells of one column that, by this step, had appeared or
-   *     vanished at the source without a write; a copy may differ by a whole set
+   *     vanished at the source without a write, and that no delete has settled since; a copy may
+   *     differ by a whole set
    */
   private record Step(Request request, String state, Set<Set<String>> unstableChanges) {
     boolean matches(String copyState) {
@@ -49,6 +51,7 @@ final class SerialRow implements RowRecord {
                   "",
                   Set.of())));
   private @Nullable Request unobservedRequest;
+  private Predicate<String> unobservedSettles = cell -> false;
   private long lastReadTime = Long.MIN_VALUE;
 
   /** Returns whether the effect of the last request is still to be observed. */
@@ -56,13 +59,19 @@ final class SerialRow implements RowRecord {
     return unobservedRequest != null;
   }
 
-  synchronized void recordRequest(Request request) {
+  /**
+   * Records a request that has ended.
+   *
+   * @param settles whether, once it is applied, a copy must agree with the source about a cell
+   */
+  synchronized void recordRequest(Request request, Predicate<String> settles) {
     if (unobservedRequest != null) {
       throw new IllegalStateException(
           "request " + request + " follows the unobserved " + unobservedRequest);
     }
     if (request.outcome() != Outcome.FAILED) {
       unobservedRequest = request;
+      unobservedSettles = settles;
     }
   }
 
@@ -83,7 +92,12 @@ final class SerialRow implements RowRecord {
                         findColumnDifferences(previous.state(), state)))));
       }
     } else if (changed || unobservedRequest.outcome() == Outcome.ACKNOWLEDGED) {
-      steps.add(new Step(unobservedRequest, state, previous.unstableChanges()));
+      Set<Set<String>> unsettled =
+          previous.unstableChanges().stream()
+              .map(cells -> Set.copyOf(Sets.filter(cells, cell -> !unobservedSettles.test(cell))))
+              .filter(cells -> !cells.isEmpty())
+              .collect(Collectors.toSet());
+      steps.add(new Step(unobservedRequest, state, unsettled));
       unobservedRequest = null;
     }
     lastReadTime = beginTime;

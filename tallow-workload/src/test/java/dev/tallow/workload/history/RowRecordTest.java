@@ -93,6 +93,17 @@ class RowRecordTest {
   }
 
   @Test
+  void rejectsTheVanishedCellAfterADeleteThatCoversIt() {
+    write(40, 42, Outcome.ACKNOWLEDGED, "a:q0@1=x a:q1@1=y");
+    row.recordRead("a:q0@1=x", 50);
+    row.recordRequest(
+        new Request("delete", 60, 62, Outcome.ACKNOWLEDGED), cell -> cell.startsWith("a:q1@"));
+    row.recordRead("a:q0@1=x", 62);
+    assertThat(row.findViolation("a:q0@1=x a:q1@1=y", Cut.at(55))).isEmpty();
+    assertThat(row.findViolation("a:q0@1=x a:q1@1=y", Cut.at(70))).isPresent();
+  }
+
+  @Test
   void ordersConcurrentIncrementsByTheirResults() {
     ContendedRow counter = new ContendedRow();
     counter.recordWrite(new Request("increment", 10, 30, Outcome.ACKNOWLEDGED), formatCount(1), 1);
@@ -127,7 +138,7 @@ class RowRecordTest {
   }
 
   private void write(long beginTime, long endTime, Outcome outcome, String state) {
-    row.recordRequest(new Request("put", beginTime, endTime, outcome));
+    row.recordRequest(new Request("put", beginTime, endTime, outcome), cell -> false);
     row.recordRead(state, endTime);
   }
 

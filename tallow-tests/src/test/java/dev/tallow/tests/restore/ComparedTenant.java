@@ -1,0 +1,170 @@
+package dev.tallow.tests.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tallow.core.catalog.Backup;
+import dev.tallow.core.catalog.Catalog;
+import dev.tallow.core.catalog.Chains;
+import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.Event;
+import dev.tallow.core.standby.StandbyStatus;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.restore.TableLoader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.util.Bytes;
+
+/** A tenant at the source whose restores and standby are compared with scans of the source. */
+final class ComparedTenant {
+  static final long LOAD_TIMESTAMP = 100;
+  private static final AtomicInteger RESTORE_COUNTER = new AtomicInteger();
+
+  private final HBaseSite source;
+  private final RestoreClient client;
+  private final String name;
+
+  /** The cells of each table at {@code time}. */
+  record Cut(long time, Map<String, List<String>> tables) {}
+
+  /** Creates the namespace, and tables with the families "a", "b" and the MOB family "m". */
+  ComparedTenant(HBaseSite source, RestoreClient client, String name, String... tables)
+      throws IOException {
+    this.source = source;
+    this.client = client;
+    this.name = name;
+    try (Admin admin = source.getConnection().getAdmin()) {
+      admin.createNamespace(NamespaceDescriptor.create(name).build());
+      for (String table : tables) {
+        admin.createTable(
+            TableDescriptorBuilder.newBuilder(getTable(table))
+                .setColumnFamily(RandomHistory.createFamily("a", 1).build())
+                .setColumnFamily(RandomHistory.createFamily("b", 1).build())
+                .setColumnFamily(
+                    RandomHistory.createFamily("m", 1)
+                        .setMobEnabled(true)
+                        .setMobThreshold(3)
+                        .build())
+                .build());
+      }
+    }
+  }
+
+  TableName getTable(String table) {
+    return TableName.valueOf(name, table);
+  }
+
+  TenantCatalog openCatalog() throws IOException {
+    Catalog repository = client.getContext().catalog();
+    return repository.open(
+        await()
+            .atMost(RestoreClient.TIMEOUT)
+            .until(() -> repository.findTenant(name), Optional::isPresent)
+            .orElseThrow());
+  }
+
+  List<String> listEventTypes() throws IOException {
+    return openCatalog().refresh().events().stream().map(Event::type).toList();
+  }
+
+  void putCell(String table, String row, String family, long timestamp) throws IOException {
+    try (Table writer = source.getConnection().getTable(getTable(table))) {
+      writer.put(
+          new Put(Bytes.toBytes(row))
+              .addColumn(
+                  Bytes.toBytes(family),
+                  Bytes.toBytes("q"),
+                  timestamp,
+                  Bytes.toBytes("put " + row)));
+    }
+  }
+
+  /** Loads the rows {@code prefix}0 and up into all {@code families} with one request. */
+  void loadRows(String table, String prefix, int rowCount, String... families) throws IOException {
+    List<Cell> cells = new ArrayList<>();
+    for (int row = 0; row < rowCount; row++) {
+      for (String family : families) {
+        cells.add(
+            ChainBuilder.createPut(
+                prefix + row, family, "q", LOAD_TIMESTAMP, Bytes.toBytes("loaded " + row)));
+      }
+    }
+    cells.sort(Cell.ORDER);
+    new TableLoader(source).load(getTable(table), CellCursor.of(cells));
+  }
+
+  /** Scans the source, to which nothing may write meanwhile. */
+  Cut recordCut() throws IOException {
+    Map<String, List<String>> tables = scanTables(source, name);
+    assertThat(tables.values()).anyMatch(cells -> !cells.isEmpty());
+    return new Cut(System.currentTimeMillis(), tables);
+  }
+
+  /** Waits until the newest window includes the present, after a re-baseline if one is needed. */
+  long waitUntilCurrent() throws IOException {
+    long time = System.currentTimeMillis();
+    TenantCatalog catalog = openCatalog();
+    return await()
+        .atMost(RestoreClient.TIMEOUT)
+        .until(
+            () -> Chains.findNewestWindow(catalog.refresh()),
+            window -> window.isPresent() && window.get().to() >= time)
+        .orElseThrow()
+        .to();
+  }
+
+  /** Compares the standby and a restore of the present with the source. */
+  void assertCopiesEqualSource() throws IOException {
+    Map<String, List<String>> tables = recordCut().tables();
+    long time = waitUntilCurrent();
+    assertRestores(new Cut(time, tables));
+    TenantCatalog catalog = openCatalog();
+    await()
+        .atMost(RestoreClient.TIMEOUT)
+        .until(() -> StandbyStatus.compute(catalog.refresh()).syncPoint() >= time);
+    assertThat(scanTables(client.getSite(), name)).as("standby of %s", name).isEqualTo(tables);
+  }
+
+  void assertRestores(Cut cut) throws IOException {
+    String target = "restored" + RESTORE_COUNTER.incrementAndGet();
+    client.restore(RestoreClient.createRequest(name, cut.time(), target));
+    assertThat(scanTables(client.getSite(), target))
+        .as("restore of %s at %d", name, cut.time())
+        .isEqualTo(cut.tables());
+  }
+
+  void assertNoRebaseline() throws IOException {
+    assertThat(openCatalog().refresh().backups())
+        .as("backups of %s, whose events are %s", name, openCatalog().getState().events())
+        .filteredOn(backup -> backup.full() != null)
+        .extracting(Backup::state)
+        .containsExactly(Backup.State.COMPLETE);
+  }
+
+  private static Map<String, List<String>> scanTables(HBaseSite site, String namespace)
+      throws IOException {
+    Map<String, List<String>> tables = new TreeMap<>();
+    try (Admin admin = site.getConnection().getAdmin()) {
+      for (TableName table : admin.listTableNamesByNamespace(namespace)) {
+        tables.put(
+            table.getQualifierAsString(),
+            RestoreClient.scanCells(site.getConnection(), table, new Scan()));
+      }
+    }
+    return tables;
+  }
+}

@@ -1,0 +1,446 @@
+package dev.tallow.tests.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.tallow.core.catalog.Backup;
+import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.config.SiteSettings;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.CellType;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.devcluster.DevCluster;
+import dev.tallow.devcluster.Site;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.restore.TableLoader;
+import dev.tallow.hbase.wal.PluginMonitor;
+import dev.tallow.plugin.PluginSettings;
+import dev.tallow.plugin.standby.StandbyPluginSettings;
+import dev.tallow.storage.config.SettingsFile;
+import dev.tallow.tests.harness.ClusterFixture;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.ServerName;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.CompactionState;
+import org.apache.hadoop.hbase.client.Delete;
+import org.apache.hadoop.hbase.client.RegionInfo;
+import org.apache.hadoop.hbase.client.ResultScanner;
+import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.security.access.AccessController;
+import org.apache.hadoop.hbase.security.access.GetUserPermissionsRequest;
+import org.apache.hadoop.hbase.security.access.Permission;
+import org.apache.hadoop.hbase.security.access.UserPermission;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/**
+ * Bulk loads, DDL and changes of the source's servers, through to restores and the standby. Tests
+ * that may re-baseline other tenants run last.
+ */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class SourceScenarioIT {
+  private static final String AGENT = "source-agent-1";
+  private static final String SECOND_SERVER = "source-regionserver-2";
+  private static final String MASTER = "source-master-1";
+
+  @RegisterExtension static final ClusterFixture FIXTURE = new ClusterFixture(createSpec());
+
+  private static final Map<String, ComparedTenant> TENANTS = new HashMap<>();
+  private static DevCluster cluster;
+  private static HBaseSite source;
+  private static RestoreClient client;
+  private static Admin admin;
+  private static FileSystem fileSystem;
+
+  private static ClusterSpec createSpec() {
+    ClusterSpec spec =
+        new ClusterSpec()
+            .withRegionServers(2)
+            .withSetting("log.seal-interval", "1s")
+            .withSetting("capture.interval", "500ms")
+            .withSetting("full.snapshot-pause", "1s");
+    for (Site site : Site.values()) {
+      Map<String, String> plugin =
+          site == Site.SOURCE
+              ? PluginSettings.getSourceProperties("")
+              : StandbyPluginSettings.getProperties();
+      spec.withSiteProperty(site, "hbase.security.authorization", "true");
+      for (String host : List.of("master", "region")) {
+        String key = "hbase.coprocessor." + host + ".classes";
+        spec.withSiteProperty(site, key, AccessController.class.getName() + "," + plugin.get(key));
+      }
+    }
+    return spec;
+  }
+
+  @BeforeAll
+  static void createTenants() throws IOException {
+    cluster = FIXTURE.getCluster();
+    Settings settings = new SettingsFile(cluster.getConfigFile(), Map.of()).get();
+    source = HBaseSite.load(settings, SiteSettings.SOURCE_HBASE_CONFIG);
+    client = new RestoreClient(cluster);
+    admin = source.getConnection().getAdmin();
+    admin.balancerSwitch(false, true);
+    fileSystem = CommonFSUtils.getRootDirFileSystem(source.getConfiguration());
+    TENANTS.put("ddl", new ComparedTenant(source, client, "ddl", "truncated", "dropped", "t"));
+    for (String name : List.of("window", "race", "secured", "reused", "moved")) {
+      TENANTS.put(name, new ComparedTenant(source, client, name, "t"));
+    }
+    for (ComparedTenant tenant : TENANTS.values()) {
+      tenant.waitUntilCurrent();
+    }
+  }
+
+  @AfterAll
+  static void closeClients() throws IOException {
+    admin.close();
+    client.close();
+    source.close();
+  }
+
+  @Test
+  @Order(1)
+  void loadsIntoSeveralFamiliesEndWithATruncateADropAndAFamilyDrop() throws Exception {
+    ComparedTenant tenant = TENANTS.get("ddl");
+    for (String table : List.of("truncated", "dropped", "t")) {
+      tenant.loadRows(table, "row", 20, "a", "b", "m");
+    }
+    ComparedTenant.Cut loaded = tenant.recordCut();
+    admin.disableTable(tenant.getTable("truncated"));
+    admin.truncateTable(tenant.getTable("truncated"), true);
+    admin.disableTable(tenant.getTable("dropped"));
+    admin.deleteTable(tenant.getTable("dropped"));
+    admin.deleteColumnFamily(tenant.getTable("t"), Bytes.toBytes("b"));
+    admin.addColumnFamily(tenant.getTable("t"), RandomHistory.createFamily("b", 1).build());
+    tenant.putCell("t", "later", "b", 1);
+
+    tenant.assertCopiesEqualSource();
+    tenant.assertRestores(loaded);
+    tenant.assertNoRebaseline();
+  }
+
+  @Test
+  @Order(1)
+  void loadsInsideTheWindowOfAFullAreRestoredAndAreNoMismatch() throws Exception {
+    ComparedTenant tenant = TENANTS.get("window");
+    TenantCatalog catalog = tenant.openCatalog();
+    String id = catalog.startFull(Backup.Reason.OPERATOR, false).id();
+    List<Long> loadTimes = new ArrayList<>();
+    await()
+        .atMost(RestoreClient.TIMEOUT)
+        .pollInterval(Duration.ofMillis(1))
+        .until(
+            () -> {
+              tenant.loadRows("t", loadTimes.size() + "-", 3, "a");
+              loadTimes.add(System.currentTimeMillis());
+              return catalog.refresh().findBackup(id).orElseThrow().findStored().isPresent();
+            });
+
+    tenant.assertCopiesEqualSource();
+    Backup.Stored stored = catalog.refresh().findBackup(id).orElseThrow().findStored().get();
+    assertThat(loadTimes).anyMatch(time -> time > stored.logFrom());
+    assertThat(tenant.listEventTypes()).doesNotContain("chain_mismatch");
+  }
+
+  @Test
+  @Order(1)
+  void putsThatRaceWithALoadOfTheSameKeysAreRestored() throws Exception {
+    ComparedTenant tenant = TENANTS.get("race");
+    runDuring(
+        index -> tenant.putCell("t", "row" + index, "a", ComparedTenant.LOAD_TIMESTAMP),
+        () -> {
+          tenant.loadRows("t", "row", 20_000, "a");
+          return null;
+        });
+
+    tenant.assertCopiesEqualSource();
+  }
+
+  @Test
+  @Order(1)
+  void aLoadedVersionTombstoneExposesNoDiscardedVersion() throws Exception {
+    ComparedTenant tenant = TENANTS.get("race");
+    tenant.putCell("t", "other", "b", 1);
+    tenant.putCell("t", "versions", "b", 1);
+    tenant.putCell("t", "versions", "b", 2);
+    Cell tombstone =
+        new Cell(
+            Bytes.toBytes("versions"),
+            Bytes.toBytes("b"),
+            Bytes.toBytes("q"),
+            2,
+            CellType.DELETE_VERSION,
+            Cell.EMPTY,
+            Cell.EMPTY,
+            0,
+            0);
+    new TableLoader(source).load(tenant.getTable("t"), CellCursor.of(List.of(tombstone)));
+
+    tenant.assertCopiesEqualSource();
+  }
+
+  @Test
+  @Order(1)
+  void standbyFollowsMobValuesGrantsAndATombstoneThatAScannerRetains() throws Exception {
+    ComparedTenant tenant = TENANTS.get("secured");
+    TableName table = tenant.getTable("t");
+    UserPermission revoked = createGrant("ann", Permission.newBuilder("secured"));
+    UserPermission kept = createGrant("bob", Permission.newBuilder(table));
+    admin.grant(revoked, false);
+    admin.grant(kept, false);
+    for (String row : List.of("deleted", "first", "second")) {
+      tenant.putCell("t", row, "a", 10);
+      tenant.putCell("t", row, "m", 10);
+    }
+    admin.flush(table);
+    await().atMost(RestoreClient.TIMEOUT).until(() -> listGrants("secured").contains(revoked));
+    admin.revoke(revoked);
+    try (Table writer = source.getConnection().getTable(table);
+        ResultScanner scanner = writer.getScanner(new Scan().setCaching(1))) {
+      assertThat(scanner.next()).isNotNull();
+      writer.delete(new Delete(Bytes.toBytes("deleted"), 100));
+      tenant.putCell("t", "first", "a", 10);
+      compactTable(table);
+    }
+    tenant.putCell("t", "deleted", "a", 50);
+    assertThat(tenant.recordCut().tables().get("t")).noneMatch(cell -> cell.startsWith("deleted"));
+
+    tenant.assertCopiesEqualSource();
+    tenant.assertNoRebaseline();
+    assertThat(listGrants("secured")).contains(kept).doesNotContain(revoked);
+  }
+
+  @Test
+  @Order(1)
+  void h11ANamespaceThatIsCreatedAgainInheritsNothing() throws Exception {
+    ComparedTenant previous = TENANTS.get("reused");
+    previous.putCell("t", "previous", "a", 1);
+    long previousTime = previous.waitUntilCurrent();
+    TenantId previousId = previous.openCatalog().getTenant();
+    admin.disableTable(previous.getTable("t"));
+    admin.deleteTable(previous.getTable("t"));
+    admin.deleteNamespace("reused");
+    ComparedTenant tenant = new ComparedTenant(source, client, "reused", "t");
+    tenant.putCell("t", "current", "a", 1);
+    await()
+        .atMost(RestoreClient.TIMEOUT)
+        .until(() -> !tenant.openCatalog().getTenant().equals(previousId));
+
+    tenant.assertCopiesEqualSource();
+    assertThatThrownBy(
+            () -> client.submit(RestoreClient.createRequest("reused", previousTime, "leaked")))
+        .isInstanceOf(RefusedException.class);
+  }
+
+  @Test
+  @Order(2)
+  void aServerIsAddedAndRetiredWhileNoAgentRuns() throws Exception {
+    ComparedTenant tenant = TENANTS.get("moved");
+    TableName table = tenant.getTable("t");
+    cluster.killNode(AGENT);
+    ServerName previous = findSecondServer();
+    cluster.killNode(SECOND_SERVER);
+    cluster.startNode(SECOND_SERVER);
+    await().atMost(RestoreClient.TIMEOUT).until(() -> !findSecondServer().equals(previous));
+    ServerName added = moveToSecondServer(table);
+    tenant.putCell("t", "archived", "a", 1);
+    tenant.loadRows("t", "compacted", 5, "a", "b");
+    tenant.putCell("t", "compacted0", "a", 200);
+    compactTable(table);
+    admin.rollWALWriter(added);
+    tenant.putCell("t", "last", "a", 1);
+    admin.stopRegionServer(added.getAddress().toString());
+    await().atMost(RestoreClient.TIMEOUT).until(() -> !admin.getRegionServers().contains(added));
+    admin.runCleanerChore();
+    cluster.updateSetting("capture.interval", "400ms");
+    cluster.startNode(AGENT);
+
+    tenant.assertCopiesEqualSource();
+    tenant.assertNoRebaseline();
+    await().atMost(RestoreClient.TIMEOUT).until(() -> existsInControl("retired/" + added));
+    cluster.killNode(SECOND_SERVER);
+    cluster.startNode(SECOND_SERVER);
+  }
+
+  @Test
+  @Order(3)
+  void h5LoadsAndAPurgeAreRestoredAfterTheirServerCrashes() throws Exception {
+    ComparedTenant tenant = TENANTS.get("window");
+    ServerName server = moveToSecondServer(tenant.getTable("t"));
+    // The window between a compaction's commit and its marker is too short to hit with a kill.
+    fileSystem.createNewFile(getControlPath("servers/" + server + "/purges/secured.store"));
+    runDuring(
+        index -> tenant.loadRows("t", "crash" + index + "-", 3, "a", "b"),
+        () -> {
+          Path intents = getControlPath("servers/" + server + "/intents/*");
+          await()
+              .atMost(RestoreClient.TIMEOUT)
+              .pollInterval(Duration.ofMillis(1))
+              .until(() -> fileSystem.globStatus(intents).length > 0);
+          cluster.killNode(SECOND_SERVER);
+          return null;
+        });
+
+    tenant.assertCopiesEqualSource();
+    TENANTS.get("secured").waitUntilCurrent();
+    assertThat(TENANTS.get("secured").listEventTypes()).contains("capture_loss");
+  }
+
+  @Test
+  @Order(4)
+  void h8AWalThatAMissingCleanerLetGoIsReportedAndRebaselined() throws Exception {
+    ComparedTenant tenant = TENANTS.get("moved");
+    cluster.killNode(AGENT);
+    java.nio.file.Path file = cluster.getDirectory().resolve("conf/source/hbase-site.xml");
+    Files.writeString(file, Files.readString(file).replace("WalCleaner<", "MissingCleaner<"));
+    cluster.killNode(MASTER);
+    cluster.startNode(MASTER);
+    PluginMonitor monitor = new PluginMonitor(source.getConfiguration(), cluster.getSpoolUri());
+    await()
+        .atMost(RestoreClient.TIMEOUT)
+        .until(() -> monitor.checkCoverage().toString().contains("WalCleaner is not loaded"));
+    tenant.putCell("t", "uncaptured", "a", 1);
+    Path root = CommonFSUtils.getWALRootDir(source.getConfiguration());
+    ServerName server = admin.getRegionServers().iterator().next();
+    String wal =
+        Arrays.stream(fileSystem.listStatus(new Path(root, "WALs/" + server)))
+            .map(status -> status.getPath().getName())
+            .filter(name -> !name.endsWith(".meta"))
+            .max(String::compareTo)
+            .orElseThrow();
+    for (RegionInfo region : admin.getRegions(server)) {
+      if (!region.isMetaRegion()) {
+        admin.flushRegion(region.getRegionName());
+      }
+    }
+    await()
+        .atMost(RestoreClient.TIMEOUT)
+        .pollInterval(Duration.ofSeconds(1))
+        .until(
+            () -> {
+              admin.rollWALWriter(server);
+              return !fileSystem.exists(new Path(root, "WALs/" + server + "/" + wal))
+                  && !fileSystem.exists(new Path(root, "oldWALs/" + wal));
+            });
+    cluster.startNode(AGENT);
+
+    tenant.assertCopiesEqualSource();
+    assertThat(tenant.listEventTypes()).contains("capture_loss");
+  }
+
+  private interface Write {
+    void run(int index) throws IOException;
+  }
+
+  /** Repeats {@code write} from before {@code action} until after it. */
+  private static void runDuring(Write write, Callable<Void> action) throws Exception {
+    AtomicBoolean stopped = new AtomicBoolean();
+    AtomicInteger count = new AtomicInteger();
+    FutureTask<Void> writer =
+        new FutureTask<>(
+            () -> {
+              for (; !stopped.get(); count.incrementAndGet()) {
+                write.run(count.get());
+              }
+              return null;
+            });
+    new Thread(writer).start();
+    try {
+      await().atMost(RestoreClient.TIMEOUT).until(() -> count.get() > 0 || writer.isDone());
+      action.call();
+    } finally {
+      stopped.set(true);
+    }
+    writer.get();
+  }
+
+  /** Flushes family "a", and compacts it into one file. */
+  private static void compactTable(TableName table) throws IOException {
+    admin.flush(table);
+    admin.majorCompact(table, Bytes.toBytes("a"));
+    RegionInfo region = admin.getRegions(table).get(0);
+    await()
+        .atMost(RestoreClient.TIMEOUT)
+        .until(
+            () ->
+                admin.getLastMajorCompactionTimestampForRegion(region.getRegionName()) > 0
+                    && admin.getCompactionState(table) == CompactionState.NONE);
+  }
+
+  private static ServerName findSecondServer() {
+    int port = cluster.getNode(SECOND_SERVER).port();
+    return await()
+        .atMost(RestoreClient.TIMEOUT)
+        .until(
+            () ->
+                admin.getRegionServers().stream().filter(name -> name.getPort() == port).findAny(),
+            Optional::isPresent)
+        .orElseThrow();
+  }
+
+  private static ServerName moveToSecondServer(TableName table) throws IOException {
+    ServerName server = findSecondServer();
+    RegionInfo region = admin.getRegions(table).get(0);
+    await()
+        .atMost(RestoreClient.TIMEOUT)
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .until(
+            () -> {
+              admin.move(region.getEncodedNameAsBytes(), server);
+              return admin.getRegions(server).contains(region);
+            });
+    return server;
+  }
+
+  private static UserPermission createGrant(String user, Permission.Builder scope) {
+    return new UserPermission(user, scope.withActions(Permission.Action.READ).build());
+  }
+
+  private static List<UserPermission> listGrants(String namespace) throws IOException {
+    try (Admin remote = client.getSite().getConnection().getAdmin()) {
+      List<UserPermission> grants =
+          new ArrayList<>(
+              remote.getUserPermissions(GetUserPermissionsRequest.newBuilder(namespace).build()));
+      grants.addAll(
+          remote.getUserPermissions(
+              GetUserPermissionsRequest.newBuilder(TableName.valueOf(namespace, "t")).build()));
+      return grants;
+    }
+  }
+
+  private static Path getControlPath(String name) {
+    return new Path(new Path(cluster.getSpoolUri()), "control/" + name);
+  }
+
+  private static boolean existsInControl(String name) throws IOException {
+    return fileSystem.exists(getControlPath(name));
+  }
+}
