@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param linkBytesPerWalByte with log alone, backup and sync together
  * @param fullGoodput TCP payload as a fraction of the link's rate while the full ran; null without
  *     backups
+ * @param fullTransferGoodput the same between 20% and 90% of that payload, which leaves out the
+ *     snapshot and the wait for the last log, when nothing of the full is queued
  * @param catchUpBoundSeconds the backlog at the measured ratio, divided by the link's spare rate
  */
 public record Report(
@@ -25,6 +27,7 @@ public record Report(
     double linkBytesPerWalByte,
     @Nullable Double fullSeconds,
     @Nullable Double fullGoodput,
+    @Nullable Double fullTransferGoodput,
     double outageSeconds,
     @Nullable Double catchUpSeconds,
     @Nullable Double catchUpBoundSeconds,
@@ -85,6 +88,9 @@ public record Report(
         observations.linkBytesPerWalByte(),
         observations.fullComplete() ? getSeconds(fullStart, outageStart) : null,
         phases.containsKey(Phase.FULL) ? computeGoodput(plan, fullStart, outageStart) : null,
+        phases.containsKey(Phase.FULL)
+            ? computeGoodput(plan, findByPayload(full, 20), findByPayload(full, 90))
+            : null,
         getSeconds(outageStart, outageEnd),
         findRecoverySeconds(outageEnd, catchUp, getCaughtUpAgeMillis(samples), 100),
         spareRate > 0 ? outageWalBytes * observations.linkBytesPerWalByte() / spareRate : null,
@@ -120,13 +126,14 @@ public record Report(
         Checks of restores, standbys   %d, %,d rows, %d violations%s""",
         Units.formatSize((long) walBytesPerSecond),
         linkBytesPerWalByte,
-        fullGoodput == null
+        fullGoodput == null || fullTransferGoodput == null
             ? "none; the ages are with log alone"
             : String.format(
                 Locale.ROOT,
-                "%s, link goodput %.1f%%",
+                "%s, link goodput %.1f%% (%.1f%% mid-transfer)",
                 formatSeconds(fullSeconds),
-                100 * fullGoodput),
+                100 * fullGoodput,
+                100 * fullTransferGoodput),
         recoveryPointAge,
         standbyLag,
         outageSeconds,
@@ -158,6 +165,16 @@ public record Report(
         .findFirst()
         .map(sample -> getSeconds(outageEnd, sample))
         .orElse(null);
+  }
+
+  /**
+   * Returns the last sample by which at most {@code percent} of the phase's payload had crossed.
+   */
+  private static Sample findByPayload(List<Sample> phase, int percent) {
+    long first = phase.get(0).linkBytes();
+    long limit = first + (phase.get(phase.size() - 1).linkBytes() - first) * percent / 100;
+    return phase.get(
+        (int) phase.stream().filter(sample -> sample.linkBytes() <= limit).count() - 1);
   }
 
   private static double computeGoodput(ScenarioPlan plan, Sample first, Sample last) {

@@ -42,7 +42,7 @@ public final class Scenario {
         "Creating "
             + plan.traffic().tenants().size()
             + " tenants and loading "
-            + Units.formatSize(plan.tableBytes()));
+            + Units.formatSize(system.hasBackups() ? plan.tableBytes() : 0));
     try (TrafficWorkload traffic =
         new TrafficWorkload(testbed.getConnection(Site.SOURCE), plan.traffic())) {
       Recorder recorder = new Recorder(testbed, system, traffic, csv);

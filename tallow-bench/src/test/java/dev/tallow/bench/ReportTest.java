@@ -27,6 +27,8 @@ class ReportTest {
       List.of(
           createSample(90, Phase.STEADY, 0, 5, 3),
           createSample(100, Phase.FULL, 0, 4, 2),
+          createSample(102, Phase.FULL, 1, 4, 2),
+          createSample(109, Phase.FULL, 8, 4, 2),
           createSample(110, Phase.FULL, 9, 8, 2),
           createSample(170, Phase.OUTAGE, 9, 68, 62),
           createSample(180, Phase.CATCH_UP, 19, 60, 4),
@@ -40,6 +42,7 @@ class ReportTest {
     assertThat(report.recoveryPointAge().worst()).isEqualTo(8);
     assertThat(report.recoveryPointAge().median()).isEqualTo(3);
     assertThat(report.fullGoodput()).isEqualTo(0.9);
+    assertThat(report.fullTransferGoodput()).isEqualTo(1);
     assertThat(report.catchUpBoundSeconds()).isEqualTo(60);
     assertThat(report.catchUpSeconds()).isEqualTo(70);
     assertThat(report.medianInTargetSeconds()).isEqualTo(10);
