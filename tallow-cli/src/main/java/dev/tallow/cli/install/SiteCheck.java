@@ -1,5 +1,6 @@
 package dev.tallow.cli.install;
 
+import com.google.common.base.Throwables;
 import dev.tallow.core.access.Tokens;
 import dev.tallow.core.config.ApiSettings;
 import dev.tallow.core.config.LinkSettings;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.ClusterMetrics;
 import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.RetriesExhaustedException;
 
 /** Tests one site from this host. A test that throws fails, and the others still run. */
 public abstract class SiteCheck {
@@ -89,7 +91,13 @@ public abstract class SiteCheck {
     try {
       probe.run(sink);
     } catch (IOException | RuntimeException e) {
-      String message = Objects.requireNonNullElse(e.getMessage(), e.toString());
+      String message =
+          e instanceof RetriesExhaustedException
+              ? "HBase does not answer; check the cluster and "
+                  + hbaseConfig.key()
+                  + ": "
+                  + Throwables.getRootCause(e)
+              : Objects.requireNonNullElse(e.getMessage(), e.toString());
       sink.add(Finding.Result.FAILED, message.lines().findFirst().orElse(""));
     }
   }
