@@ -1,8 +1,8 @@
 package dev.tallow.storage.config;
 
 import com.fasterxml.jackson.core.JacksonException;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
@@ -33,10 +33,7 @@ public final class SettingsFile implements Supplier<Settings> {
   private static final Logger LOG = LoggerFactory.getLogger(SettingsFile.class);
   private static final long MAX_FILE_BYTES = 2 << 20;
   private static final YAMLMapper MAPPER =
-      YAMLMapper.builder()
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .build();
+ new YAMLMapper();
 
   private final Path path;
   private final Map<String, String> overrides;
@@ -111,12 +108,7 @@ public final class SettingsFile implements Supplier<Settings> {
   private static Settings parse(Path path, byte[] content, Map<String, String> overrides) {
     try {
       refuseAliases(content);
-      JsonNode root = MAPPER.readTree(content);
-      if (!root.isObject()) {
-        throw new ConfigException("expected keys with values, such as 'log.cap: 4TB'");
-      }
-      Map<String, String> texts = new LinkedHashMap<>();
-      root.properties().forEach(property -> flatten(property.getKey(), property.getValue(), texts));
+      Map<String, String> texts = readValues(content);
       Set<String> overriddenKeys =
           overrides.keySet().stream().map(Settings::normalizeKey).collect(Collectors.toSet());
       texts.keySet().removeIf(key -> overriddenKeys.contains(Settings.normalizeKey(key)));
@@ -146,12 +138,34 @@ public final class SettingsFile implements Supplier<Settings> {
     }
   }
 
-  private static void flatten(String key, JsonNode node, Map<String, String> texts) {
-    if (node.isObject()) {
-      node.properties()
-          .forEach(property -> flatten(key + "." + property.getKey(), property.getValue(), texts));
-      return;
+  private static Map<String, String> readValues(byte[] content) throws IOException {
+    try (JsonParser parser = MAPPER.createParser(content)) {
+      if (parser.nextToken() != JsonToken.START_OBJECT) {
+        throw new ConfigException("expected keys with values, such as 'log.cap: 4TB'");
+      }
+      Map<String, String> texts = new LinkedHashMap<>();
+      readMapping(parser, "", texts);
+      if (parser.nextToken() != null) {
+        throw new ConfigException("expected one YAML document; remove the second '---'");
+      }
+      return texts;
     }
+  }
+
+  /** Merges repeated mappings, so that a second {@code tenants:} block can be appended. */
+  private static void readMapping(JsonParser parser, String prefix, Map<String, String> texts)
+      throws IOException {
+    while (parser.nextToken() == JsonToken.FIELD_NAME) {
+      String key = prefix + parser.currentName();
+      if (parser.nextToken() == JsonToken.START_OBJECT) {
+        readMapping(parser, key + ".", texts);
+      } else {
+        addValue(key, MAPPER.readTree(parser), texts);
+      }
+    }
+  }
+
+  private static void addValue(String key, JsonNode node, Map<String, String> texts) {
     if (node.isNull()) {
       throw new ConfigException(
           "configuration key " + key + " has no value; set one or remove the key");
@@ -161,7 +175,7 @@ public final class SettingsFile implements Supplier<Settings> {
             ? node.valueStream().map(JsonNode::asText).collect(Collectors.joining(","))
             : node.asText();
     if (texts.put(key, text) != null) {
-      throw new ConfigException("configuration key " + key + " is set twice");
+      throw new ConfigException("configuration key " + key + " is set twice; remove one value");
     }
   }
 }

@@ -32,6 +32,7 @@ class SettingsFileTest {
       strings = {
         "log.cap: 10TB\nlink.bandwidth: 800Mbps\ntenants.Acme.target: 15m\n",
         "\uFEFFlog:\r\n  cap: 10 tb\r\nLink:\r\n  Bandwidth: 800 Mbit/s\r\ntenants:\r\n  Acme:\r\n    target: 15 min\r\n",
+        "tenants:\n  Acme:\n    target: 15m\nlog.cap: 10TB\nlink.bandwidth: 800Mbps\ntenants:\n  Acme:\n    standby: false\n",
         "log.cap: 10000 GB\nlink.bandwidth: 100MB/s\ntenants.Acme.policy.target: 0.25 Hours # comment\n"
       })
   void equivalentSpellingsGiveTheSameValues(String text) throws IOException {
@@ -56,6 +57,7 @@ class SettingsFileTest {
         "policy.retention: 3M | ambiguous",
         "log.cap: | has no value",
         "{log.cap: 1TB, log: {cap: 2TB}} | set twice",
+        "{log.cap: 1TB, log.cap: 2TB} | set twice",
         "{log.cap: 1TB, Log.Cap: 2TB} | set twice",
         "namespaces.exclude: *_tmp | quote a value that starts with *",
         "{log.cap:\u00A01TB: 1: 2} | no-break space",
@@ -65,6 +67,12 @@ class SettingsFileTest {
     assertThatThrownBy(() -> load(text))
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void secondDocumentIsRefused() {
+    assertThatThrownBy(() -> load("log.cap: 1TB\n---\npolicy.target: 1h\n"))
+        .hasMessageContaining("expected one YAML document");
   }
 
   @Test
