@@ -45,6 +45,47 @@ public final class EventMerger {
     return List.copyOf(merged.subList(Math.max(0, merged.size() - limit), merged.size()));
   }
 
+  /** Returns whether {@code event} reports log that the cap or an operator released. */
+  public static boolean isEviction(Event event) {
+    return List.of("cap_breach", "operator").contains(event.type()) && "backup".equals(event.consumer());
+  }
+
+  /**
+   * Starts an eviction that the source reports at the end of the log that the remote site received.
+   * The source knows only its last sealed segment, which for an idle tenant can be days earlier.
+   *
+   * @param remoteEvents gives that end once the gap has crossed the link
+   * @param remoteTenants gives that end until then
+   */
+  public static Event trimEviction(
+      Event event, List<Event> remoteEvents, List<RemoteTenant> remoteTenants) {
+    if (!isEviction(event) || event.gapFrom() == null) {
+      return event;
+    }
+    Stream<Long> gapStarts =
+        remoteEvents.stream()
+            .filter(remote -> Objects.equals(remote.tenant(), event.tenant()))
+            .filter(remote -> "backup".equals(remote.consumer()))
+            .filter(remote -> getGapTo(remote) > getGapFrom(event))
+            .map(EventMerger::getGapFrom);
+    Stream<Long> logEnds =
+        remoteTenants.stream()
+            .filter(remote -> remote.getId().name().equals(event.tenant()) && !remote.dropped())
+            .map(remote -> remote.logEnd().time());
+    long receivedTo = Stream.concat(gapStarts, logEnds).min(Long::compare).orElse(0L);
+    if (receivedTo <= getGapFrom(event) || receivedTo >= getGapTo(event)) {
+      return event;
+    }
+    return new Event(
+        event.time(),
+        event.type(),
+        event.tenant(),
+        event.consumer(),
+        receivedTo,
+        event.gapTo(),
+        event.message());
+  }
+
   /** Returns the message without its sizes, times and file names. */
   private static String getCause(Event event) {
     return event.message().replaceAll("\\S*\\d\\S*", "");

@@ -44,4 +44,35 @@ class EventMergerTest {
     assertThat(EventMerger.mergeEvents(List.of(second, first), List.of(otherTenant), 1))
         .containsExactly(second);
   }
+
+  @Test
+  void evictionStartsAtTheRemoteGapOfItsTenant() {
+    Event eviction = Event.ofGap(100, "acme", 10, 90, BREACH);
+    List<Event> remote =
+        List.of(
+            Event.ofGap(9, "acme", 2, 8, BREACH),
+            Event.ofGap(500, "beta", 15, 95, BREACH),
+            Event.ofGap(500, "acme", 20, 95, BREACH));
+
+    assertThat(EventMerger.trimEviction(eviction, remote, List.of(buildRemoteTenant(600))))
+        .isEqualTo(Event.ofGap(100, "acme", 20, 90, BREACH));
+  }
+
+  @Test
+  void unshippedEvictionStartsAtTheRemoteLogEndOnlyIfThatIsInsideIt() {
+    Event eviction = Event.ofGap(100, "acme", 10, 90, BREACH);
+
+    assertThat(EventMerger.trimEviction(eviction, List.of(), List.of(buildRemoteTenant(40))))
+        .isEqualTo(Event.ofGap(100, "acme", 40, 90, BREACH));
+    for (long logEnd : List.of(5L, 90L, 600L)) {
+      assertThat(EventMerger.trimEviction(eviction, List.of(), List.of(buildRemoteTenant(logEnd))))
+          .isEqualTo(eviction);
+    }
+  }
+
+  private static RemoteTenant buildRemoteTenant(long logEnd) {
+    return new RemoteTenant(
+        "acme@1", 0, 0, false, false, null, false, null,
+        new RemoteTenant.Position(logEnd, 0), null, new RemoteTenant.Usage(0, 0, 0));
+  }
 }

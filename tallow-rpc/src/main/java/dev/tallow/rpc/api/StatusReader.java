@@ -5,6 +5,7 @@ import dev.tallow.core.config.Units;
 import dev.tallow.core.model.Event;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.status.EventMerger;
+import dev.tallow.core.status.RemoteTenant;
 import dev.tallow.core.status.RemoteReport;
 import dev.tallow.core.status.SiteReader;
 import dev.tallow.core.status.SourceReport;
@@ -112,12 +113,28 @@ public record StatusReader(
       throws IOException, InterruptedException {
     Results<List<Event>, List<Event>> events =
         readBoth(() -> source.readEvents(tenant, limit), () -> remote.readEvents(tenant, limit));
-    List<Event> merged =
-        EventMerger.mergeEvents(
-            Objects.requireNonNullElse(events.source(), List.of()),
-            Objects.requireNonNullElse(events.remote(), List.of()),
-            limit);
+    List<Event> sourceEvents = Objects.requireNonNullElse(events.source(), List.of());
+    List<Event> remoteEvents = Objects.requireNonNullElse(events.remote(), List.of());
+    // A list that limit truncated may lack the start of a gap.
+    if (events.remote() != null && remoteEvents.size() < limit) {
+      sourceEvents = trimEvictions(tenant, sourceEvents, remoteEvents);
+    }
+    List<Event> merged = EventMerger.mergeEvents(sourceEvents, remoteEvents, limit);
     return new EventList(merged.stream().map(EventView::of).toList(), events.problems());
+  }
+
+  private List<Event> trimEvictions(
+      @Nullable String tenant, List<Event> sourceEvents, List<Event> remoteEvents)
+      throws InterruptedException {
+    if (sourceEvents.stream().noneMatch(EventMerger::isEviction)) {
+      return sourceEvents;
+    }
+    Future<RemoteReport> pending = ApiClient.getThreads().submit(() -> remote.readReport(tenant));
+    RemoteReport report = waitForResult("remote", pending, new ArrayList<>());
+    List<RemoteTenant> tenants = report == null ? List.of() : report.tenants();
+    return sourceEvents.stream()
+        .map(event -> EventMerger.trimEviction(event, remoteEvents, tenants))
+        .toList();
   }
 
   private static <S, R> Results<S, R> readBoth(Callable<S> readSource, Callable<R> readRemote)
