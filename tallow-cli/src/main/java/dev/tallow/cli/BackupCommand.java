@@ -19,7 +19,8 @@ import picocli.CommandLine.Parameters;
 final class BackupCommand extends Subcommand {
   @Override
   public Integer call() {
-    throw new ConfigException("expected 'tallow backup' with start, list, show, cancel or expire");
+    throw new ConfigException(
+        "expected 'tallow backup' with start, list, show, drops, cancel or expire");
   }
 
   @Command(name = "list", description = "List a tenant's backups in order of creation.")

@@ -1,10 +1,14 @@
 package dev.tallow.cli;
 
+import dev.tallow.core.status.Times;
+import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.RestoreView;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -15,6 +19,8 @@ import picocli.CommandLine.Parameters;
     sortOptions = false)
 final class RestoreCommand extends Subcommand {
   private static final Duration SUBMIT_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration LOG_TIMEOUT = Duration.ofSeconds(30);
+  private static final Logger LOG = LoggerFactory.getLogger(RestoreCommand.class);
 
   @Parameters(paramLabel = "TENANT")
   String tenant;
@@ -72,6 +78,9 @@ final class RestoreCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (time != null) {
+      waitForLog(time);
+    }
     RestoreView.Request request =
         new RestoreView.Request(
             tenant,
@@ -90,5 +99,34 @@ final class RestoreCommand extends Subcommand {
         getRemoteApi().post("/v1/restores", request, SUBMIT_TIMEOUT, RestoreView.class);
     return RestoresCommand.reportJob(
         this, detach ? job : RestoresCommand.waitForJob(getRemoteApi(), job.id()));
+  }
+
+  /**
+   * Waits for the log of a {@code cut} so recent that it may be in transit, until {@code
+   * LOG_TIMEOUT} after the cut. The server then accepts or refuses the cut.
+   */
+  private void waitForLog(Instant cut) throws InterruptedException {
+    Duration age = Duration.between(cut, Instant.now());
+    if (age.isNegative() || age.compareTo(LOG_TIMEOUT) >= 0) {
+      return;
+    }
+    try (ProgressLine progress = new ProgressLine()) {
+      String message = "waiting for the log up to " + Times.formatTime(cut);
+      progress.update(message);
+      TenantLookup lookup = new TenantLookup(getSettings(), tenant);
+      new Poller(LOG_TIMEOUT.minus(age))
+          .poll(
+              () ->
+                  lookup
+                      .findReport()
+                      .filter(
+                          report ->
+                              report.dropped()
+                                  || (report.window() != null
+                                      && report.window().to() >= cut.toEpochMilli())),
+              () -> message);
+    } catch (IOException | ApiException e) {
+      LOG.debug("submitting the restore of tenant {} without a confirmed log end", tenant, e);
+    }
   }
 }

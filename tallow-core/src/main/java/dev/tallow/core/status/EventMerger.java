@@ -47,7 +47,8 @@ public final class EventMerger {
 
   /** Returns whether {@code event} reports log that the cap or an operator released. */
   public static boolean isEviction(Event event) {
-    return List.of("cap_breach", "operator").contains(event.type()) && "backup".equals(event.consumer());
+    return List.of("cap_breach", "operator").contains(event.type())
+        && "backup".equals(event.consumer());
   }
 
   /**

@@ -72,7 +72,16 @@ class EventMergerTest {
 
   private static RemoteTenant buildRemoteTenant(long logEnd) {
     return new RemoteTenant(
-        "acme@1", 0, 0, false, false, null, false, null,
-        new RemoteTenant.Position(logEnd, 0), null, new RemoteTenant.Usage(0, 0, 0));
+        "acme@1",
+        0,
+        0,
+        false,
+        false,
+        null,
+        false,
+        null,
+        new RemoteTenant.Position(logEnd, 0),
+        null,
+        new RemoteTenant.Usage(0, 0, 0));
   }
 }

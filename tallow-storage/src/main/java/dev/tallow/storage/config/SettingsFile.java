@@ -32,8 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class SettingsFile implements Supplier<Settings> {
   private static final Logger LOG = LoggerFactory.getLogger(SettingsFile.class);
   private static final long MAX_FILE_BYTES = 2 << 20;
-  private static final YAMLMapper MAPPER =
- new YAMLMapper();
+  private static final YAMLMapper MAPPER = new YAMLMapper();
 
   private final Path path;
   private final Map<String, String> overrides;
