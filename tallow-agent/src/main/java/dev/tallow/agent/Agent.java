@@ -3,6 +3,7 @@ package dev.tallow.agent;
 import com.google.common.io.Closer;
 import dev.tallow.agent.api.AgentApi;
 import dev.tallow.agent.capture.CaptureService;
+import dev.tallow.agent.failover.FailoverService;
 import dev.tallow.agent.full.FullService;
 import dev.tallow.agent.link.LinkService;
 import dev.tallow.agent.spool.SpoolService;
@@ -73,6 +74,7 @@ public final class Agent implements Closeable {
     CaptureService capture = CaptureService.start(context, walSource);
     LinkService link = resources.register(LinkService.start(context));
     capture.startSealPolling(link.getClient());
+    FailoverService.start(context, link.getClient(), capture);
     FullService fulls = FullService.start(context, link.getClient(), capture);
     resources.register(AgentApi.start(context, capture, fulls));
   }

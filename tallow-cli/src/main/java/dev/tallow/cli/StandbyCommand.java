@@ -1,7 +1,8 @@
 package dev.tallow.cli;
 
+import com.google.common.base.Throwables;
 import dev.tallow.core.status.RemoteReport;
-import dev.tallow.core.status.RemoteTenant;
+import dev.tallow.core.work.TaskRunner;
 import dev.tallow.rpc.api.ApiClient;
 import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.HttpSiteReader;
@@ -11,8 +12,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,15 +27,20 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 
 /** {@code tallow standby}. */
-@Command(description = "Make standby copies writable.", subcommands = StandbyCommand.Promote.class)
+@Command(
+    description = "Promote standby copies, and fail back.",
+    subcommands = {StandbyCommand.Promote.class, FailbackCommand.class})
 final class StandbyCommand {
   private StandbyCommand() {}
 
   /** {@code tallow standby promote}. */
   @Command(
       name = "promote",
-      description = "Apply the remaining log, then make the copy writable. This cannot be undone.")
+      description =
+          "Apply the remaining log, then make the copy writable. Only a failback undoes this.")
   static final class Promote extends Subcommand {
+    private static final int CONCURRENCY = 8;
+
     @Parameters(arity = "0..1", paramLabel = "TENANT")
     @Nullable String tenant;
 
@@ -51,11 +61,13 @@ final class StandbyCommand {
         throw new ParameterException(spec.commandLine(), "give either TENANT or --all");
       }
       List<String> pending = new ArrayList<>(tenant == null ? listTenants() : List.of(tenant));
-      try (ProgressLine progress = new ProgressLine()) {
+      try (TaskRunner tasks = new TaskRunner();
+          ProgressLine progress = new ProgressLine()) {
+        ExecutorService executor = tasks.newExecutor("promote", CONCURRENCY);
         new Poller(timeout)
             .poll(
                 () -> {
-                  requestPromotions(pending);
+                  requestPromotions(pending, executor);
                   progress.update(pending.size() + " tenants are applying their last log");
                   return pending.isEmpty() ? Optional.of(promotions) : Optional.empty();
                 },
@@ -73,30 +85,43 @@ final class StandbyCommand {
     private List<String> listTenants() throws IOException, InterruptedException {
       RemoteReport report = HttpSiteReader.ofRemote(getSettings()).readReport(null);
       refusals.addAll(report.problems());
-      return report.tenants().stream()
+      return report.selectCurrentTenants().values().stream()
           .filter(remote -> remote.standby() != null && !remote.dropped())
-          .map(RemoteTenant::key)
+          .map(remote -> remote.getId().name())
           .toList();
     }
 
     /** Removes from {@code pending} the tenants that are promoted or refused. */
-    private void requestPromotions(List<String> pending) throws IOException, InterruptedException {
-      for (String name : List.copyOf(pending)) {
+    private void requestPromotions(List<String> pending, ExecutorService executor)
+        throws IOException, InterruptedException {
+      ApiClient api = getRemoteApi();
+      Map<String, Future<Promotion>> responses = new TreeMap<>();
+      for (String name : pending) {
         String path =
             ApiClient.formatPath("/v1/tenants/%s/standby/promote?dry_run=%s", name, dryRun.isSet);
+        responses.put(
+            name,
+            executor.submit(
+                () -> api.post(path, Map.of(), ApiClient.DEFAULT_TIMEOUT, Promotion.class)));
+      }
+      for (Map.Entry<String, Future<Promotion>> response : responses.entrySet()) {
         try {
-          Promotion promotion =
-              getRemoteApi().post(path, Map.of(), ApiClient.DEFAULT_TIMEOUT, Promotion.class);
-          promotions.put(name, promotion);
+          Promotion promotion = response.getValue().get();
+          promotions.put(response.getKey(), promotion);
           if (promotion.promoted() || dryRun.isSet) {
-            pending.remove(name);
+            pending.remove(response.getKey());
           }
-        } catch (ApiException e) {
-          if (!all || e.getStatusCode() == ApiException.UNAVAILABLE) {
-            throw e;
+        } catch (ExecutionException e) {
+          Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+          if (!all
+              || !(cause instanceof ApiException refusal)
+              || refusal.getStatusCode() == ApiException.UNAVAILABLE) {
+            responses.values().forEach(other -> other.cancel(false));
+            Throwables.throwIfUnchecked(cause);
+            throw new IOException(cause.getMessage(), cause);
           }
-          refusals.add(e.getMessage());
-          pending.remove(name);
+          refusals.add(refusal.getMessage());
+          pending.remove(response.getKey());
         }
       }
     }

@@ -97,7 +97,7 @@ final class StatusCommand extends Subcommand {
       Instant syncPoint = tenant.syncPoint();
       table.addRow(
           tenant.name(),
-          tenant.state(),
+          tenant.state() + (tenant.held() ? " HELD" : "") + (tenant.promoted() ? " PROMOTED" : ""),
           TextTable.formatSeconds(tenant.recoveryPointAgeSeconds()),
           TextTable.formatSeconds(tenant.targetSeconds())
               + (tenant.missesTarget() ? " MISSED" : ""),

@@ -79,6 +79,9 @@ public final class TallowCommand {
     commands.put("plan", PlanCommand.class);
     commands.put("standby", StandbyCommand.class);
     commands.put("report", ReportCommand.class);
+    commands.put("hold", HoldCommand.Hold.class);
+    commands.put("release", HoldCommand.Release.class);
+    commands.put("drill", DrillCommand.class);
     commands.put("token", TokenCommand.class);
     commands.put("audit", AuditCommand.class);
     commands.put("init", InitCommand.class);

@@ -2,15 +2,18 @@ package dev.tallow.cli;
 
 import dev.tallow.core.config.Units;
 import dev.tallow.rpc.api.ApiClient;
+import dev.tallow.rpc.api.RecoveryViews;
 import dev.tallow.rpc.api.TenantChange;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Locale;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code tallow tenant}. */
-@Command(description = "Pause, resume, re-baseline or remove a tenant.")
+@Command(description = "Pause, resume, re-baseline, remove or erase a tenant.")
 final class TenantCommand extends Subcommand {
   @Parameters(
       index = "0",
@@ -19,9 +22,10 @@ final class TenantCommand extends Subcommand {
         "pause: keep its log under the cap, and ship none.",
         "resume: ship again, or protect a removed tenant again.",
         "rebaseline: discard its unshipped log and take a full.",
-        "remove: discard its log; its backups stay."
+        "remove: discard its log; its backups stay.",
+        "erase: delete a dropped tenant's backups, key and standby."
       })
-  TenantChange.Action action;
+  Action action;
 
   @Parameters(index = "1", paramLabel = "TENANT")
   String tenant;
@@ -30,13 +34,18 @@ final class TenantCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (action == Action.ERASE) {
+      return eraseTenant();
+    }
     String path =
-        ApiClient.formatPath("/v1/tenants/%s/%s?dry_run=%s", tenant, action, dryRun.isSet);
+        ApiClient.formatPath(
+            "/v1/tenants/%s/%s?dry_run=%s",
+            tenant, action.name().toLowerCase(Locale.ROOT), dryRun.isSet);
     TenantChange change =
         getSourceApi().post(path, Map.of(), ApiClient.DEFAULT_TIMEOUT, TenantChange.class);
     String released = Units.formatSize(change.releasedBytes()) + " of unshipped log is discarded";
     String effect =
-        switch (action) {
+        switch (change.action()) {
           case PAUSE -> "is paused; its log is kept under the cap";
           case RESUME -> "is active";
           case REBASELINE -> "needs a baseline, which starts by itself; " + released;
@@ -44,5 +53,27 @@ final class TenantCommand extends Subcommand {
         };
     print(change, () -> dryRun.getPrefix() + "Tenant " + tenant + " " + effect + ".");
     return 0;
+  }
+
+  private int eraseTenant() throws IOException, InterruptedException {
+    String path = ApiClient.formatPath("/v1/tenants/%s/erase?dry_run=%s", tenant, dryRun.isSet);
+    RecoveryViews.Erasure erasure =
+        getRemoteApi().post(path, Map.of(), Duration.ofHours(1), RecoveryViews.Erasure.class);
+    print(
+        erasure,
+        () ->
+            dryRun.getPrefix()
+                + "Erased %s with %d backups."
+                    .formatted(String.join(", ", erasure.tenants()), erasure.backupCount()));
+    return 0;
+  }
+
+  /** The agents serve every action except ERASE. */
+  enum Action {
+    PAUSE,
+    RESUME,
+    REBASELINE,
+    REMOVE,
+    ERASE
   }
 }

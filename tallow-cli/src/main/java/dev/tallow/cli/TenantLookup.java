@@ -30,7 +30,7 @@ final class TenantLookup {
     if (!report.problems().isEmpty()) {
       throw new IOException(String.join("; ", report.problems()));
     }
-    Optional<RemoteTenant> newest = report.tenants().stream().reduce((older, newer) -> newer);
+    Optional<RemoteTenant> newest = report.selectCurrentTenants().values().stream().findAny();
     if (newest.isPresent() && !newest.get().dropped()) {
       return newest;
     }

@@ -2,6 +2,7 @@ package dev.tallow.hbase;
 
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.NamespaceSettings;
+import dev.tallow.plugin.standby.Fence;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -56,8 +57,11 @@ public final class NamespaceSettingsConverter {
   /** Reads the settings; quotas and grants are empty if the cluster has that feature disabled. */
   public static NamespaceSettings read(Connection connection, String namespace) throws IOException {
     try (Admin admin = connection.getAdmin()) {
+      Map<String, String> properties =
+          new TreeMap<>(admin.getNamespaceDescriptor(namespace).getConfiguration());
+      properties.remove(Fence.PROPERTY);
       return new NamespaceSettings(
-          new TreeMap<>(admin.getNamespaceDescriptor(namespace).getConfiguration()),
+          properties,
           hasQuotas(admin) ? readQuotas(admin, namespace) : Cell.EMPTY,
           hasAuthorization(admin) ? readGrants(admin, namespace) : Cell.EMPTY);
     }

@@ -11,14 +11,18 @@ import dev.tallow.core.store.Storage;
 import dev.tallow.core.work.Ownership;
 import dev.tallow.core.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.hbase.store.RepositoryStore;
 import dev.tallow.rpc.LinkHandlers;
+import dev.tallow.rpc.api.Route;
 import dev.tallow.rpc.link.ServerLink;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
 import dev.tallow.server.api.ServerApi;
 import dev.tallow.server.chain.ChainService;
 import dev.tallow.server.full.FullReceiver;
 import dev.tallow.server.link.LinkServer;
+import dev.tallow.server.recovery.BranchService;
+import dev.tallow.server.recovery.RecoveryService;
 import dev.tallow.server.restore.RestoreService;
 import dev.tallow.server.standby.StandbyService;
 import dev.tallow.storage.config.SettingsFile;
@@ -28,6 +32,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 
 /** The remote-site process: wires its services together and stops them. */
 public final class Server implements Closeable {
@@ -69,13 +74,17 @@ public final class Server implements Closeable {
         () -> RELOAD_INTERVAL,
         () -> store.keyHolders().publishKeys(ownership.getSelf(), MasterKeys.read(keyFile)));
     ChainService.start(context, repository);
-    resources.register(StandbyService.start(context));
+    HBaseStandby standby = resources.register(StandbyService.start(context)).getCluster();
     RestoreService restores = resources.register(RestoreService.start(context));
     LinkHandlers handlers = resources.register(LinkServer.start(context)).getHandlers();
     FullReceiver.start(context, handlers);
     SealRequests seals = new SealRequests();
     handlers.register(ServerLink.LIST_SEAL_REQUESTS, (poll, payload) -> seals.listTenants());
-    resources.register(ServerApi.start(context, repository, restores, seals));
+
+    BranchService.start(context, repository, standby, handlers);
+    List<Route> recoveryRoutes =
+        RecoveryService.start(context, repository, store.keys(), standby, restores.getRestores());
+    resources.register(ServerApi.start(context, repository, restores, seals, recoveryRoutes));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.tallow.core.catalog;
 
 import dev.tallow.core.model.Segment;
 import dev.tallow.core.model.TenantId;
+import dev.tallow.core.store.CorruptObjectException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,8 @@ public interface Catalog {
   List<TenantId> listOpenTenants();
 
   /**
-   * Resolves a namespace to its newest tenant id, or a full id such as {@code acme@17} to itself.
+   * Resolves a namespace to its active branch if it is promoted, and otherwise to the newest id
+   * that the source gave it. A full id such as {@code acme@17} resolves to itself.
    */
   Optional<TenantId> findTenant(String nameOrId) throws IOException;
 
@@ -24,6 +26,18 @@ public interface Catalog {
   Optional<TenantId> findTenantOfBackup(String backupId) throws IOException;
 
   TenantCatalog open(TenantId tenant);
+
+  /** Whether the tenant id was erased, and must not be created again. Up to a second old. */
+  boolean isErased(TenantId tenant) throws IOException;
+
+  /** Returns the tenant's cached controls; none if its catalog is corrupt. */
+  default Controls findControls(TenantId tenant) throws IOException {
+    try {
+      return open(tenant).getState().controls();
+    } catch (CorruptObjectException e) {
+      return Controls.NONE;
+    }
+  }
 
   /** Durably records ranges in which tenants changed nothing, in one object for all of them. */
   void recordIdleRanges(Map<TenantId, Segment> ranges) throws IOException;

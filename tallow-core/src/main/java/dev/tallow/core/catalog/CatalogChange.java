@@ -36,4 +36,6 @@ public sealed interface CatalogChange {
   record SetPin(String id, Garbage.@Nullable Pin pin) implements CatalogChange {}
 
   record RaiseOrphanFloor(long time) implements CatalogChange {}
+
+  record SetControls(Controls controls) implements CatalogChange {}
 }

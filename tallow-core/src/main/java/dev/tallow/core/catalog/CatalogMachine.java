@@ -44,6 +44,7 @@ public final class CatalogMachine implements CommitLog.StateMachine<CatalogState
     Garbage garbage = state.garbage();
     List<Event> events = state.events();
     boolean dropped = state.dropped();
+    Controls controls = state.controls();
     if (change instanceof CatalogChange.AppendSegment append) {
       log = appendSegment(state, append.segment());
       logEnd = append.segment().to();
@@ -61,12 +62,14 @@ public final class CatalogMachine implements CommitLog.StateMachine<CatalogState
           standby.epoch(),
           set.standby().epoch());
       standby = set.standby();
+    } else if (change instanceof CatalogChange.SetControls set) {
+      controls = set.controls();
     } else if (change instanceof CatalogChange.AddEvent add) {
       events = Events.append(events, add.event());
     } else {
       garbage = updateGarbage(garbage, change);
     }
-    return new CatalogState(log, logEnd, backups, standby, garbage, events, dropped);
+    return new CatalogState(log, logEnd, backups, standby, garbage, events, dropped, controls);
   }
 
   private static List<Segment> appendSegment(CatalogState state, Segment segment) {

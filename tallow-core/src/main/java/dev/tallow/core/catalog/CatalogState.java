@@ -3,6 +3,7 @@ package dev.tallow.core.catalog;
 import dev.tallow.core.model.Event;
 import dev.tallow.core.model.Segment;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -21,11 +22,24 @@ public record CatalogState(
     StandbyState standby,
     Garbage garbage,
     List<Event> events,
-    boolean dropped) {
+    boolean dropped,
+    Controls controls) {
 
   public static final CatalogState EMPTY =
       new CatalogState(
-          List.of(), 0, List.of(), StandbyState.INITIAL, Garbage.NONE, List.of(), false);
+          List.of(),
+          0,
+          List.of(),
+          StandbyState.INITIAL,
+          Garbage.NONE,
+          List.of(),
+          false,
+          Controls.NONE);
+
+  /** A checkpoint may lack {@code controls}. */
+  public CatalogState {
+    controls = Objects.requireNonNullElse(controls, Controls.NONE);
+  }
 
   public Optional<Backup> findBackup(String id) {
     return backups.stream().filter(backup -> backup.id().equals(id)).findAny();

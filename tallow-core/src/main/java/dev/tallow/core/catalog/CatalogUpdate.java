@@ -63,6 +63,12 @@ final class CatalogUpdate {
     add(new CatalogChange.PutBackup(backup));
   }
 
+  void setControls(Controls controls) {
+    if (!controls.equals(state.controls())) {
+      add(new CatalogChange.SetControls(controls));
+    }
+  }
+
   void addEvent(String type, String message) {
     add(new CatalogChange.AddEvent(Event.of(now, type, tenant.name(), message)));
   }

@@ -34,6 +34,10 @@ public final class ChainScheduler {
    */
   public void runOnce(TenantId tenant) throws IOException {
     TenantRepository catalog = repository.open(tenant);
+    // A baseline would end the gap that hides a failback's intermediate states.
+    if (new Branches(repository).isBeingReplaced(catalog.getState())) {
+      return;
+    }
     catalog.commit(
         update -> {
           List<CatalogChange> due = listDueChanges(catalog, update);
@@ -52,6 +56,10 @@ public final class ChainScheduler {
           .findRunningFull()
           .ifPresent(
               full -> update.abort(full, Backup.State.CANCELLED, "the namespace was dropped"));
+    } else if (update.getState().controls().failover() != null) {
+      if (update.getState().controls().isActiveBranch()) {
+        maybeReportTarget(catalog.getTenant(), update);
+      }
     } else if (update.getState().logEnd() > 0 && !isRemoved(update.getState())) {
       maybeStartFull(catalog, update);
       maybeAddIncremental(catalog.getTenant(), update);
@@ -76,19 +84,26 @@ public final class ChainScheduler {
       catalog.addFull(update, Backup.Reason.BASELINE, false);
       return;
     }
-    long interval = settings.get().get(PolicySettings.FULL_INTERVAL, name).toMillis();
-    long offset = Hashing.murmur3_128().hashUnencodedChars(name).asLong() >>> 2;
-    long slot = update.getTime() - Math.floorMod(update.getTime() - offset, interval);
+    Duration interval = settings.get().get(PolicySettings.FULL_INTERVAL, name);
     long lastStart =
         state.backups().stream()
             .filter(backup -> backup.isFull() && backup.state() != Backup.State.FAILED)
             .mapToLong(Backup::started)
             .max()
             .orElse(0);
-    // A slot that follows a baseline or an operator's full closely is skipped.
-    if (slot > lastStart + interval / 4) {
+    if (isSlotDue(name, interval, lastStart, update.getTime())) {
       catalog.addFull(update, Backup.Reason.SCHEDULED, false);
     }
+  }
+
+  /**
+   * Whether the slot that {@code key} has in each {@code interval} has passed since {@code
+   * lastStart}. A slot that follows {@code lastStart} closely is skipped.
+   */
+  public static boolean isSlotDue(String key, Duration interval, long lastStart, long now) {
+    long offset = Hashing.murmur3_128().hashUnencodedChars(key).asLong() >>> 2;
+    return now - Math.floorMod(now - offset, interval.toMillis())
+        > lastStart + interval.toMillis() / 4;
   }
 
   /**

@@ -31,7 +31,10 @@ public final class Collector {
 
   public void runOnce(TenantId tenant) throws IOException {
     TenantRepository catalog = repository.open(tenant);
-    long retentionMillis = settings.get().get(PolicySettings.RETENTION, tenant.name()).toMillis();
+    long minimumMillis = Retention.getMinimumMillis(settings.get());
+    long retentionMillis =
+        Math.max(
+            minimumMillis, settings.get().get(PolicySettings.RETENTION, tenant.name()).toMillis());
     long orphanAgeMillis = settings.get().get(CatalogSettings.ORPHAN_AGE).toMillis();
     if (clock.millis() - orphanScanTimes.getOrDefault(tenant, 0L) >= orphanAgeMillis) {
       condemnOrphans(catalog, clock.millis() - orphanAgeMillis);
@@ -40,6 +43,13 @@ public final class Collector {
     CatalogState state =
         catalog.commit(
             update -> {
+              Controls controls = update.getState().controls();
+              if (controls.hold() != null) {
+                return;
+              }
+              if (controls.failover() != null) {
+                Branches.thinFulls(update, update.getTime() - minimumMillis);
+              }
               Retention.expireBefore(update, update.getTime() - retentionMillis);
               Retention.condemnUnneeded(update);
               Retention.forgetEndedBackups(update);
@@ -54,7 +64,9 @@ public final class Collector {
                         }
                       });
             });
-    deleteCondemned(catalog, state.garbage());
+    if (state.controls().hold() == null) {
+      deleteCondemned(catalog, state.garbage());
+    }
   }
 
   private static void deleteCondemned(TenantRepository catalog, Garbage garbage)

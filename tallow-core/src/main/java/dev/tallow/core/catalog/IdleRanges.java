@@ -29,12 +29,14 @@ final class IdleRanges {
   private static final int MAX_LISTING_ATTEMPTS = 5;
 
   private final Storage storage;
+  private final Set<TenantId> erasedTenants;
   private final Map<TenantId, Window> ranges = new ConcurrentHashMap<>();
   private final Set<String> absorbedNames = ConcurrentHashMap.newKeySet();
 
   record Document(Map<TenantId, Window> ranges) {}
 
-  IdleRanges(Storage storage) {
+  IdleRanges(Storage storage, Set<TenantId> erasedTenants) {
+    this.erasedTenants = erasedTenants;
     this.storage = storage;
   }
 
@@ -81,6 +83,7 @@ final class IdleRanges {
     segments.forEach(
         (tenant, idle) ->
             merged.merge(tenant, new Window(idle.from(), idle.to()), IdleRanges::selectNewer));
+    merged.keySet().removeAll(erasedTenants);
     String name = DIRECTORY + "/" + UUID.randomUUID();
     storage.objects().create(name, storage.documents().encode(new Document(merged)));
     absorb(merged);

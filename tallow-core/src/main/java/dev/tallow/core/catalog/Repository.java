@@ -8,10 +8,10 @@ import dev.tallow.core.store.Storage;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
@@ -23,13 +23,14 @@ public final class Repository implements Catalog {
   private final InstantSource clock;
   private final CachedValue<List<TenantId>> tenants;
   private final CachedValue<IdleRanges> idleRanges;
+  private final Set<TenantId> erasedTenants = ConcurrentHashMap.newKeySet();
   private final Map<TenantId, TenantRepository> openTenants = new ConcurrentHashMap<>();
 
   public Repository(Storage storage, InstantSource clock) {
     this.storage = storage;
     this.clock = clock;
     this.tenants = new CachedValue<>(clock, CACHE_AGE, this::readTenants);
-    IdleRanges ranges = new IdleRanges(storage);
+    IdleRanges ranges = new IdleRanges(storage, erasedTenants);
     this.idleRanges =
         new CachedValue<>(
             clock,
@@ -56,11 +57,46 @@ public final class Repository implements Catalog {
     return cached.isPresent() ? cached : findTenant(tenants.refresh(), nameOrId);
   }
 
-  private static Optional<TenantId> findTenant(List<TenantId> candidates, String nameOrId) {
+  private Optional<TenantId> findTenant(List<TenantId> candidates, String nameOrId)
+      throws IOException {
     Function<TenantId, String> key = nameOrId.contains("@") ? TenantId::toString : TenantId::name;
-    return candidates.stream()
-        .filter(tenant -> key.apply(tenant).equals(nameOrId))
-        .max(Comparator.naturalOrder());
+    List<TenantId> matches =
+        candidates.stream().filter(tenant -> key.apply(tenant).equals(nameOrId)).toList();
+    if (matches.size() < 2) {
+      return matches.stream().findAny();
+    }
+    TenantId newest = matches.get(0);
+    for (TenantId tenant : matches) {
+      Controls controls = findControls(tenant);
+      if (controls.isActiveBranch()) {
+        controls = open(tenant).refresh().controls();
+      }
+      if (controls.isActiveBranch()) {
+        return Optional.of(tenant);
+      }
+      newest = controls.failover() == null ? tenant : newest;
+    }
+    return Optional.of(newest);
+  }
+
+  /** As {@link #listTenants}, with every tenant created before this call. */
+  public List<TenantId> refreshTenants() throws IOException {
+    return tenants.refresh();
+  }
+
+  @Override
+  public boolean isErased(TenantId tenant) throws IOException {
+    return listErasedTenants().contains(tenant);
+  }
+
+  Set<TenantId> listErasedTenants() throws IOException {
+    tenants.get();
+    return erasedTenants;
+  }
+
+  /** Stores the idle ranges again, without those of erased tenants. */
+  void rewriteIdleRanges() throws IOException {
+    idleRanges.get().record(Map.of());
   }
 
   @Override
@@ -88,9 +124,18 @@ public final class Repository implements Catalog {
   }
 
   private List<TenantId> readTenants() throws IOException {
-    return storage.objects().list(RepositoryLayout.TENANTS).stream()
+    List<ObjectStore.Entry> entries = storage.objects().list(RepositoryLayout.TENANTS);
+    entries.stream()
+        .map(ObjectStore.Entry::name)
+        .filter(name -> name.endsWith(RepositoryLayout.TOMBSTONE_SUFFIX))
+        .forEach(
+            name ->
+                erasedTenants.add(
+                    TenantId.parse(name.replace(RepositoryLayout.TOMBSTONE_SUFFIX, ""))));
+    return entries.stream()
         .filter(ObjectStore.Entry::directory)
         .map(entry -> TenantId.parse(entry.name()))
+        .filter(tenant -> !erasedTenants.contains(tenant))
         .sorted()
         .toList();
   }

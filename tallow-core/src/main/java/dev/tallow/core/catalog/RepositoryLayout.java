@@ -12,6 +12,7 @@ final class RepositoryLayout {
   static final String LOG_PARTS = "log";
   static final String FULLS = "fulls";
 
+  static final String TOMBSTONE_SUFFIX = ".erased";
   private static final Pattern BACKUP_ID = Pattern.compile("(.+)-[fi][0-9a-z]+");
   private static final int RADIX = Character.MAX_RADIX;
 
@@ -19,6 +20,10 @@ final class RepositoryLayout {
 
   static String getTenantDirectory(TenantId tenant) {
     return TENANTS + "/" + tenant;
+  }
+
+  static String getTombstone(TenantId tenant) {
+    return getTenantDirectory(tenant) + TOMBSTONE_SUFFIX;
   }
 
   /** Returns a unique part name, relative to the tenant's directory, that records {@code time}. */

@@ -1,7 +1,11 @@
 package dev.tallow.core.catalog;
 
+import dev.tallow.core.config.CatalogSettings;
+import dev.tallow.core.config.Settings;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.Segment;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +27,7 @@ final class Retention {
   private Retention() {}
 
   /** Expires one backup. The newest full never expires. */
-  static void expire(CatalogUpdate update, Backup backup) {
+  static void expire(CatalogUpdate update, Backup backup, Duration minimumRetention) {
     if (backup.state() == Backup.State.EXPIRED) {
       return;
     }
@@ -37,7 +41,24 @@ final class Retention {
           "backup %s anchors the newest chain and cannot expire; complete a newer full first"
               .formatted(backup.id()));
     }
+    long horizon = update.getTime() - minimumRetention.toMillis();
+    // A restore to the horizon starts from the newest backup before it.
+    if (!minimumRetention.isZero()
+        && update.getState().backups().stream()
+            .noneMatch(
+                newer ->
+                    newer.state() == Backup.State.COMPLETE
+                        && newer.requireCut() > backup.requireCut()
+                        && newer.requireCut() <= horizon)) {
+      throw new RefusedException(
+          "backup %s cannot expire yet: repository.minimum-retention keeps every cut since %s restorable"
+              .formatted(backup.id(), Instant.ofEpochMilli(horizon)));
+    }
     update.put(backup.withState(Backup.State.EXPIRED, backup.completed()));
+  }
+
+  static long getMinimumMillis(Settings settings) {
+    return settings.find(CatalogSettings.MINIMUM_RETENTION).orElse(Duration.ZERO).toMillis();
   }
 
   /** Expires the backups that a restore to {@code horizon} or later does not start from. */

@@ -27,7 +27,8 @@ public record StandbyState(
 
   /**
    * The life cycle: NEEDS_BASELINE, BASELINING, FOLLOWING. A gap, the cap or lost data lead back to
-   * NEEDS_BASELINE, and so does leaving DISABLED. PROMOTED and DROPPED are final.
+   * NEEDS_BASELINE, and so does leaving DISABLED. DROPPED is final, and only a failback ends
+   * PROMOTED.
    */
   public enum Phase {
     NEEDS_BASELINE,

@@ -58,8 +58,15 @@ public interface TenantCatalog {
   /** Ends a running full as FAILED or CANCELLED. */
   Backup abortFull(String backupId, Backup.State state, String message) throws IOException;
 
-  /** Expires a backup. Whatever other backups need stays. */
-  Backup expire(String backupId) throws IOException;
+  /** Expires a backup, unless the tenant is on hold. Whatever other backups need stays. */
+  default Backup expire(String backupId) throws IOException {
+    return expire(backupId, Duration.ZERO);
+  }
+
+  /**
+   * As {@link #expire(String)}, but refuses to lose a cut younger than {@code minimumRetention}.
+   */
+  Backup expire(String backupId, Duration minimumRetention) throws IOException;
 
   /** Records that an object of a full, or a segment part, is missing or corrupt. */
   void reportDamage(String objectPath, String message) throws IOException;
@@ -74,6 +81,9 @@ public interface TenantCatalog {
 
   /** Changes the standby's record; {@code update} may run again on a newer one. */
   StandbyState updateStandby(UnaryOperator<StandbyState> update) throws IOException;
+
+  /** Changes the tenant's controls; {@code update} may run again on newer ones. */
+  Controls updateControls(UnaryOperator<Controls> update) throws IOException;
 
   void recordEvent(Event event) throws IOException;
 }

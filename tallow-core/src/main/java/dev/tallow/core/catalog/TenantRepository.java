@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** One tenant's directory in the repository, with its commit log. */
 public final class TenantRepository implements TenantCatalog {
@@ -155,6 +156,13 @@ public final class TenantRepository implements TenantCatalog {
                 throw new RefusedException(
                     "namespace " + tenant.name() + " was dropped, so it has nothing to back up");
               }
+              Failover failover = update.getState().controls().failover();
+              if (failover != null && !failover.phase().isBefore(Failover.Phase.FROZEN)) {
+                throw new RefusedException(
+                    "a failback froze the promoted copy "
+                        + tenant
+                        + ", so it needs no further backup");
+              }
               if (update.getState().findRunningFull().isEmpty()) {
                 addFull(update, reason, resend);
               }
@@ -177,28 +185,33 @@ public final class TenantRepository implements TenantCatalog {
   @Override
   public void storeFull(String backupId, Backup.Stored stored, long storedBytes, long linkBytes)
       throws IOException {
-    commit(
-        update -> {
-          if (Chains.requireBackup(tenant, update.getState(), backupId).findStored().isPresent()) {
-            return;
-          }
-          Backup running = requireRunning(update, backupId);
-          update.put(
-              new Backup(
-                      backupId,
-                      running.state(),
-                      null,
-                      backupId,
-                      stored.cut(),
-                      running.started(),
-                      null,
-                      storedBytes,
-                      linkBytes,
-                      running.full())
-                  .withFull(
-                      full -> new Backup.Full(full.reason(), full.resend(), stored, false, false)));
-          update.settleRunningFull();
-        });
+    commit(update -> storeFull(update, backupId, stored, storedBytes, linkBytes));
+  }
+
+  void storeFull(
+      CatalogUpdate update,
+      String backupId,
+      Backup.Stored stored,
+      long storedBytes,
+      long linkBytes) {
+    if (Chains.requireBackup(tenant, update.getState(), backupId).findStored().isPresent()) {
+      return;
+    }
+    Backup running = requireRunning(update, backupId);
+    update.put(
+        new Backup(
+                backupId,
+                running.state(),
+                null,
+                backupId,
+                stored.cut(),
+                running.started(),
+                null,
+                storedBytes,
+                linkBytes,
+                running.full())
+            .withFull(full -> new Backup.Full(full.reason(), full.resend(), stored, false, false)));
+    update.settleRunningFull();
   }
 
   @Override
@@ -223,11 +236,15 @@ public final class TenantRepository implements TenantCatalog {
   }
 
   @Override
-  public Backup expire(String backupId) throws IOException {
+  public Backup expire(String backupId, Duration minimumRetention) throws IOException {
     CatalogState state =
         commit(
             update -> {
-              Retention.expire(update, Chains.requireBackup(tenant, update.getState(), backupId));
+              update.getState().controls().requireNoHold(tenant, "expiry");
+              Retention.expire(
+                  update,
+                  Chains.requireBackup(tenant, update.getState(), backupId),
+                  minimumRetention);
               Retention.condemnUnneeded(update);
             });
     return Chains.requireBackup(tenant, state, backupId);
@@ -281,5 +298,25 @@ public final class TenantRepository implements TenantCatalog {
   @Override
   public void recordEvent(Event event) throws IOException {
     commit(update -> update.add(new CatalogChange.AddEvent(event)));
+  }
+
+  @Override
+  public Controls updateControls(UnaryOperator<Controls> change) throws IOException {
+    return commit(update -> update.setControls(change.apply(update.getState().controls())))
+        .controls();
+  }
+
+  /** Sets a hold unless there is one, or releases it if {@code hold} is null. */
+  public void setHold(Controls.@Nullable Hold hold) throws IOException {
+    commit(
+        update -> {
+          Controls controls = update.getState().controls();
+          if ((controls.hold() == null) != (hold == null)) {
+            update.setControls(controls.withHold(hold));
+            update.addEvent(
+                hold == null ? "hold_released" : "hold",
+                hold == null ? "an operator released the hold" : hold.reason());
+          }
+        });
   }
 }

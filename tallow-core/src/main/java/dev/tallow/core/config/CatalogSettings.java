@@ -21,5 +21,12 @@ public final class CatalogSettings {
       Setting.ofDuration(
           "repository.orphan-age", "6h", "age at which an object that no commit took is deleted");
 
+  public static final Setting<Duration> MINIMUM_RETENTION =
+      new Setting<>(
+          "repository.minimum-retention",
+          null,
+          Units::parseDuration,
+          "restorable window that no policy, expiry or erasure can shorten; read by servers only");
+
   private CatalogSettings() {}
 }

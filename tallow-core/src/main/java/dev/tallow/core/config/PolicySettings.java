@@ -19,5 +19,11 @@ public final class PolicySettings {
   public static final Setting<Boolean> STANDBY =
       Setting.ofBoolean("policy.standby", true, "keep the tenant on the standby");
 
+  public static final Setting<Boolean> DRILL =
+      Setting.ofBoolean("policy.drill", true, "run scheduled test restores");
+  public static final Setting<Duration> DRILL_INTERVAL =
+      Setting.ofDuration(
+          "policy.drill-interval", "30d", "time between drills; tenants are spread over it");
+
   private PolicySettings() {}
 }

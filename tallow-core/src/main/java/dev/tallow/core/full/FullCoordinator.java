@@ -45,9 +45,11 @@ final class FullCoordinator {
     candidates = new CandidateSource(storage, catalog, backup.id(), clock);
   }
 
-  /** Returns the running full, unless its chunks are already stored. */
+  /** Returns the running full, unless its chunks are stored or a server takes it locally. */
   static Optional<Backup> findUnstoredFull(CatalogState state) {
-    return state.findRunningFull().filter(full -> full.findStored().isEmpty());
+    return state
+        .findRunningFull()
+        .filter(full -> full.findStored().isEmpty() && state.controls().failover() == null);
   }
 
   FullId getId() {

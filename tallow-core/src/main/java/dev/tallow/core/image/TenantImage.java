@@ -24,11 +24,15 @@ public interface TenantImage extends Closeable {
   @Override
   void close() throws IOException;
 
-  /** One table at the cut. */
-  interface TableImage {
+  /** What a table is, without its cells. */
+  interface TableDefinition {
     TableSchema getSchema();
 
     boolean isEnabled();
+  }
+
+  /** One table at the cut. */
+  interface TableImage extends TableDefinition {
 
     /** Returns the source's region boundaries, as of the full or the table's creation. */
     List<byte[]> getSplitKeys();

@@ -61,6 +61,11 @@ public final class LogReceiver {
   }
 
   public Shipment.Receipt receiveShipment(Shipment shipment, byte[] payload) throws IOException {
+    if (catalog.isErased(shipment.tenant())) {
+      // The receipt lets the agent delete its copy.
+      return new Shipment.Receipt(
+          shipment.segments().stream().mapToLong(Segment::to).max().orElse(0), false);
+    }
     TenantCatalog tenant = catalog.open(shipment.tenant());
     storeParts(tenant, shipment, payload);
     if (shipment.segments().isEmpty()) {
@@ -119,7 +124,9 @@ public final class LogReceiver {
     List<Task> tasks = new ArrayList<>();
     for (Map.Entry<TenantId, Segment> entry : ranges.entrySet()) {
       requirePlausibleTime(entry.getKey(), entry.getValue().to());
-      tasks.add(() -> connectIdleRange(catalog.open(entry.getKey()), entry.getValue()));
+      if (!catalog.isErased(entry.getKey())) {
+        tasks.add(() -> connectIdleRange(catalog.open(entry.getKey()), entry.getValue()));
+      }
     }
     runAll(tasks);
     catalog.recordIdleRanges(ranges);

@@ -16,6 +16,10 @@ public record Gap(Cause cause, String message) {
     /** The repository lacks log that the source had released. */
     REPOSITORY_LOSS,
     /** An object is missing or fails its checksum. */
-    CORRUPTION
+    CORRUPTION,
+    /** The tenant ran on its promoted copy, whose log is not captured. */
+    PROMOTION,
+    /** A failback replaced the source's tables. */
+    FAILBACK
   }
 }

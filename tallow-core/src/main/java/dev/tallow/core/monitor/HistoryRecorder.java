@@ -84,8 +84,11 @@ public final class HistoryRecorder {
       // A tenant whose catalog is unreadable keeps ageing.
       sample.putAll(previous.points());
     }
+    Map<String, RemoteTenant> current = report.selectCurrentTenants();
     for (RemoteTenant tenant : report.tenants()) {
-      if (tenant.dropped() || tenant.removed()) {
+      if (tenant.dropped()
+          || tenant.removed()
+          || !tenant.equals(current.get(tenant.getId().name()))) {
         sample.remove(tenant.key());
       } else {
         Duration target = settings.get().get(PolicySettings.TARGET, tenant.getId().name());

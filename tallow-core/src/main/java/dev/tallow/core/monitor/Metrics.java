@@ -13,7 +13,6 @@ import dev.tallow.core.status.SourceReport;
 import dev.tallow.core.status.SourceTenant;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -83,11 +82,11 @@ public final class Metrics {
 
   public static String formatRemote(RemoteReport report, Settings settings, long now) {
     Metrics metrics = new Metrics("remote", report.link(), report.problems());
-    // Reports are ordered by id, so the newest tenant of a namespace wins.
-    Map<String, RemoteTenant> newest = new TreeMap<>();
-    report.tenants().forEach(tenant -> newest.put(tenant.getId().name(), tenant));
+
     List<RemoteTenant> tenants =
-        newest.values().stream().filter(tenant -> !tenant.dropped() && !tenant.removed()).toList();
+        report.selectCurrentTenants().values().stream()
+            .filter(tenant -> !tenant.dropped() && !tenant.removed())
+            .toList();
     TenantGauges<RemoteTenant> gauges =
         new TenantGauges<>(metrics, tenants, tenant -> tenant.getId().name());
     gauges.add(

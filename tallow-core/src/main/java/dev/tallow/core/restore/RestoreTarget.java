@@ -23,18 +23,24 @@ public interface RestoreTarget {
   boolean checkTarget(String namespace, List<String> tables) throws IOException;
 
   /** Creates the staging tables; {@code tables} and {@code splitKeys} follow the spec's order. */
-  void prepare(RestoreSpec spec, List<TenantImage.TableImage> tables, List<List<byte[]>> splitKeys)
+  void prepare(
+      RestoreSpec spec,
+      List<? extends TenantImage.TableDefinition> tables,
+      List<List<byte[]>> splitKeys)
       throws IOException;
 
   /** Loads canonical cells into a staging table, and closes them. */
   Totals load(RestoreSpec spec, int tableIndex, CellCursor cells) throws IOException;
 
   /** Freezes the staging tables. */
-  void seal(RestoreSpec spec, List<TenantImage.TableImage> tables) throws IOException;
+  void seal(RestoreSpec spec, List<? extends TenantImage.TableDefinition> tables)
+      throws IOException;
 
   /** Makes each target table appear whole, and returns warnings for the operator. */
   List<String> publish(
-      RestoreSpec spec, List<TenantImage.TableImage> tables, NamespaceSettings settings)
+      RestoreSpec spec,
+      List<? extends TenantImage.TableDefinition> tables,
+      NamespaceSettings settings)
       throws IOException;
 
   /** Removes what a failed {@link #publish} created. */

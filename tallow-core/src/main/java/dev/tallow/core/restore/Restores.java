@@ -2,6 +2,8 @@ package dev.tallow.core.restore;
 
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.Chains;
+import dev.tallow.core.catalog.Controls;
+import dev.tallow.core.catalog.Failover;
 import dev.tallow.core.catalog.RestorePlan;
 import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.image.TenantImage;
@@ -36,7 +38,7 @@ public final class Restores {
 
   /** Records a job and returns without waiting for it; refuses a request that cannot succeed. */
   public RestoreStatus submit(RestoreRequest request) throws IOException {
-    TenantCatalog catalog = context.catalog().open(requireTenant(request.tenant()));
+    TenantCatalog catalog = context.catalog().open(selectTenant(request));
     long started = context.clock().millis();
     String id = RestoreStore.createId(started);
     CatalogState state = catalog.pin(id, PIN_LEASE);
@@ -44,6 +46,7 @@ public final class Restores {
     RestoreSpec spec;
     try {
       plan = planRestore(catalog.getTenant(), state, request);
+      requireTenantHistory(request, state, plan);
       try (TenantImage image = TenantImages.open(context.storage(), catalog, plan)) {
         spec = createSpec(id, started, request, plan, selectTables(image, request, plan));
       }
@@ -127,6 +130,47 @@ public final class Restores {
                     "the repository has no tenant " + tenant + "; run 'tallow status' for a list"));
   }
 
+  /** A promoted tenant's history before its promotion is in its origin. */
+  private TenantId selectTenant(RestoreRequest request) throws IOException {
+    TenantId tenant = requireTenant(request.tenant());
+    if (request.tenant().contains("@")) {
+      return tenant;
+    }
+    if (request.backupId() != null) {
+      TenantId owner = context.catalog().findTenantOfBackup(request.backupId()).orElse(tenant);
+      Failover ownerFailover = context.catalog().findControls(owner).failover();
+      if (ownerFailover != null && ownerFailover.origin().equals(tenant)) {
+        return owner;
+      }
+    }
+    CatalogState state = context.catalog().open(tenant).refresh();
+    Failover failover = state.controls().failover();
+    if (failover == null) {
+      return tenant;
+    }
+    boolean precedesPromotion =
+        request.backupId() != null
+            ? state.findBackup(request.backupId()).isEmpty()
+            : request.time() != null && request.time() <= failover.syncPoint();
+    return precedesPromotion ? failover.origin() : tenant;
+  }
+
+  /** Writes that never reached the promoted copy are restored only under the full tenant id. */
+  private static void requireTenantHistory(
+      RestoreRequest request, CatalogState state, RestorePlan plan) {
+    for (Controls.Divergence divergence : state.controls().divergences()) {
+      if (!request.tenant().contains("@") && divergence.contains(plan.cut())) {
+        throw new RefusedException(
+            "tenant %s has two histories at %s; restore %s for its promoted copy, or %s for the source's writes that never reached that copy"
+                .formatted(
+                    request.tenant(),
+                    Instant.ofEpochMilli(plan.cut()),
+                    divergence.branch(),
+                    plan.tenant()));
+      }
+    }
+  }
+
   private static RestorePlan planRestore(
       TenantId tenant, CatalogState state, RestoreRequest request) {
     if (request.backupId() != null) {
@@ -175,6 +219,15 @@ public final class Restores {
       String target = Objects.requireNonNullElse(request.toTable(), source);
       tables.add(new RestoreSpec.Table(source, target));
       addWarnings(image, target, request, warnings);
+    }
+    Controls controls = context.catalog().findControls(plan.tenant());
+    if (controls.divergences().stream().anyMatch(divergence -> divergence.contains(plan.cut()))) {
+      warnings.add(
+          "the standby was promoted before this cut; the tables hold the source's writes, not those of the promoted copy");
+    }
+    if (controls.failover() != null) {
+      warnings.add(
+          "this full of a promoted copy may also hold writes that ran during its snapshots");
     }
     if (tables.isEmpty()) {
       warnings.add("the tenant had no tables at the cut; after a drop, restore an earlier time");

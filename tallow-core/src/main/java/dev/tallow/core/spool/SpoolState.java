@@ -38,7 +38,7 @@ public record SpoolState(
     ACTIVE,
     /** Log is kept under the cap, and nothing is shipped. */
     PAUSED,
-    /** Log is discarded. Backups stay until their retention ends. */
+    /** Log is discarded. The newest chain stays until the tenant is erased. */
     REMOVED,
     /** Like {@link #REMOVED}, but only while the configuration excludes the namespace. */
     EXCLUDED;

@@ -86,6 +86,12 @@ public final class StandbyApplier implements Closeable {
     if (standby.isFinal() || (standby.phase() == Phase.DISABLED && !standby.promotionRequested())) {
       return false;
     }
+    // A step that has begun is finished first, so a held copy stops at its sync point.
+    if (state.controls().hold() != null
+        && !standby.promotionRequested()
+        && !standby.hasPendingStep()) {
+      return false;
+    }
     if (state.dropped()) {
       dropCopy();
       return false;

@@ -26,7 +26,7 @@ public final class StandbyControl {
       throws IOException {
     CatalogState state = catalog.getState();
     StandbyState standby = state.standby();
-    if (standby.isFinal() || standby.promotionRequested()) {
+    if (standby.isFinal() || standby.promotionRequested() || state.controls().hold() != null) {
       return;
     }
     boolean disabled = standby.phase() == StandbyState.Phase.DISABLED;
@@ -68,6 +68,7 @@ public final class StandbyControl {
     if (state.standby().phase() == StandbyState.Phase.PROMOTED) {
       return;
     }
+    state.controls().requireNoHold(tenant, "a promotion, which applies the remaining log");
     if (state.dropped() || state.standby().isFinal()) {
       throw new RefusedException(
           "namespace %s was dropped, so it has no standby; use 'tallow restore' instead"

@@ -2,6 +2,8 @@ package dev.tallow.core.status;
 
 import dev.tallow.core.link.LinkStatus;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -17,5 +19,21 @@ public record RemoteReport(
         lastReceivedAt,
         Stream.concat(Stream.of(problem), problems.stream()).toList(),
         tenants);
+  }
+
+  /** Returns, by namespace, the id that holds the tenant's current data. */
+  public Map<String, RemoteTenant> selectCurrentTenants() {
+    Map<String, RemoteTenant> current = new TreeMap<>();
+    for (RemoteTenant tenant : tenants) {
+      current.merge(
+          tenant.getId().name(),
+          tenant,
+          (older, newer) ->
+              older.controls().isActiveBranch()
+                      || (newer.controls().failover() != null && !newer.controls().isActiveBranch())
+                  ? older
+                  : newer);
+    }
+    return current;
   }
 }

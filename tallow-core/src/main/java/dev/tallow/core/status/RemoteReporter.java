@@ -116,7 +116,8 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
           settings.get().get(PolicySettings.STANDBY, id.name())
               ? describeStandby(state, previous == null ? null : previous.standby(), now)
               : null,
-          measureUsage(id, state));
+          measureUsage(id, state),
+          state.controls());
     }
 
     private static RemoteTenant.Standby describeStandby(

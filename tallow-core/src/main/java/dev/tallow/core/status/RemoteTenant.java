@@ -1,9 +1,11 @@
 package dev.tallow.core.status;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import dev.tallow.core.catalog.Controls;
 import dev.tallow.core.catalog.StandbyState;
 import dev.tallow.core.catalog.Window;
 import dev.tallow.core.model.TenantId;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +28,14 @@ public record RemoteTenant(
     @Nullable String runningFull,
     Position logEnd,
     @Nullable Standby standby,
-    Usage usage)
+    Usage usage,
+    Controls controls)
     implements TenantReport {
+
+  /** A stored report may lack {@code controls}. */
+  public RemoteTenant {
+    controls = Objects.requireNonNullElse(controls, Controls.NONE);
+  }
 
   /**
    * A time in a tenant's log that only advances.

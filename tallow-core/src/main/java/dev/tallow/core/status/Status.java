@@ -63,7 +63,9 @@ public record Status(
       @Nullable String id,
       @Nullable String cause,
       @Nullable String nextStep,
-      @Nullable Long catchUpSeconds) {
+      @Nullable Long catchUpSeconds,
+      boolean held,
+      boolean promoted) {
     public boolean missesTarget() {
       return recoveryPointAgeSeconds != null && recoveryPointAgeSeconds > targetSeconds;
     }

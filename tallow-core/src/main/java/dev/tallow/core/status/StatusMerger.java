@@ -44,7 +44,7 @@ public final class StatusMerger {
     }
     if (remote != null) {
       problems.addAll(remote.problems());
-      remote.tenants().forEach(tenant -> catalogs.put(tenant.getId().name(), tenant));
+      catalogs.putAll(remote.selectCurrentTenants());
     }
     List<Status.Tenant> tenants = new ArrayList<>();
     for (String name : com.google.common.collect.Sets.union(queues.keySet(), catalogs.keySet())) {
@@ -53,6 +53,7 @@ public final class StatusMerger {
       if (queue != null
           && queue.id() != null
           && catalog != null
+          && catalog.controls().failover() == null
           && !queue.id().equals(catalog.getId())) {
         // The namespace was created again, and the two reports describe different tenants.
         if (catalog.key().equals(requestedTenant)) {

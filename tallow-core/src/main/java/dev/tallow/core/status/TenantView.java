@@ -1,5 +1,7 @@
 package dev.tallow.core.status;
 
+import dev.tallow.core.catalog.Controls;
+import dev.tallow.core.catalog.Failover;
 import dev.tallow.core.catalog.StandbyState;
 import dev.tallow.core.catalog.Window;
 import dev.tallow.core.config.Units;
@@ -37,6 +39,9 @@ record TenantView(
     Duration target) {
 
   boolean isDropped() {
+    if (getControls().isActiveBranch()) {
+      return false;
+    }
     return source != null
         ? source.id() == null && source.capturedTo() > 0 && remoteIsAbsentOrDropped()
         : remote != null && remote.dropped();
@@ -47,6 +52,9 @@ record TenantView(
   }
 
   boolean isRemoved() {
+    if (getControls().isActiveBranch()) {
+      return false;
+    }
     return source != null ? !source.mode().isProtected() : remote != null && remote.removed();
   }
 
@@ -71,6 +79,14 @@ record TenantView(
         overall = standby;
       }
     }
+    Controls.Hold hold = getControls().hold();
+    if (hold != null && overall.state() == State.HEALTHY) {
+      overall =
+          new Diagnosis(
+              State.HEALTHY,
+              "on hold since " + Instant.ofEpochMilli(hold.time()) + ": " + hold.reason(),
+              "tallow release " + name);
+    }
     TenantId id = getId();
     return new Status.Tenant(
         name,
@@ -87,7 +103,37 @@ record TenantView(
         overall.nextStep(),
         Optional.ofNullable(link.backlogs().get(name))
             .map(LinkStatus.Backlog::etaSeconds)
-            .orElse(null));
+            .orElse(null),
+        getControls().hold() != null,
+        getControls().isActiveBranch());
+  }
+
+  private Controls getControls() {
+    return remote == null ? Controls.NONE : remote.controls();
+  }
+
+  private Diagnosis diagnoseBranch(Failover failover, @Nullable Window window) {
+    String failback = "tallow standby failback " + name;
+    if (failover.phase() != Failover.Phase.PROMOTED) {
+      return new Diagnosis(
+          State.PAUSED,
+          "the failback is in phase "
+              + failover.phase()
+              + (failover.error() == null ? "" : ": " + failover.error()),
+          failback);
+    }
+    if (window == null) {
+      return new Diagnosis(
+          State.BASELINING,
+          "the first full of the promoted copy is running",
+          "tallow backup list " + name);
+    }
+    return now - window.to() > target.toMillis()
+        ? new Diagnosis(
+            State.STALLED,
+            "the promoted copy's newest full is outside the target",
+            "read the servers' logs")
+        : new Diagnosis(State.HEALTHY, "the tenant runs on its promoted copy", failback);
   }
 
   private @Nullable TenantId getId() {
@@ -95,11 +141,15 @@ record TenantView(
   }
 
   private Diagnosis diagnoseBackup() {
+    Failover failover = getControls().failover();
+    if (remote != null && failover != null) {
+      return diagnoseBranch(failover, remote.window());
+    }
     String resume = "tallow tenant resume " + name;
     if (isDropped()) {
       return new Diagnosis(
           State.PAUSED,
-          "the namespace was dropped; its backups stay until their retention ends",
+          "the namespace was dropped; its newest chain stays until the tenant is erased",
           "tallow backup list " + name);
     }
     if (isRemoved()) {
@@ -220,6 +270,9 @@ record TenantView(
   }
 
   private Diagnosis diagnoseStandby(RemoteTenant.Standby standby, long logEnd, Diagnosis backup) {
+    if (getControls().hold() != null) {
+      return new Diagnosis(State.PAUSED, null, null);
+    }
     RemoteTenant.Position watermark = standby.watermark();
     if (standby.error() != null
         && (standby.phase() == StandbyState.Phase.FOLLOWING || watermark.time() == 0)) {

@@ -3,6 +3,7 @@ package dev.tallow.core.status;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.tallow.core.catalog.Controls;
 import dev.tallow.core.catalog.StandbyState;
 import dev.tallow.core.catalog.Window;
 import dev.tallow.core.config.Settings;
@@ -225,6 +226,7 @@ class StatusMergerTest {
         null,
         new Position(logEnd, advancedAt),
         standby,
-        USAGE);
+        USAGE,
+        Controls.NONE);
   }
 }

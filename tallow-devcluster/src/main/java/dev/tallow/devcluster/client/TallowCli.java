@@ -174,7 +174,9 @@ public final class TallowCli {
   private String restoreCut(String tenant, String option, String value, long expectedCut)
       throws IOException, InterruptedException {
     String namespace =
-        tenant + "_restored_" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
+        tenant.replace('@', '_')
+            + "_restored_"
+            + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
     long cut =
         parseTime(runJson("restore", tenant, option, value, "--to-namespace", namespace), "cut");
     if (cut != expectedCut) {

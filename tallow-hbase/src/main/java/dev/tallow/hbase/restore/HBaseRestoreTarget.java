@@ -85,7 +85,9 @@ public final class HBaseRestoreTarget implements RestoreTarget {
 
   @Override
   public void prepare(
-      RestoreSpec spec, List<TenantImage.TableImage> tables, List<List<byte[]>> splitKeys)
+      RestoreSpec spec,
+      List<? extends TenantImage.TableDefinition> tables,
+      List<List<byte[]>> splitKeys)
       throws IOException {
     try (Admin admin = site.getConnection().getAdmin()) {
       NamespaceSettingsConverter.createNamespace(admin, getStagingNamespace(spec), Map.of());
@@ -114,7 +116,8 @@ public final class HBaseRestoreTarget implements RestoreTarget {
   }
 
   @Override
-  public void seal(RestoreSpec spec, List<TenantImage.TableImage> tables) throws IOException {
+  public void seal(RestoreSpec spec, List<? extends TenantImage.TableDefinition> tables)
+      throws IOException {
     forEachTable(
         spec,
         (admin, index) -> {
@@ -131,7 +134,9 @@ public final class HBaseRestoreTarget implements RestoreTarget {
 
   @Override
   public List<String> publish(
-      RestoreSpec spec, List<TenantImage.TableImage> tables, NamespaceSettings settings)
+      RestoreSpec spec,
+      List<? extends TenantImage.TableDefinition> tables,
+      NamespaceSettings settings)
       throws IOException {
     String namespace = spec.request().toNamespace();
     try (Admin admin = site.getConnection().getAdmin()) {
@@ -170,7 +175,7 @@ public final class HBaseRestoreTarget implements RestoreTarget {
   /**
    * A clone keeps the region ids of its snapshot, which tells it from a table of another origin.
    */
-  private static boolean isPublished(Admin admin, RestoreSpec spec, int index) throws IOException {
+  static boolean isPublished(Admin admin, RestoreSpec spec, int index) throws IOException {
     return !Collections.disjoint(
         listRegionIds(admin, getStagingName(spec, index)),
         listRegionIds(admin, getTargetName(spec, index)));
@@ -250,7 +255,7 @@ public final class HBaseRestoreTarget implements RestoreTarget {
   }
 
   private static TableDescriptor toDescriptor(
-      RestoreSpec spec, TableName name, TenantImage.TableImage table) throws IOException {
+      RestoreSpec spec, TableName name, TenantImage.TableDefinition table) throws IOException {
     TableDescriptor source = SchemaConverter.toHBase(table.getSchema(), name);
     TableDescriptorBuilder builder = TableDescriptorBuilder.newBuilder(source);
     for (ColumnFamilyDescriptor family : source.getColumnFamilies()) {

@@ -5,6 +5,7 @@ import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.NamespaceSettingsConverter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +62,18 @@ public final class TableLoader {
       }
     }
     deleteDirectory(getWorkDirectory(name));
+  }
+
+  /** Drops the namespace with its tables, if it exists. */
+  public void dropNamespace(String namespace) throws IOException {
+    try (Admin admin = site.getConnection().getAdmin()) {
+      if (NamespaceSettingsConverter.hasNamespace(admin, namespace)) {
+        for (TableName table : admin.listTableNamesByNamespace(namespace)) {
+          dropTable(table);
+        }
+        admin.deleteNamespace(namespace);
+      }
+    }
   }
 
   /** Loads {@code ranges} in parallel on {@code executor}, which must not run the caller. */

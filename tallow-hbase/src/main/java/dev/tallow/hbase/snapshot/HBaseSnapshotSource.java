@@ -47,11 +47,11 @@ import org.slf4j.LoggerFactory;
 /** Takes snapshots through the master, and reads their files directly. */
 public final class HBaseSnapshotSource implements SnapshotSource {
   private static final Logger LOG = LoggerFactory.getLogger(HBaseSnapshotSource.class);
-  private static final String NAME_PREFIX = "tallow-full-";
-  private static final Pattern NAME_PATTERN = Pattern.compile(NAME_PREFIX + "[0-9a-f]{16}");
+
   private static final int MAX_CACHED_MANIFEST_COUNT = 64;
 
   private final HBaseSite site;
+  private final String namePrefix;
   private final Configuration configuration;
   private final Supplier<Settings> settings;
   private final Cache<String, SnapshotFiles> manifests =
@@ -61,6 +61,12 @@ public final class HBaseSnapshotSource implements SnapshotSource {
           .build();
 
   public HBaseSnapshotSource(HBaseSite site, Supplier<Settings> settings) {
+    this(site, settings, "tallow-full-");
+  }
+
+  /** Takes and lists only the snapshots whose names start with {@code namePrefix}. */
+  public HBaseSnapshotSource(HBaseSite site, Supplier<Settings> settings, String namePrefix) {
+    this.namePrefix = namePrefix;
     this.site = site;
     this.configuration = site.getConfiguration();
     this.settings = settings;
@@ -99,7 +105,7 @@ public final class HBaseSnapshotSource implements SnapshotSource {
 
   @Override
   public String newSnapshotName() {
-    return NAME_PREFIX + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+    return namePrefix + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
   }
 
   @Override
@@ -145,7 +151,7 @@ public final class HBaseSnapshotSource implements SnapshotSource {
   @Override
   public Map<String, String> listSnapshots() throws IOException {
     try (Admin admin = site.getConnection().getAdmin()) {
-      return admin.listSnapshots(NAME_PATTERN).stream()
+      return admin.listSnapshots(Pattern.compile(namePrefix + "[0-9a-f]{16}")).stream()
           .collect(
               Collectors.toMap(
                   SnapshotDescription::getName,

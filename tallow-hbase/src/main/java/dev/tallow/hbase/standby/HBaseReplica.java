@@ -214,10 +214,7 @@ final class HBaseReplica implements StandbyReplica {
 
   @Override
   public void dropNamespace() throws IOException {
-    dropAllTables();
-    try (Admin admin = openAdmin()) {
-      admin.deleteNamespace(namespace);
-    }
+    loader.dropNamespace(namespace);
   }
 
   @Override

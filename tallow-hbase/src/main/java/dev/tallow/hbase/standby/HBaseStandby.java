@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.NamespaceNotFoundException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
@@ -86,6 +87,42 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
       replica.close();
       throw e;
     }
+  }
+
+  /** Makes a promoted copy read-only. When this returns, no write or DDL is in flight. */
+  public void freezeCopy(String namespace) throws IOException {
+    Holder holder = requireHolder(namespace);
+    if (holder.promoted()) {
+      // The plugin lets no applier session change a promoted namespace.
+      try (Admin admin = site.getConnection().getAdmin()) {
+        Fence frozen = new Fence(holder.incarnation(), holder.epoch(), "frozen", false);
+        admin.modifyNamespace(
+            NamespaceDescriptor.create(admin.getNamespaceDescriptor(namespace))
+                .addConfiguration(Fence.PROPERTY, frozen.format())
+                .build());
+      }
+    }
+    claim(new TenantId(namespace, holder.incarnation()), holder.epoch() + 1).close();
+  }
+
+  /** Undoes {@link #freezeCopy}. */
+  public void unfreezeCopy(String namespace) throws IOException {
+    Holder holder = requireHolder(namespace);
+    if (!holder.promoted()) {
+      try (StandbyReplica replica =
+          claim(new TenantId(namespace, holder.incarnation()), holder.epoch() + 1)) {
+        replica.promote(null);
+      }
+    }
+  }
+
+  private Holder requireHolder(String namespace) throws IOException {
+    return inspect(namespace)
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "namespace %s is missing at the remote site, or lacks its property %s"
+                        .formatted(namespace, Fence.PROPERTY)));
   }
 
   private synchronized Session acquireSession(String namespace) throws IOException {

@@ -8,7 +8,12 @@ import org.apache.hadoop.hbase.util.CommonFSUtils;
 
 /** Markers under HBase's root directory, which stay usable while the spool is not. */
 public final class ClusterFlags {
+  /** A connection with this attribute may drop only the tables of replaceable namespaces. */
+  public static final String REPLACER_ATTRIBUTE = "tallow.failback";
+
   private static final String DISABLED = "disabled";
+  private static final String FENCES = "fences";
+  private static final String REPLACEABLE = "replaceable/";
 
   private final RecordDirectory records;
 
@@ -23,10 +28,32 @@ public final class ClusterFlags {
   }
 
   public void setDisabled(boolean disabled) throws IOException {
-    if (disabled) {
-      records.createMarker(DISABLED);
-    } else {
-      records.delete(DISABLED);
+    setMarker(DISABLED, disabled);
+  }
+
+  /** Lists the fences, each named NAMESPACE@NUMBER. The plugin refuses those namespaces' writes. */
+  public Set<String> listFences() throws IOException {
+    return records.listNames(FENCES);
+  }
+
+  public void setFence(String fence, boolean present) throws IOException {
+    setMarker(FENCES + "/" + fence, present);
+  }
+
+  boolean isReplaceable(String namespace) throws IOException {
+    return records.exists(REPLACEABLE + namespace);
+  }
+
+  /** Allows or forbids a failback to drop the namespace's tables. */
+  public void setReplaceable(String namespace, boolean replaceable) throws IOException {
+    setMarker(REPLACEABLE + namespace, replaceable);
+  }
+
+  private void setMarker(String name, boolean present) throws IOException {
+    if (!present) {
+      records.delete(name);
+    } else if (!records.exists(name)) {
+      records.createMarker(name);
     }
   }
 

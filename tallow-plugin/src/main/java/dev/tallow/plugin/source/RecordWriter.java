@@ -2,6 +2,7 @@ package dev.tallow.plugin.source;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -12,6 +13,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +49,7 @@ final class RecordWriter {
   private final ExecutorService writeExecutor = createExecutor("tallow-records");
   private final ScheduledExecutorService pollExecutor = createExecutor("tallow-kill-switch");
   private volatile boolean disabled;
+  private volatile Set<String> fencedNamespaces = Set.of();
   private volatile boolean flagOutdated;
   private int pendingCount;
   private boolean backlogged;
@@ -62,8 +65,21 @@ final class RecordWriter {
     this.process = process;
     this.lossFactory = lossFactory;
     this.flags = new ClusterFlags(configuration);
+    pollFences();
+    pollExecutor.scheduleWithFixedDelay(
+        this::pollFences, POLL_MILLIS, POLL_MILLIS, TimeUnit.MILLISECONDS);
     pollExecutor.scheduleWithFixedDelay(
         this::pollFlags, POLL_MILLIS, POLL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Whether the namespace's standby was promoted. The kill switch lifts every fence. */
+  boolean isFenced(String namespace) {
+    if (disabled || !fencedNamespaces.contains(namespace)) {
+      return false;
+    }
+    // The first write after a failback must not wait for the next poll.
+    pollFences();
+    return fencedNamespaces.contains(namespace);
   }
 
   boolean isDisabled() {
@@ -206,6 +222,17 @@ final class RecordWriter {
       disabled = requested;
     } catch (IOException | RuntimeException e) {
       LOG.warn("Tallow cannot read its kill switch", e);
+    }
+  }
+
+  private void pollFences() {
+    try {
+      fencedNamespaces =
+          flags.listFences().stream()
+              .map(fence -> fence.replaceFirst("@.*", ""))
+              .collect(Collectors.toSet());
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("Tallow cannot read its fences and keeps the previous ones", e);
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.NotServingRegionException;
 import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
@@ -104,7 +105,9 @@ final class RegionHooks implements RegionObserver {
   @Override
   public void preBatchMutate(
       ObserverContext<RegionCoprocessorEnvironment> context,
-      MiniBatchOperationInProgress<Mutation> batch) {
+      MiniBatchOperationInProgress<Mutation> batch)
+      throws DoNotRetryIOException {
+    checkFence();
     runIfEnabled(
         () -> {
           // The shared lock keeps a concurrent delete from changing the decision.
@@ -224,8 +227,20 @@ final class RegionHooks implements RegionObserver {
 
   @Override
   public void preBulkLoadHFile(
-      ObserverContext<RegionCoprocessorEnvironment> context, List<Pair<byte[], String>> files) {
+      ObserverContext<RegionCoprocessorEnvironment> context, List<Pair<byte[], String>> files)
+      throws DoNotRetryIOException {
+    checkFence();
     runIfEnabled(() -> runningLoads.put(Thread.currentThread(), new RunningLoad(region)));
+  }
+
+  private void checkFence() throws DoNotRetryIOException {
+    String namespace = region.getRegionInfo().getTable().getNamespaceAsString();
+    ServerRecorder current = recorder;
+    if (current != null && current.isFenced(namespace)) {
+      throw new DoNotRetryIOException(
+          "namespace %s is fenced because its standby was promoted; write to the remote site, or run 'tallow standby failback %1$s'"
+              .formatted(namespace));
+    }
   }
 
   @Override

@@ -75,6 +75,10 @@ final class ServerRecorder {
         && region.getReplicaId() == RegionInfo.DEFAULT_REPLICA_ID;
   }
 
+  boolean isFenced(String namespace) {
+    return writer.isFenced(namespace);
+  }
+
   boolean isDisabled() {
     return writer.isDisabled();
   }

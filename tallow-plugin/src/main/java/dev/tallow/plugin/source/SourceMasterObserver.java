@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.CoprocessorEnvironment;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.RegionInfo;
@@ -24,6 +25,7 @@ import org.apache.hadoop.hbase.coprocessor.MasterCoprocessor;
 import org.apache.hadoop.hbase.coprocessor.MasterCoprocessorEnvironment;
 import org.apache.hadoop.hbase.coprocessor.MasterObserver;
 import org.apache.hadoop.hbase.coprocessor.ObserverContext;
+import org.apache.hadoop.hbase.ipc.RpcServer;
 import org.apache.hadoop.hbase.master.MasterServices;
 import org.apache.hadoop.hbase.master.procedure.AbstractStateMachineTableProcedure;
 import org.apache.hadoop.hbase.master.procedure.CloneSnapshotProcedure;
@@ -197,6 +199,29 @@ public final class SourceMasterObserver implements MasterCoprocessor, MasterObse
       TableDescriptor descriptor,
       RegionInfo[] regions) {
     completeIntent(CreateTableProcedure.class, descriptor.getTableName());
+  }
+
+  @Override
+  public void preDisableTable(
+      ObserverContext<MasterCoprocessorEnvironment> context, TableName table) throws IOException {
+    checkReplacer(table);
+  }
+
+  @Override
+  public void preDeleteTable(ObserverContext<MasterCoprocessorEnvironment> context, TableName table)
+      throws IOException {
+    checkReplacer(table);
+  }
+
+  /** Keeps an agent that was paused during a failback from dropping the new tables. */
+  private void checkReplacer(TableName table) throws IOException {
+    if (RpcServer.getCurrentCall()
+            .map(call -> call.getConnectionAttributes().get(ClusterFlags.REPLACER_ATTRIBUTE))
+            .isPresent()
+        && !new ClusterFlags(getMaster().getConfiguration())
+            .isReplaceable(table.getNamespaceAsString())) {
+      throw new DoNotRetryIOException("no failback is replacing table " + table);
+    }
   }
 
   @Override

@@ -59,10 +59,11 @@ final class RegionGate {
       // An applier can crash between promoting the namespace and telling its regions.
       loadFence(region);
     }
-    if (!Fence.isStandby(fence)) {
+    if (fence == null) {
       Fence.checkCaller(namespace, null);
       return;
     }
+    // Writes to a promoted copy are tracked too, because a failback drains them.
     synchronized (this) {
       Fence.checkCaller(namespace, fence);
       writers.add(Thread.currentThread());

@@ -5,6 +5,8 @@ import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.catalog.Verifier;
+import dev.tallow.core.config.CatalogSettings;
+import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.Units;
 import dev.tallow.core.full.FullProgressReader;
 import dev.tallow.core.link.SealRequests;
@@ -24,6 +26,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Starts, lists, cancels, expires and verifies backups. */
 record BackupRoutes(
@@ -31,6 +34,7 @@ record BackupRoutes(
     Storage storage,
     FullProgressReader fulls,
     SealRequests seals,
+    Supplier<Settings> settings,
     InstantSource clock) {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
   private static final long POLL_MILLIS = 100;
@@ -68,7 +72,8 @@ record BackupRoutes(
     BackupView.Request body = request.parseBody(BackupView.Request.class);
     Duration timeout = request.parseParameter("timeout", Units::parseDuration, DEFAULT_TIMEOUT);
     TenantCatalog catalog = repository.open(getTenant(request));
-    if (body.type() == BackupView.Type.FULL) {
+    // A promoted copy has no log, so each of its backups is a full.
+    if (body.type() == BackupView.Type.FULL || catalog.getState().controls().failover() != null) {
       return BackupView.of(
           catalog.getTenant(), catalog.startFull(Backup.Reason.OPERATOR, body.resend()));
     }
@@ -133,7 +138,10 @@ record BackupRoutes(
     String id = request.getParameter("id");
     TenantId tenant = getTenantOfBackup(id);
     TenantCatalog catalog = openForChange(request, tenant);
-    return BackupView.of(tenant, catalog.expire(id));
+    return BackupView.of(
+        tenant,
+        catalog.expire(
+            id, settings.get().find(CatalogSettings.MINIMUM_RETENTION).orElse(Duration.ZERO)));
   }
 
   private TenantCatalog openForChange(ApiRequest request, TenantId tenant) {

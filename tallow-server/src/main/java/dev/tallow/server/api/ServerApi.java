@@ -27,7 +27,11 @@ public final class ServerApi {
 
   /** Starts publishing reports and serving on {@code api.listen}. */
   public static ApiServer start(
-      ServerContext context, Repository repository, RestoreService restores, SealRequests seals)
+      ServerContext context,
+      Repository repository,
+      RestoreService restores,
+      SealRequests seals,
+      List<Route> recoveryRoutes)
       throws IOException {
     Supplier<Settings> settings = context.settings();
     RemoteReporter reporter =
@@ -54,10 +58,12 @@ public final class ServerApi {
                 context.storage(),
                 new FullProgressReader(context.storage(), repository, context.clock()),
                 seals,
+                settings,
                 context.clock())
             .listRoutes());
     routes.addAll(new StandbyRoutes(repository).listRoutes());
     routes.addAll(MonitoringRoutes.start(context, reporter).listRoutes());
+    routes.addAll(recoveryRoutes);
     return new ApiServer(
         settings.get(),
         routes,

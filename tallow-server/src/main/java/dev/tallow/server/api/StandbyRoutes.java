@@ -1,11 +1,14 @@
 package dev.tallow.server.api;
 
-import dev.tallow.core.catalog.Catalog;
+import dev.tallow.core.catalog.Branches;
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.Chains;
+import dev.tallow.core.catalog.Failover;
+import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.catalog.StandbyState;
 import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.catalog.Window;
+import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.standby.StandbyControl;
 import dev.tallow.core.standby.StandbyStatus;
@@ -15,10 +18,11 @@ import dev.tallow.rpc.api.ApiRequest;
 import dev.tallow.rpc.api.Promotion;
 import dev.tallow.rpc.api.Route;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 
 /** Promotes standby copies. The request is idempotent, so a client polls by repeating it. */
-record StandbyRoutes(Catalog catalog) {
+record StandbyRoutes(Repository catalog) {
   List<Route> listRoutes() {
     return List.of(
         Route.ofPost("/v1/tenants/{tenant}/standby/promote", this::promoteTenant, "dry_run"));
@@ -29,7 +33,26 @@ record StandbyRoutes(Catalog catalog) {
     TenantId tenant =
         catalog.findTenant(name).orElseThrow(() -> ApiException.ofUnknownTenant(name));
     TenantCatalog tenantCatalog = catalog.open(tenant);
+    Branches branches = new Branches(catalog);
     CatalogState state = tenantCatalog.refresh();
+    Failover failover = state.controls().failover();
+    if (failover != null) {
+      if (!failover.isActive()) {
+        throw new RefusedException(
+            "the promoted copy %s has failed back; run 'tallow standby promote %s'"
+                .formatted(tenant, tenant.name()));
+      }
+      failover = request.isSet("dry_run") ? failover : branches.revertFailback(tenant);
+      Instant syncPoint = Times.toInstant(failover.syncPoint());
+      return new Promotion(
+          tenant.name(),
+          failover.phase() == Failover.Phase.PROMOTED,
+          syncPoint,
+          syncPoint,
+          failover.error());
+    }
+    branches.reconcileOrigin(tenant);
+    state = tenantCatalog.getState();
     StandbyControl.checkPromotable(tenant, state);
     if (!request.isSet("dry_run")) {
       StandbyControl.requestPromotion(tenantCatalog);

@@ -73,6 +73,10 @@ public final class RestoreService implements Closeable {
     return new RestoreService(new Restores(restoreContext), sites.values());
   }
 
+  public Restores getRestores() {
+    return restores;
+  }
+
   public RestoreStatus submit(RestoreRequest request) throws IOException {
     return restores.submit(request);
   }

@@ -40,6 +40,10 @@ public final class StandbyService implements Closeable {
                 "standby-load", context.settings().get().get(StandbySettings.LOAD_THREADS));
   }
 
+  public HBaseStandby getCluster() {
+    return cluster;
+  }
+
   public static StandbyService start(ServerContext context) {
     StandbyService service = new StandbyService(context);
     context
@@ -76,12 +80,23 @@ public final class StandbyService implements Closeable {
     StandbyApplier applier = appliers.computeIfAbsent(tenant, this::createApplier);
     Instant deadline = context.clock().instant().plus(TIME_SLICE);
     while (context.ownership().owns(tenant.name())) {
-      if (!applier.runOnce() || context.clock().instant().isAfter(deadline)) {
+      if (isShadowed(tenant) || !applier.runOnce() || context.clock().instant().isAfter(deadline)) {
         return;
       }
     }
     appliers.remove(tenant);
     applier.close();
+  }
+
+  /** Whether the namespace holds the promoted copy of another id with the same name. */
+  private boolean isShadowed(TenantId tenant) throws IOException {
+    for (TenantId other : context.catalog().listTenants()) {
+      if (other.name().equals(tenant.name())
+          && context.catalog().findControls(other).isActiveBranch()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private StandbyApplier createApplier(TenantId tenant) {

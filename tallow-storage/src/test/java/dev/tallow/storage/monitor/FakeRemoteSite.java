@@ -1,5 +1,6 @@
 package dev.tallow.storage.monitor;
 
+import dev.tallow.core.catalog.Controls;
 import dev.tallow.core.catalog.Window;
 import dev.tallow.core.link.LinkStatus;
 import dev.tallow.core.model.Event;
@@ -32,7 +33,8 @@ final class FakeRemoteSite implements SiteReader<RemoteReport> {
             null,
             new RemoteTenant.Position(recoveryPoint, recoveryPoint),
             null,
-            new RemoteTenant.Usage(0, 0, 0));
+            new RemoteTenant.Usage(0, 0, 0),
+            Controls.NONE);
     report = new RemoteReport(newLink(true), 0, List.of(), List.of(tenant));
   }
 

@@ -1,0 +1,39 @@
+# Promoted copies and failback
+
+## Problem
+
+After a promotion a tenant has two writers' histories: the copy, and whatever the source had not
+shipped or accepts before it is fenced. Both must be kept, and neither may be read as the other.
+
+## Where the copy's backups go
+
+| option | verdict |
+| --- | --- |
+| The same catalog, with the source's late log refused | The unshipped writes would stay in the spool, under the cap, with no way to restore them. |
+| The same catalog, with a flag on each segment | Every chain, retention and restore rule would need the flag. |
+| A second tenant id, the branch | Chosen. The source ships to its old id as always, and no chain rule changes. |
+
+The branch gets snapshot fulls only. Capturing the remote cluster's WALs would give exact cuts, but
+needs the source plugin, a spool and agents at the remote site. Pausing writes during each snapshot
+would too, but lets Tallow block tenants. So the cut is a lower bound, and restores say so. The full
+that a failback sends is exact, because the copy is frozen first.
+
+## Making the source equal
+
+Repairing rows through the client API cannot be exact: removing an unshipped put needs a tombstone,
+which then masks the copy's older cells, and an unshipped delete cannot be undone without a major
+compaction. The agent builds new tables instead, from its own snapshot plus the rows that the row
+sketch finds different, and publishes them as a restore does.
+
+Logging that replacement would ship a table drop, and the re-baseline would then have nothing to
+compare with and send everything. The tenant's log is therefore evicted for the duration.
+
+The fence is removed only after the re-baseline. Removing it earlier shortens the downtime, but a
+second promotion in that window would load the source's old history over the frozen copy.
+
+## The source's fence
+
+The standby's fence is a namespace property that a region reads from the master. At the source that
+would be captured as a setting, and make the first write of every region depend on the master.
+`READONLY` would be captured as a schema change and come back in restores. The fence is a marker
+next to the kill switch, which RegionServers already poll.

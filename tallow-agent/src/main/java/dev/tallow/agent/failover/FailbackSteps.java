@@ -1,0 +1,205 @@
+package dev.tallow.agent.failover;
+
+import dev.tallow.agent.AgentContext;
+import dev.tallow.core.capture.CaptureClock;
+import dev.tallow.core.catalog.Failover;
+import dev.tallow.core.config.FullSettings;
+import dev.tallow.core.full.FailbackRemote;
+import dev.tallow.core.full.FullRemote;
+import dev.tallow.core.full.RangeFetcher;
+import dev.tallow.core.full.SnapshotReader;
+import dev.tallow.core.full.SnapshotSource;
+import dev.tallow.core.full.TableSnapshot;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.Gap;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.spool.TenantSpool;
+import dev.tallow.hbase.NamespaceSettingsConverter;
+import dev.tallow.hbase.restore.SourceReplacer;
+import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
+import dev.tallow.hbase.wal.SourceFences;
+import dev.tallow.rpc.LinkClient;
+import dev.tallow.rpc.full.FailoverMethods;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** The source's steps of a failback. Each may be repeated after a crash; see {@link Failover}. */
+final class FailbackSteps {
+
+  private static final Duration WAIT_INTERVAL = Duration.ofMillis(500);
+  private static final Duration CAPTURE_TIMEOUT = Duration.ofMinutes(5);
+  private static final int DDL_THREAD_COUNT = 8;
+  private static final int MAX_LOCAL_CHUNKS = 4;
+
+  private final AgentContext context;
+  private final LinkClient link;
+  private final CaptureClock captureClock;
+  private final SourceFences sourceFences;
+  private final SnapshotSource snapshots;
+  private final ExecutorService ddlExecutor;
+
+  FailbackSteps(
+      AgentContext context, LinkClient link, CaptureClock captureClock, SourceFences sourceFences) {
+    this.context = context;
+    this.link = link;
+    this.captureClock = captureClock;
+    this.sourceFences = sourceFences;
+    this.snapshots =
+        new HBaseSnapshotSource(context.site(), context.settings(), "tallow-failback-");
+    this.ddlExecutor = context.tasks().newExecutor("failback-ddl", DDL_THREAD_COUNT);
+  }
+
+  /** Returns whether the step has ended. */
+  boolean runStep(TenantId branch, Failover step) throws IOException, InterruptedException {
+    try {
+      return switch (step.phase()) {
+        case REQUESTED -> reportWhenRestorable(branch, step);
+        case SENDING -> {
+          buildStaging(getFull(branch, step));
+          sourceFences.setReplaceable(branch.name(), true);
+          yield reportWhenRestorable(branch, step);
+        }
+        case STAGED -> {
+          replaceTables(getFull(branch, step));
+          yield sendReport(new FailoverMethods.Report(branch, step, null, 0, null));
+        }
+        case REPLACED -> {
+          FullRemote.FullId full = getFull(branch, step);
+          new SourceReplacer(context.site(), ddlExecutor, full, readPlan(full)).deleteStaging();
+          yield reportWhenRestorable(branch, step);
+        }
+        case PROTECTED -> sendReport(new FailoverMethods.Report(branch, step, null, 0, null));
+        default -> false;
+      };
+    } catch (IOException | RefusedException e) {
+      String error = e.toString().lines().findFirst().orElse("");
+      sendReport(new FailoverMethods.Report(branch, step, null, 0, error));
+      throw e;
+    }
+  }
+
+  private static FullRemote.FullId getFull(TenantId branch, Failover step) {
+    return new FullRemote.FullId(branch, Objects.requireNonNull(step.backupId()));
+  }
+
+  private void buildStaging(FullRemote.FullId full) throws IOException, InterruptedException {
+    String tenant = full.tenant().name();
+    FailbackRemote.Plan plan = readPlan(full);
+    SourceReplacer replacer = new SourceReplacer(context.site(), ddlExecutor, full, plan);
+    RangeFetcher fetcher =
+        new RangeFetcher(
+            new LinkFailbackRemote(link),
+            context.storage().getRunFormat(full.tenant()),
+            MAX_LOCAL_CHUNKS * context.settings().get().get(FullSettings.CHUNK_SIZE));
+    replacer.createStaging();
+    try {
+      for (int index = 0; index < plan.tables().size(); index++) {
+        FailbackRemote.Table table = plan.tables().get(index);
+        String name = table.schema().name();
+        TableSnapshot local =
+            snapshots.takeSnapshot(tenant, name, snapshots.newSnapshotName()).orElse(null);
+        for (KeyRange keys : table.ranges()) {
+          CellCursor localCells =
+              local == null ? () -> null : new SnapshotReader(snapshots, local, keys, plan.cut());
+          replacer.loadCells(
+              index, fetcher.fetchRange(new FailbackRemote.Range(full, name, keys), localCells));
+        }
+      }
+    } finally {
+      SnapshotReader.deleteSnapshots(snapshots, tenant);
+    }
+  }
+
+  /**
+   * The replacement is logged as a gap. Its intermediate states are therefore not restorable, and
+   * the re-baseline is compared with the old tables instead of with dropped ones.
+   */
+  private void replaceTables(FullRemote.FullId full) throws IOException, InterruptedException {
+    String tenant = full.tenant().name();
+    SourceReplacer replacer = new SourceReplacer(context.site(), ddlExecutor, full, readPlan(full));
+    TenantSpool queue = context.spool().open(tenant);
+    boolean registered = queue.refresh().tenant() != null;
+    if (registered) {
+      queue.evict(new Gap(Gap.Cause.FAILBACK, "a failback replaced the source's tables"));
+    }
+    replacer.replaceTables(sourceFences);
+    if (registered) {
+      long time = waitForBarrier(tenant);
+      waitUntil(
+          tenant, () -> !queue.refresh().isDiscarding() || queue.getState().sealedTo() >= time);
+    }
+  }
+
+  private boolean reportWhenRestorable(TenantId branch, Failover step)
+      throws IOException, InterruptedException {
+    String tenant = branch.name();
+    TenantId source = null;
+    long time = 0;
+    try (org.apache.hadoop.hbase.client.Admin admin = context.site().getConnection().getAdmin()) {
+      if (NamespaceSettingsConverter.hasNamespace(admin, tenant)) {
+        time = waitForBarrier(tenant);
+        TenantSpool queue = context.spool().open(tenant);
+        waitUntil(tenant, () -> queue.refresh().tenant() != null);
+        source = queue.getState().tenant();
+      }
+    }
+    var report = new FailoverMethods.Report(branch, step, source, time, null);
+    while (!sendReport(report)) {
+      if (!context.ownership().owns(tenant)) {
+        return false;
+      }
+      Thread.sleep(WAIT_INTERVAL.multipliedBy(2).toMillis());
+    }
+    return true;
+  }
+
+  private long waitForBarrier(String tenant) throws IOException, InterruptedException {
+    CaptureClock.Barrier barrier = captureClock.startBarrier(tenant);
+    AtomicReference<OptionalLong> time = new AtomicReference<>(OptionalLong.empty());
+    waitUntil(
+        tenant,
+        () -> {
+          OptionalLong polled = barrier.poll();
+          time.set(polled);
+          return polled.isPresent();
+        });
+    return Objects.requireNonNull(time.get()).orElseThrow();
+  }
+
+  @FunctionalInterface
+  private interface Condition {
+    boolean holds() throws IOException;
+  }
+
+  private void waitUntil(String tenant, Condition condition)
+      throws IOException, InterruptedException {
+    Instant deadline = context.clock().instant().plus(CAPTURE_TIMEOUT);
+    while (!condition.holds()) {
+      if (context.clock().instant().isAfter(deadline)) {
+        throw new IOException(
+            "capture of tenant %s did not advance within %d s; run 'tallow explain %1$s'"
+                .formatted(tenant, CAPTURE_TIMEOUT.toSeconds()));
+      }
+      Thread.sleep(WAIT_INTERVAL.toMillis());
+    }
+  }
+
+  private FailbackRemote.Plan readPlan(FullRemote.FullId full)
+      throws IOException, InterruptedException {
+    return new LinkFailbackRemote(link).call(FailoverMethods.READ_PLAN, full.tenant(), full);
+  }
+
+  private boolean sendReport(FailoverMethods.Report report)
+      throws IOException, InterruptedException {
+    return new LinkFailbackRemote(link)
+        .call(FailoverMethods.REPORT, report.branch(), report)
+        .ended();
+  }
+}

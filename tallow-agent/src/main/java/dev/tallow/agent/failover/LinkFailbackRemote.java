@@ -1,0 +1,48 @@
+package dev.tallow.agent.failover;
+
+import dev.tallow.core.full.FailbackRemote;
+import dev.tallow.core.link.TrafficClass;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.rpc.LinkClient;
+import dev.tallow.rpc.RpcMethod;
+import dev.tallow.rpc.full.FailoverMethods;
+import java.io.IOException;
+import java.time.Duration;
+
+/** Reaches the servers' side of a failback over the link. */
+record LinkFailbackRemote(LinkClient link) implements FailbackRemote {
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final int MAX_FAILURE_COUNT = 5;
+
+  @Override
+  public Description describeRange(Range range) throws IOException, InterruptedException {
+    return call(FailoverMethods.DESCRIBE_RANGE, range.full().tenant(), range);
+  }
+
+  @Override
+  public Page readSymbols(SymbolRequest request) throws IOException, InterruptedException {
+    return call(FailoverMethods.READ_SYMBOLS, request.range().full().tenant(), request);
+  }
+
+  @Override
+  public Page readRows(RowRequest request) throws IOException, InterruptedException {
+    return call(FailoverMethods.READ_ROWS, request.range().full().tenant(), request);
+  }
+
+  /** Repeats the request through an outage, so that the step keeps its progress. */
+  <Q, R> R call(RpcMethod<Q, R> method, TenantId branch, Q request)
+      throws IOException, InterruptedException {
+    int failureCount = 0;
+    while (true) {
+      try {
+        return link.call(method, branch.name(), TrafficClass.CONTROL, request, Cell.EMPTY);
+      } catch (IOException e) {
+        if (link.isUp() && ++failureCount == MAX_FAILURE_COUNT) {
+          throw e;
+        }
+        Thread.sleep(RETRY_DELAY.toMillis());
+      }
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package dev.tallow.cli;
+
+import dev.tallow.core.catalog.Failover;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.rpc.api.ApiClient;
+import dev.tallow.rpc.api.RecoveryViews;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tallow standby failback}. */
+@Command(
+    name = "failback",
+    description = "Make the source equal to the promoted copy, and move the tenant back to it.")
+final class FailbackCommand extends Subcommand {
+  @Parameters(paramLabel = "TENANT")
+  String tenant;
+
+  @Option(names = "--timeout", paramLabel = "DURATION", description = "Default: no limit.")
+  @Nullable Duration timeout;
+
+  @Mixin DryRunOption dryRun;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    String path =
+        ApiClient.formatPath("/v1/tenants/%s/standby/failback?dry_run=%s", tenant, dryRun.isSet);
+    RecoveryViews.Failback started =
+        getRemoteApi()
+            .post(path, Map.of(), ApiClient.DEFAULT_TIMEOUT, RecoveryViews.Failback.class);
+    RecoveryViews.Failback failback = dryRun.isSet ? started : waitForFailback(started);
+    print(
+        failback,
+        () ->
+            dryRun.getPrefix()
+                + "Tenant %s is writable at the source, with the content of its promoted copy.%nThe source's writes after %s are undone and stay restorable as tenant %s.%nThe promoted copy's backups are tenant %s."
+                    .formatted(
+                        failback.tenant(),
+                        failback.syncPoint(),
+                        failback.sourceId(),
+                        failback.promotedId()));
+    return 0;
+  }
+
+  private RecoveryViews.Failback waitForFailback(RecoveryViews.Failback started)
+      throws IOException, InterruptedException {
+    String path = ApiClient.formatPath("/v1/tenants/%s/standby/failback", started.promotedId());
+    AtomicReference<String> step = new AtomicReference<>(started.phase());
+    try (ProgressLine progress = new ProgressLine()) {
+      return new Poller(timeout)
+          .poll(
+              () -> {
+                RecoveryViews.Failback current =
+                    getRemoteApi().get(path, RecoveryViews.Failback.class);
+                if (current.phase().equals(Failover.Phase.PROMOTED.toString())) {
+                  throw new RefusedException(
+                      "a promotion abandoned the failback of tenant " + current.tenant());
+                }
+                String text =
+                    current.phase() + (current.error() == null ? "" : ": " + current.error());
+                step.set(text);
+                progress.update(text);
+                return Optional.of(current).filter(RecoveryViews.Failback::complete);
+              },
+              () ->
+                  "the failback goes on ("
+                      + step.get()
+                      + "); run this command again to wait for it");
+    }
+  }
+}

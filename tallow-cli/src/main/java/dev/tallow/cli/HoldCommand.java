@@ -1,0 +1,64 @@
+package dev.tallow.cli;
+
+import dev.tallow.rpc.api.ApiClient;
+import dev.tallow.rpc.api.RecoveryViews;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+
+/** What {@code tallow hold} and {@code tallow release} share. */
+abstract class HoldCommand extends Subcommand {
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+  @Parameters(arity = "0..1", paramLabel = "TENANT")
+  @Nullable String tenant;
+
+  @Option(names = "--all", description = "Every tenant that exists now.")
+  boolean all;
+
+  int sendRequest(String route, List<String> parameters) throws IOException, InterruptedException {
+    if (all == (tenant != null)) {
+      throw new ParameterException(spec.commandLine(), "give either TENANT or --all");
+    }
+    List<String> query = new ArrayList<>(parameters);
+    if (tenant != null) {
+      query.add(ApiClient.formatPath("tenant=%s", tenant));
+    }
+    String path = query.isEmpty() ? route : route + "?" + String.join("&", query);
+    RecoveryViews.Hold hold =
+        getRemoteApi().post(path, Map.of(), TIMEOUT, RecoveryViews.Hold.class);
+    print(
+        hold, () -> (hold.held() ? "On hold: " : "Released: ") + String.join(", ", hold.tenants()));
+    return 0;
+  }
+
+  /** {@code tallow hold}. */
+  @Command(description = "Freeze expiry, collection and the standby. Backups go on.")
+  static final class Hold extends HoldCommand {
+    @Option(names = "--reason", paramLabel = "TEXT", description = "Shown in status and events.")
+    @Nullable String reason;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      return sendRequest(
+          "/v1/hold",
+          reason == null ? List.of() : List.of(ApiClient.formatPath("reason=%s", reason)));
+    }
+  }
+
+  /** {@code tallow release}. */
+  @Command(description = "End a hold.")
+  static final class Release extends HoldCommand {
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      return sendRequest("/v1/release", List.of());
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package dev.tallow.core.full;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.tallow.core.catalog.Branches;
+import dev.tallow.core.catalog.Catalog;
+import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.catalog.Chains;
+import dev.tallow.core.catalog.Failover;
+import dev.tallow.core.catalog.RestorePlan;
+import dev.tallow.core.image.TenantImage;
+import dev.tallow.core.image.TenantImages;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.store.RunFormat;
+import dev.tallow.core.store.Storage;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Serves the full of a frozen copy. Any server may answer any request. Thread-safe. */
+public final class FailbackSource implements FailbackRemote {
+  /** Bounds how long a response delays the link's acknowledgements. */
+  private static final long PAGE_RAW_BYTES = 1 << 20;
+
+  private static final int CACHED_RANGE_COUNT = 4;
+
+  private final Storage storage;
+  private final Catalog catalog;
+  private final Cache<Range, Rows> cachedRows =
+      CacheBuilder.newBuilder()
+          .maximumSize(CACHED_RANGE_COUNT)
+          .expireAfterAccess(Duration.ofMinutes(2))
+          .build();
+
+  public FailbackSource(Storage storage, Catalog catalog) {
+    this.storage = storage;
+    this.catalog = catalog;
+  }
+
+  public Plan readPlan(FullRemote.FullId full, long rangeBytes) throws IOException {
+    RestorePlan plan = planFull(full);
+    try (TenantImage image = TenantImages.open(storage, catalog.open(full.tenant()), plan)) {
+      List<Table> tables = new ArrayList<>();
+      for (TenantImage.TableImage table : image.getTables()) {
+        tables.add(
+            new Table(
+                table.getSchema(),
+                table.isEnabled(),
+                table.getSplitKeys(),
+                table.divide(rangeBytes)));
+      }
+      return new Plan(plan.cut(), image.getSettings(), tables);
+    }
+  }
+
+  @Override
+  public Description describeRange(Range range) throws IOException {
+    Rows rows = getRows(range);
+    return new Description(rows.getRowCount(), rows.computeDigest());
+  }
+
+  @Override
+  public Page readSymbols(SymbolRequest request) throws IOException {
+    long[] ids = getRows(request.range()).listRowIds();
+    if (request.from() < 0
+        || request.to() < request.from()
+        || request.to() > getMaxSymbols(ids.length)) {
+      throw new RefusedException(
+          "symbols from=%d to=%d are invalid for %d rows"
+              .formatted(request.from(), request.to(), ids.length));
+    }
+    long[] symbols = new RowSketch(ids).nextSymbols(request.to());
+    return new Page(
+        RowSketch.packSymbols(Arrays.copyOfRange(symbols, request.from(), request.to())), false);
+  }
+
+  /** Returns the length of a sketch that decodes even if every row differs on both sides. */
+  static int getMaxSymbols(int rowCount) {
+    return 4 * rowCount + 64;
+  }
+
+  @Override
+  public Page readRows(RowRequest request) throws IOException {
+    Rows rows = getRows(request.range());
+    byte[] rowIds = request.rowIds();
+    List<Cell> cells =
+        rowIds == null ? rows.getCells() : rows.selectRows(RowSketch.unpackIds(rowIds)::contains);
+    int end = request.cellIndex();
+    for (long rawBytes = 0; end < cells.size() && rawBytes < PAGE_RAW_BYTES; end++) {
+      rawBytes += cells.get(end).rawSize();
+    }
+    RunFormat format = storage.getRunFormat(request.range().full().tenant());
+    return new Page(
+        Rows.encode(format, request.range().table(), cells.subList(request.cellIndex(), end))
+            .content(),
+        end < cells.size());
+  }
+
+  private Rows getRows(Range range) throws IOException {
+    Rows rows = cachedRows.getIfPresent(range);
+    if (rows == null) {
+      RestorePlan plan = planFull(range.full());
+      try (TenantImage image = TenantImages.open(storage, catalog.open(plan.tenant()), plan)) {
+        TenantImage.TableImage table =
+            image
+                .findTable(range.table())
+                .orElseThrow(() -> new RefusedException("the full has no table " + range.table()));
+        rows = Rows.read(table.read(range.keys(), plan.cut()), Long.MAX_VALUE);
+      }
+      cachedRows.put(range, rows);
+    }
+    return rows;
+  }
+
+  /** An agent may read only the full that an operator's failback sends to its site. */
+  private RestorePlan planFull(FullRemote.FullId full) throws IOException {
+    CatalogState state = catalog.open(full.tenant()).refresh();
+    Failover failover = Branches.requireFailover(full.tenant(), state);
+    if (!failover.isActive()
+        || failover.phase().isBefore(Failover.Phase.SENDING)
+        || !full.backupId().equals(failover.backupId())) {
+      throw new RefusedException("no failback is sending full " + full.backupId());
+    }
+    return Chains.planBackup(full.tenant(), state, full.backupId());
+  }
+}

@@ -1,0 +1,113 @@
+package dev.tallow.hbase.restore;
+
+import dev.tallow.core.full.FailbackRemote;
+import dev.tallow.core.full.FullRemote;
+import dev.tallow.core.image.TenantImage;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.TableSchema;
+import dev.tallow.core.restore.RestoreRequest;
+import dev.tallow.core.restore.RestoreSpec;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.NamespaceSettingsConverter;
+import dev.tallow.hbase.wal.SourceFences;
+import dev.tallow.plugin.source.ClusterFlags;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+
+/**
+ * Replaces a fenced namespace's tables by those of a frozen copy's full. The tables are built as a
+ * restore builds them, and every method may be repeated.
+ */
+public final class SourceReplacer {
+  private final HBaseSite site;
+  private final HBaseRestoreTarget target;
+  private final FailbackRemote.Plan plan;
+  private final List<TenantImage.TableDefinition> tables;
+  private final RestoreSpec spec;
+  private final String namespace;
+
+  public SourceReplacer(
+      HBaseSite site, ExecutorService executor, FullRemote.FullId full, FailbackRemote.Plan plan) {
+    this.site = site;
+    this.target = new HBaseRestoreTarget(site, executor);
+    this.plan = plan;
+    this.namespace = full.tenant().name();
+    this.tables = plan.tables().stream().<TenantImage.TableDefinition>map(Definition::new).toList();
+    RestoreRequest request =
+        new RestoreRequest(
+            namespace,
+            full.backupId(),
+            null,
+            namespace,
+            null,
+            null,
+            KeyRange.ALL,
+            true,
+            RestoreRequest.Site.SOURCE);
+    List<RestoreSpec.Table> names =
+        plan.tables().stream()
+            .map(table -> new RestoreSpec.Table(table.schema().name(), table.schema().name()))
+            .toList();
+    String id = full.backupId().replace('-', '_');
+    this.spec =
+        new RestoreSpec(id, request, full.tenant(), plan.cut(), plan.cut(), true, names, List.of());
+  }
+
+  public void createStaging() throws IOException {
+    target.prepare(
+        spec, tables, plan.tables().stream().map(FailbackRemote.Table::splitKeys).toList());
+  }
+
+  public void loadCells(int tableIndex, List<Cell> cells) throws IOException {
+    target.load(spec, tableIndex, CellCursor.of(cells));
+  }
+
+  /** Drops the source's tables and puts the staging tables in their place. */
+  public void replaceTables(SourceFences fences) throws IOException {
+    target.seal(spec, tables);
+    dropReplacedTables();
+    target.publish(spec, tables, plan.settings());
+    fences.setReplaceable(namespace, false);
+    // An agent that was paused may have dropped a table until the previous line.
+    target.publish(spec, tables, plan.settings());
+    NamespaceSettingsConverter.apply(site.getConnection(), namespace, plan.settings());
+  }
+
+  private void dropReplacedTables() throws IOException {
+    List<String> names = spec.tables().stream().map(RestoreSpec.Table::target).toList();
+    try (HBaseSite guarded =
+            site.deriveSite(Map.of(), Map.of(ClusterFlags.REPLACER_ATTRIBUTE, new byte[] {1}));
+        org.apache.hadoop.hbase.client.Admin admin = site.getConnection().getAdmin()) {
+      if (!NamespaceSettingsConverter.hasNamespace(admin, namespace)) {
+        return;
+      }
+      for (org.apache.hadoop.hbase.TableName table : admin.listTableNamesByNamespace(namespace)) {
+        int index = names.indexOf(table.getQualifierAsString());
+        if (index < 0 || !HBaseRestoreTarget.isPublished(admin, spec, index)) {
+          new TableLoader(guarded).dropTable(table);
+        }
+      }
+    }
+  }
+
+  public void deleteStaging() throws IOException {
+    target.deleteStaging(spec);
+  }
+
+  /** A table without its cells, which come through {@link #loadCells}. */
+  private record Definition(FailbackRemote.Table table) implements TenantImage.TableDefinition {
+    @Override
+    public TableSchema getSchema() {
+      return table.schema();
+    }
+
+    @Override
+    public boolean isEnabled() {
+      return table.enabled();
+    }
+  }
+}

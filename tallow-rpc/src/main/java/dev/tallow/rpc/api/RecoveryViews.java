@@ -1,0 +1,40 @@
+package dev.tallow.rpc.api;
+
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The responses of the failback, hold, erase and drill routes. */
+public final class RecoveryViews {
+  private RecoveryViews() {}
+
+  /**
+   * The progress of a failback.
+   *
+   * @param promotedId holds the backups of the promoted copy
+   * @param sourceId holds the source's writes after {@code syncPoint}, which the failback undoes
+   * @param error why the phase has not ended
+   */
+  public record Failback(
+      String tenant,
+      String phase,
+      boolean complete,
+      String promotedId,
+      String sourceId,
+      Instant syncPoint,
+      @Nullable String error) {}
+
+  /** The tenant ids that a hold or a release covers. */
+  public record Hold(boolean held, List<String> tenants) {}
+
+  /** The tenant ids that were erased, or would be in a dry run. */
+  public record Erasure(List<String> tenants, int backupCount, boolean dryRun) {}
+
+  /** A drill; {@code passed} is null until the comparison has ended. */
+  public record Drill(
+      String tenant,
+      Instant started,
+      boolean finished,
+      @Nullable Boolean passed,
+      @Nullable String message) {}
+}

@@ -1,0 +1,154 @@
+package dev.tallow.server.recovery;
+
+import dev.tallow.core.catalog.Backup;
+import dev.tallow.core.catalog.Branches;
+import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.catalog.Chains;
+import dev.tallow.core.catalog.Failover;
+import dev.tallow.core.catalog.Failover.Phase;
+import dev.tallow.core.catalog.Repository;
+import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.catalog.Window;
+import dev.tallow.core.config.FullSettings;
+import dev.tallow.core.full.FailbackSource;
+import dev.tallow.core.full.LocalFullWriter;
+import dev.tallow.core.full.SnapshotSource;
+import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.work.Ownership;
+import dev.tallow.core.work.TaskRunner;
+import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
+import dev.tallow.hbase.standby.HBaseStandby;
+import dev.tallow.rpc.LinkHandlers;
+import dev.tallow.rpc.full.FailoverMethods;
+import dev.tallow.server.ServerContext;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Backs up the promoted tenants that this server owns, and runs its side of their failbacks. */
+public final class BranchService {
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final int THREAD_COUNT = 8;
+  private static final int FULL_THREAD_COUNT = 4;
+
+  private final ServerContext context;
+  private final Branches branches;
+  private final HBaseStandby standby;
+  private final LocalFullWriter fulls;
+
+  private BranchService(ServerContext context, Repository repository, HBaseStandby standby) {
+    this.context = context;
+    this.branches = new Branches(repository);
+    this.standby = standby;
+    SnapshotSource snapshots =
+        new HBaseSnapshotSource(context.site(), context.settings(), "tallow-promoted-");
+    this.fulls =
+        new LocalFullWriter(context.storage(), snapshots, context.settings(), context.clock());
+  }
+
+  public static void start(
+      ServerContext context, Repository repository, HBaseStandby standby, LinkHandlers handlers) {
+    BranchService service = new BranchService(context, repository, standby);
+    FailbackSource source = new FailbackSource(context.storage(), repository);
+    handlers.register(FailoverMethods.POLL, (poll, payload) -> service.listTasks(poll));
+    handlers.register(FailoverMethods.REPORT, (report, payload) -> service.judgeReport(report));
+    handlers.register(
+        FailoverMethods.READ_PLAN,
+        (full, payload) ->
+            source.readPlan(full, context.settings().get().get(FullSettings.CHUNK_SIZE)));
+    handlers.register(
+        FailoverMethods.DESCRIBE_RANGE, (range, payload) -> source.describeRange(range));
+    handlers.register(
+        FailoverMethods.READ_SYMBOLS, (request, payload) -> source.readSymbols(request));
+    handlers.register(FailoverMethods.READ_ROWS, (request, payload) -> source.readRows(request));
+    TaskRunner tasks = context.tasks();
+    tasks.repeatForEach(
+        "branch", () -> INTERVAL, THREAD_COUNT, context::listOwnedTenants, service::advancePhase);
+    tasks.repeatForEach(
+        "branch-full",
+        () -> INTERVAL,
+        FULL_THREAD_COUNT,
+        context::listOwnedTenants,
+        service::writeFull);
+  }
+
+  private void advancePhase(TenantId tenant) throws IOException, InterruptedException {
+    Failover failover = context.catalog().open(tenant).getState().controls().failover();
+    if (failover == null) {
+      branches.reconcileOrigin(tenant);
+    } else if (failover.phase() == Phase.FREEZING || failover.phase() == Phase.REVERTING) {
+      try {
+        if (failover.phase() == Phase.FREEZING) {
+          standby.freezeCopy(tenant.name());
+        } else {
+          standby.unfreezeCopy(tenant.name());
+        }
+      } catch (IOException | RefusedException e) {
+        branches.recordError(tenant, failover, e.toString().lines().findFirst().orElse(""));
+        throw e;
+      }
+      branches.completeStep(tenant, failover, 0);
+    } else if (failover.isActive()) {
+      branches.maybeStartFull(tenant, context.settings().get());
+    }
+  }
+
+  private void writeFull(TenantId tenant) throws IOException, InterruptedException {
+    TenantCatalog catalog = context.catalog().open(tenant);
+    CatalogState state = catalog.getState();
+    Backup full = state.findRunningFull().orElse(null);
+    if (full != null && state.controls().isActiveBranch()) {
+      LocalFullWriter.Result result = fulls.writeFull(catalog, full.id());
+      branches.completeFull(tenant, full.id(), result.stored(), result.storedBytes());
+    }
+  }
+
+  /** Leaves out the branches whose fence is already as it should be and that have no step. */
+  private FailoverMethods.Tasks listTasks(FailoverMethods.Poll poll) throws IOException {
+    Map<TenantId, Failover> tasks = new TreeMap<>();
+    for (TenantId tenant : context.listOwnedTenants()) {
+      Failover failover = context.catalog().findControls(tenant).failover();
+      if (failover == null
+          || !Ownership.selectOwner(poll.agents(), tenant.name()).equals(poll.agent())) {
+        continue;
+      }
+      Phase restingPhase = poll.fences().contains(tenant) ? Phase.PROMOTED : Phase.COMPLETE;
+      if (failover.phase() != restingPhase) {
+        tasks.put(tenant, failover);
+      }
+    }
+    return new FailoverMethods.Tasks(tasks);
+  }
+
+  private FailoverMethods.Verdict judgeReport(FailoverMethods.Report report) throws IOException {
+    TenantId branch = report.branch();
+    Failover step = Branches.requireFailover(branch, context.catalog().open(branch).refresh());
+    Set<Phase> agentPhases =
+        Set.of(Phase.REQUESTED, Phase.SENDING, Phase.STAGED, Phase.REPLACED, Phase.PROTECTED);
+    if (!step.isSameStep(report.step()) || !agentPhases.contains(step.phase())) {
+      return new FailoverMethods.Verdict(true);
+    }
+    Window window =
+        report.source() == null
+            ? null
+            : Chains.findNewestWindow(context.catalog().open(report.source()).refresh())
+                .orElse(null);
+    String error = report.error();
+    if (error == null
+        && (report.source() != null || step.phase() == Phase.REPLACED)
+        && (window == null || window.to() < report.time())) {
+      error =
+          "waiting until the source's current content is restorable; the tenant must not be paused or removed";
+    }
+    if (error != null) {
+      branches.recordError(branch, step, error);
+      return new FailoverMethods.Verdict(false);
+    }
+    branches.completeStep(branch, step, window == null ? 0 : window.from());
+    branches.reconcileOrigin(step.origin());
+    return new FailoverMethods.Verdict(true);
+  }
+}

@@ -1,0 +1,151 @@
+package dev.tallow.server.recovery;
+
+import dev.tallow.core.catalog.Backup;
+import dev.tallow.core.catalog.Branches;
+import dev.tallow.core.catalog.CatalogState;
+import dev.tallow.core.catalog.Controls;
+import dev.tallow.core.catalog.Eraser;
+import dev.tallow.core.catalog.Failover;
+import dev.tallow.core.catalog.Repository;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.restore.DrillRunner;
+import dev.tallow.rpc.api.ApiException;
+import dev.tallow.rpc.api.ApiRequest;
+import dev.tallow.rpc.api.RecoveryViews;
+import dev.tallow.rpc.api.Route;
+import dev.tallow.server.ServerContext;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Failback, hold, erase and drill. These routes are for operators only. */
+record RecoveryRoutes(ServerContext context, Repository repository, Eraser eraser) {
+  private static final int MAX_REASON_LENGTH = 500;
+
+  List<Route> listRoutes() {
+    return List.of(
+        Route.ofPost("/v1/tenants/{tenant}/standby/failback", this::startFailback, "dry_run"),
+        Route.ofGet(
+            "/v1/tenants/{tenant}/standby/failback",
+            request -> describeFailback(findBranch(request))),
+        Route.ofPost("/v1/hold", this::holdTenants, "tenant", "reason"),
+        Route.ofPost("/v1/release", request -> setHold(request, null), "tenant"),
+        Route.ofPost("/v1/tenants/{tenant}/erase", this::eraseTenant, "dry_run"),
+        Route.ofPost("/v1/tenants/{tenant}/drill", this::startDrill),
+        Route.ofGet("/v1/tenants/{tenant}/drill", request -> describeDrill(getTenant(request))));
+  }
+
+  private TenantId getTenant(ApiRequest request) throws IOException {
+    String name = request.getParameter("tenant");
+    return repository.findTenant(name).orElseThrow(() -> ApiException.ofUnknownTenant(name));
+  }
+
+  /** Lists every id of a namespace, or the one id given; null stands for all tenants. */
+  private List<TenantId> listIds(@Nullable String nameOrId) throws IOException {
+    List<TenantId> ids =
+        repository.refreshTenants().stream()
+            .filter(
+                id ->
+                    nameOrId == null
+                        || nameOrId.equals(id.name())
+                        || nameOrId.equals(id.toString()))
+            .toList();
+    if (nameOrId != null && ids.isEmpty()) {
+      throw ApiException.ofUnknownTenant(nameOrId);
+    }
+    return ids;
+  }
+
+  /** Returns the tenant's newest branch, so that a repeated request reports the same failback. */
+  private TenantId findBranch(ApiRequest request) throws IOException {
+    TenantId tenant = getTenant(request);
+    List<Controls.Divergence> divergences =
+        repository.open(tenant).refresh().controls().divergences();
+    return divergences.isEmpty() ? tenant : divergences.get(divergences.size() - 1).branch();
+  }
+
+  private RecoveryViews.Failback startFailback(ApiRequest request) throws IOException {
+    TenantId branch = findBranch(request);
+    if (!request.isSet("dry_run")) {
+      new Branches(repository).requestFailback(branch);
+    }
+    return describeFailback(branch);
+  }
+
+  private RecoveryViews.Failback describeFailback(TenantId branch) throws IOException {
+    Failover failover = Branches.requireFailover(branch, repository.open(branch).refresh());
+    return new RecoveryViews.Failback(
+        branch.name(),
+        failover.phase().toString(),
+        failover.phase() == Failover.Phase.COMPLETE,
+        branch.toString(),
+        failover.origin().toString(),
+        Instant.ofEpochMilli(failover.syncPoint()),
+        failover.error());
+  }
+
+  private RecoveryViews.Hold holdTenants(ApiRequest request) throws IOException {
+    String reason = Objects.requireNonNullElse(request.findParameter("reason"), "no reason given");
+    if (reason.length() > MAX_REASON_LENGTH) {
+      throw new ApiException(
+          ApiException.BAD_REQUEST,
+          "reason has %d characters; the limit is %d"
+              .formatted(reason.length(), MAX_REASON_LENGTH));
+    }
+    return setHold(request, new Controls.Hold(context.clock().millis(), reason));
+  }
+
+  private RecoveryViews.Hold setHold(ApiRequest request, Controls.@Nullable Hold hold)
+      throws IOException {
+    List<TenantId> tenants = listIds(request.findParameter("tenant"));
+    for (TenantId tenant : tenants) {
+      repository.open(tenant).setHold(hold);
+    }
+    return new RecoveryViews.Hold(hold != null, tenants.stream().map(TenantId::toString).toList());
+  }
+
+  private RecoveryViews.Erasure eraseTenant(ApiRequest request)
+      throws IOException, InterruptedException {
+    List<TenantId> tenants = listIds(request.getParameter("tenant"));
+    int backupCount = 0;
+    for (TenantId tenant : tenants) {
+      CatalogState state = repository.open(tenant).refresh();
+      Eraser.checkErasable(tenant, state, context.settings().get(), context.clock().millis());
+      backupCount +=
+          (int)
+              state.backups().stream()
+                  .filter(backup -> backup.state() == Backup.State.COMPLETE)
+                  .count();
+    }
+    if (!request.isSet("dry_run")) {
+      for (TenantId tenant : tenants) {
+        eraser.eraseTenant(tenant);
+      }
+    }
+    return new RecoveryViews.Erasure(
+        tenants.stream().map(TenantId::toString).toList(), backupCount, request.isSet("dry_run"));
+  }
+
+  private RecoveryViews.Drill startDrill(ApiRequest request) throws IOException {
+    TenantId tenant = getTenant(request);
+    DrillRunner.startDrill(repository.open(tenant), context.clock().millis());
+    return describeDrill(tenant);
+  }
+
+  private RecoveryViews.Drill describeDrill(TenantId tenant) throws IOException {
+    Controls.Drill drill = repository.open(tenant).refresh().controls().drill();
+    if (drill == null) {
+      throw new ApiException(
+          ApiException.NOT_FOUND,
+          "tenant %s has had no drill; run 'tallow drill %1$s'".formatted(tenant.name()));
+    }
+    return new RecoveryViews.Drill(
+        tenant.toString(),
+        Instant.ofEpochMilli(drill.started()),
+        drill.finished(),
+        drill.passed(),
+        drill.message());
+  }
+}

@@ -1,0 +1,54 @@
+package dev.tallow.server.recovery;
+
+import dev.tallow.core.catalog.Eraser;
+import dev.tallow.core.catalog.Repository;
+import dev.tallow.core.config.CatalogSettings;
+import dev.tallow.core.restore.DrillRunner;
+import dev.tallow.core.restore.Restores;
+import dev.tallow.core.work.TaskRunner;
+import dev.tallow.hbase.restore.TableLoader;
+import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
+import dev.tallow.hbase.standby.HBaseStandby;
+import dev.tallow.rpc.api.Route;
+import dev.tallow.server.ServerContext;
+import dev.tallow.storage.crypto.KeyRing;
+import java.time.Duration;
+import java.util.List;
+
+/** Starts the server's share of failover, drills and erasure. */
+public final class RecoveryService {
+  private static final Duration DRILL_INTERVAL = Duration.ofSeconds(1);
+  private static final int DRILL_THREAD_COUNT = 4;
+
+  private RecoveryService() {}
+
+  /** Returns the routes of these operations. */
+  public static List<Route> start(
+      ServerContext context,
+      Repository repository,
+      KeyRing keys,
+      HBaseStandby standby,
+      Restores restores) {
+    DrillRunner drills =
+        new DrillRunner(
+            restores,
+            context.storage(),
+            new HBaseSnapshotSource(context.site(), context.settings(), "tallow-drill-"),
+            new TableLoader(context.site())::dropNamespace,
+            context.settings(),
+            context.clock());
+    Eraser eraser = new Eraser(repository, context.storage(), standby, keys::eraseKey);
+    TaskRunner tasks = context.tasks();
+    tasks.repeatForEach(
+        "drill",
+        () -> DRILL_INTERVAL,
+        DRILL_THREAD_COUNT,
+        context::listOwnedTenants,
+        tenant -> drills.runOnce(repository.open(tenant)));
+    tasks.repeat(
+        "erasure",
+        () -> context.settings().get().get(CatalogSettings.MAINTENANCE_INTERVAL),
+        eraser::deleteLeftovers);
+    return new RecoveryRoutes(context, repository, eraser).listRoutes();
+  }
+}
