@@ -3,6 +3,7 @@ package dev.tallow.core.status;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.tallow.core.catalog.Controls;
 import dev.tallow.core.model.Event;
 import dev.tallow.core.model.Gap;
 import java.util.List;
@@ -82,6 +83,7 @@ class EventMergerTest {
         null,
         new RemoteTenant.Position(logEnd, 0),
         null,
-        new RemoteTenant.Usage(0, 0, 0));
+        new RemoteTenant.Usage(0, 0, 0),
+        Controls.NONE);
   }
 }

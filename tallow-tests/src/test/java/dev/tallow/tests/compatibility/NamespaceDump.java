@@ -1,5 +1,7 @@
 package dev.tallow.tests.compatibility;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -13,15 +15,14 @@ import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 
 /** Summarizes what a stock client's scans of a namespace return. */
 final class NamespaceDump {
   private NamespaceDump() {}
 
   /** Returns each table's cell count and SHA-256 of all visible versions, by table name. */
-  static Map<String, String> digestTables(Connection connection, String namespace) throws IOException {
+  static Map<String, String> digestTables(Connection connection, String namespace)
+      throws IOException {
     Map<String, String> digests = new TreeMap<>();
     try (Admin admin = connection.getAdmin()) {
       for (TableName name : admin.listTableNamesByNamespace(namespace)) {
@@ -38,7 +39,12 @@ final class NamespaceDump {
         ResultScanner scanner = table.getScanner(new Scan().readAllVersions())) {
       for (Result row : scanner) {
         for (Cell cell : row.rawCells()) {
-          for (byte[] field : List.of(CellUtil.cloneRow(cell), CellUtil.cloneFamily(cell), CellUtil.cloneQualifier(cell), CellUtil.cloneValue(cell))) {
+          for (byte[] field :
+              List.of(
+                  CellUtil.cloneRow(cell),
+                  CellUtil.cloneFamily(cell),
+                  CellUtil.cloneQualifier(cell),
+                  CellUtil.cloneValue(cell))) {
             hasher.putInt(field.length).putBytes(field);
           }
           hasher.putLong(cell.getTimestamp());

@@ -1,5 +1,9 @@
 package dev.tallow.tests.compatibility;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.tests.harness.ClusterFixture;
@@ -7,15 +11,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import com.fasterxml.jackson.core.type.TypeReference;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** A repository that release 0.1.0 wrote restores to what its source showed. Never regenerate it. */
+/**
+ * A repository that release 0.1.0 wrote restores to what its source showed. Never regenerate it.
+ */
 class ReleasedRepositoryIT {
   static final String TENANT = "acme";
   private static final Path RELEASED = Path.of("src/test/released/0.1.0").toAbsolutePath();
@@ -43,14 +45,17 @@ class ReleasedRepositoryIT {
 
   @Test
   void everyRecordedBackupRestores() throws Exception {
-    Map<String, Map<String, String>> digestsByBackup = new ObjectMapper().readValue(RELEASED.resolve("source-digests.json").toFile(), new TypeReference<>() {});
+    Map<String, Map<String, String>> digestsByBackup =
+        new ObjectMapper()
+            .readValue(RELEASED.resolve("source-digests.json").toFile(), new TypeReference<>() {});
     assertThat(digestsByBackup).hasSize(3);
     assertThat(FIXTURE.runCommand("verify", "--deep").exitCode()).isZero();
 
     for (Map.Entry<String, Map<String, String>> backup : digestsByBackup.entrySet()) {
       String namespace = backup.getKey().replace('-', '_');
       FIXTURE.runJson("restore", TENANT, "--backup", backup.getKey(), "--to-namespace", namespace);
-      assertThat(NamespaceDump.digestTables(FIXTURE.getConnection(Site.REMOTE), namespace)).isEqualTo(backup.getValue());
+      assertThat(NamespaceDump.digestTables(FIXTURE.getConnection(Site.REMOTE), namespace))
+          .isEqualTo(backup.getValue());
     }
   }
 }

@@ -1,5 +1,8 @@
 package dev.tallow.tests.compatibility;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
@@ -13,36 +16,40 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import com.fasterxml.jackson.databind.ObjectMapper;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Connection;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * Writes a repository for {@link ReleasedRepositoryIT} to {@code target/released-repository}. Run it
- * once per release with {@code -Dit.test=ReleasedRepositoryWriter}, and copy that directory to {@code
- * src/test/released/VERSION}.
+ * Writes a repository for {@link ReleasedRepositoryIT} to {@code target/released-repository}. Run
+ * it once per release with {@code -Dit.test=ReleasedRepositoryWriter}, and copy that directory to
+ * {@code src/test/released/VERSION}.
  */
 class ReleasedRepositoryWriter {
   private static final String TENANT = ReleasedRepositoryIT.TENANT;
   private static final Path OUTPUT = Path.of("target/released-repository").toAbsolutePath();
 
   @RegisterExtension
-  static final ClusterFixture FIXTURE = new ClusterFixture(new ClusterSpec().withRegionServers(1).withSetting("remote.repository", OUTPUT.resolve("repository").toUri().toString()));
+  static final ClusterFixture FIXTURE =
+      new ClusterFixture(
+          new ClusterSpec()
+              .withRegionServers(1)
+              .withSetting("remote.repository", OUTPUT.resolve("repository").toUri().toString()));
 
   @Test
   void writeRepository() throws Exception {
     TallowCli cli = new TallowCli(FIXTURE.getCluster().getConfigFile());
     Connection source = FIXTURE.getConnection(Site.SOURCE);
     Map<String, Map<String, String>> digestsByBackup = new LinkedHashMap<>();
-    try (HistoryWorkload history = new HistoryWorkload(source, 1, 200); Admin admin = source.getAdmin()) {
+    try (HistoryWorkload history = new HistoryWorkload(source, 1, 200);
+        Admin admin = source.getAdmin()) {
       TableName table = history.addTable(TENANT, "history");
       for (Shape shape : List.of(Shape.JSON, Shape.SERIES)) {
-        try (TrafficWorkload traffic = new TrafficWorkload(source, new TrafficPlan(List.of(TENANT), shape.name(), List.of(shape), 1, 1))) {
+        try (TrafficWorkload traffic =
+            new TrafficWorkload(
+                source, new TrafficPlan(List.of(TENANT), shape.name(), List.of(shape), 1, 1))) {
           traffic.preload(TENANT, 400_000);
         }
       }
@@ -59,12 +66,17 @@ class ReleasedRepositoryWriter {
           admin.disableTable(TableName.valueOf(TENANT, Shape.SERIES.name()));
           admin.truncateTable(TableName.valueOf(TENANT, Shape.SERIES.name()), true);
         }
-        digestsByBackup.put(cli.runIncremental(TENANT).id(), NamespaceDump.digestTables(source, TENANT));
+        digestsByBackup.put(
+            cli.runIncremental(TENANT).id(), NamespaceDump.digestTables(source, TENANT));
       }
     }
     assertThat(FIXTURE.runCommand("verify", "--deep").exitCode()).isZero();
     FIXTURE.getCluster().killNode("remote-server-1");
-    Files.copy(FIXTURE.getCluster().getDirectory().resolve("repository.key"), OUTPUT.resolve("repository.key"));
-    new ObjectMapper().writerWithDefaultPrettyPrinter().writeValue(OUTPUT.resolve("source-digests.json").toFile(), digestsByBackup);
+    Files.copy(
+        FIXTURE.getCluster().getDirectory().resolve("repository.key"),
+        OUTPUT.resolve("repository.key"));
+    new ObjectMapper()
+        .writerWithDefaultPrettyPrinter()
+        .writeValue(OUTPUT.resolve("source-digests.json").toFile(), digestsByBackup);
   }
 }
