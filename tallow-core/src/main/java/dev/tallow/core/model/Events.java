@@ -6,17 +6,24 @@ import java.util.Objects;
 
 /** Maintains a tenant's bounded list of events. */
 public final class Events {
+  /** The type of the event that ends an eviction: the spool keeps the tenant's log again. */
+  public static final String REBASELINE_STARTED = "rebaseline_started";
+
   private static final int MAX_EVENT_COUNT = 200;
 
   private Events() {}
 
   /**
-   * Appends {@code event}. One that continues an earlier event's gap extends that event instead.
+   * Appends {@code event}. One that continues an earlier event's gap extends that event instead,
+   * unless a re-baseline started in between. An idle tenant seals no segment after its re-baseline, so its next gap starts at the end of the previous one.
    */
   public static List<Event> append(List<Event> events, Event event) {
     List<Event> result = new ArrayList<>(events);
     for (int i = result.size() - 1; i >= 0 && event.gapFrom() != null; i--) {
       Event earlier = result.get(i);
+      if (earlier.type().equals(REBASELINE_STARTED)) {
+        break;
+      }
       if (earlier.type().equals(event.type())
           && Objects.equals(earlier.consumer(), event.consumer())
           && Objects.equals(earlier.gapTo(), event.gapFrom())) {

@@ -1,6 +1,7 @@
 package dev.tallow.core.spool;
 
 import dev.tallow.core.model.Event;
+import dev.tallow.core.model.Events;
 import dev.tallow.core.model.Gap;
 import dev.tallow.core.model.Operation;
 import dev.tallow.core.model.Segment;
@@ -69,6 +70,19 @@ public final class Evictions {
     return from == drop.from()
         ? List.of(drop)
         : List.of(Segment.ofGap(from, drop.from(), gap), drop);
+  }
+
+  /** Lists the changes that end an eviction. */
+  static List<SpoolChange> listAdmissionChanges(SpoolState state, long now) {
+    List<SpoolChange> changes = new ArrayList<>();
+    changes.add(new SpoolChange.SetEviction(null));
+    TenantId tenant = state.tenant();
+    if (tenant != null) {
+      changes.add(
+          new SpoolChange.AddEvent(
+              Event.of(now, Events.REBASELINE_STARTED, tenant.name(), "the log is kept again, for a new baseline")));
+    }
+    return changes;
   }
 
   private static void addGapEvent(

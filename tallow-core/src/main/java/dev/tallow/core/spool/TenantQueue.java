@@ -247,7 +247,7 @@ public final class TenantQueue implements TenantSpool {
     return commit(
         state ->
             state.isDiscarding() && state.mode().isProtected()
-                ? List.of(new SpoolChange.SetEviction(null))
+                ? Evictions.listAdmissionChanges(state, clock.millis())
                 : List.of());
   }
 

@@ -1,6 +1,7 @@
 package dev.tallow.core.status;
 
 import dev.tallow.core.model.Event;
+import dev.tallow.core.model.Events;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -34,7 +35,7 @@ public final class EventMerger {
       String key =
           event.tenant() + "/" + event.consumer() + "/" + event.type() + "/" + getCause(event);
       Event open = openGaps.put(key, event);
-      if (open != null && getGapFrom(event) <= getGapTo(open)) {
+      if (open != null && isSameGap(open, event, all)) {
         openGaps.put(key, mergeGaps(open, event));
       } else if (open != null) {
         merged.add(open);
@@ -85,6 +86,17 @@ public final class EventMerger {
         receivedTo,
         event.gapTo(),
         event.message());
+  }
+
+  /** Ranges that only touch are separate gaps if a re-baseline started between their events. */
+  private static boolean isSameGap(Event earlier, Event later, List<Event> events) {
+    if (getGapFrom(later) != getGapTo(earlier)) {
+      return getGapFrom(later) < getGapTo(earlier);
+    }
+    return events.stream()
+        .filter(event -> event.type().equals(Events.REBASELINE_STARTED))
+        .filter(event -> Objects.equals(event.tenant(), later.tenant()))
+        .noneMatch(event -> earlier.time() <= event.time() && event.time() <= later.time());
   }
 
   /** Returns the message without its sizes, times and file names. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tallow.core.catalog.Controls;
 import dev.tallow.core.model.Event;
+import dev.tallow.core.model.Events;
 import dev.tallow.core.model.Gap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,18 @@ class EventMergerTest {
       assertThat(EventMerger.trimEviction(eviction, List.of(), List.of(buildRemoteTenant(logEnd))))
           .isEqualTo(eviction);
     }
+  }
+
+  @Test
+  void breachAfterRebaselineIsNewEventEvenIfItsRangeTouchesThePreviousOne() {
+    Event first = Event.ofGap(50, "acme", 10, 90, BREACH);
+    Event admission = Event.of(100, Events.REBASELINE_STARTED, "acme", "admitted");
+    Event second = Event.ofGap(500, "acme", 90, 490, BREACH);
+
+    List<Event> source = Events.append(List.of(first, admission), second);
+
+    assertThat(EventMerger.mergeEvents(source, List.of(Event.ofGap(95, "acme", 20, 90, BREACH)), 10))
+        .containsExactly(first, admission, second);
   }
 
   private static RemoteTenant buildRemoteTenant(long logEnd) {
