@@ -15,7 +15,8 @@ public final class Events {
 
   /**
    * Appends {@code event}. One that continues an earlier event's gap extends that event instead,
-   * unless a re-baseline started in between. An idle tenant seals no segment after its re-baseline, so its next gap starts at the end of the previous one.
+   * unless a re-baseline started in between. An idle tenant seals no segment after its re-baseline,
+   * so its next gap starts at the end of the previous one.
    */
   public static List<Event> append(List<Event> events, Event event) {
     List<Event> result = new ArrayList<>(events);

@@ -80,7 +80,11 @@ public final class Evictions {
     if (tenant != null) {
       changes.add(
           new SpoolChange.AddEvent(
-              Event.of(now, Events.REBASELINE_STARTED, tenant.name(), "the log is kept again, for a new baseline")));
+              Event.of(
+                  now,
+                  Events.REBASELINE_STARTED,
+                  tenant.name(),
+                  "the log is kept again, for a new baseline")));
     }
     return changes;
   }

@@ -80,7 +80,8 @@ class EventMergerTest {
 
     List<Event> source = Events.append(List.of(first, admission), second);
 
-    assertThat(EventMerger.mergeEvents(source, List.of(Event.ofGap(95, "acme", 20, 90, BREACH)), 10))
+    assertThat(
+            EventMerger.mergeEvents(source, List.of(Event.ofGap(95, "acme", 20, 90, BREACH)), 10))
         .containsExactly(first, admission, second);
   }
 
