@@ -31,7 +31,7 @@ final class CopyAudit {
   private final CampaignLog log;
   private final EventAudit events;
   private final SplittableRandom random;
-  private final Set<String> seenBackupIds = ConcurrentHashMap.newKeySet();
+  private final Set<String> seenBackups = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> firstCuts = new ConcurrentHashMap<>();
   private final Queue<Check> queue = new ConcurrentLinkedQueue<>();
   private final AtomicInteger pendingCount = new AtomicInteger();
@@ -70,7 +70,7 @@ final class CopyAudit {
     for (String tenant : rig.tenants()) {
       long time = System.currentTimeMillis();
       for (TallowCli.BackupStatus backup : rig.cli().listBackups(tenant)) {
-        if (backup.isComplete() && seenBackupIds.add(backup.id())) {
+        if (backup.isComplete() && seenBackups.add(backup.id() + " " + backup.cut())) {
           log.increment("backups completed, " + backup.type());
           firstCuts.merge(tenant, backup.cut(), Math::min);
           addCheck(new Check(tenant, backup, backup.cut(), time, 1));
@@ -158,8 +158,12 @@ final class CopyAudit {
     if (check.backup() == null) {
       return events.isGapReported(check.tenant(), check.cut(), backups);
     }
+    // A full that was running in an older repository completes again, with a later cut.
     String id = check.backup().id();
-    return backups.stream().noneMatch(backup -> backup.id().equals(id) && backup.isComplete())
+    return backups.stream()
+            .noneMatch(
+                backup ->
+                    backup.id().equals(id) && backup.cut() == check.cut() && backup.isComplete())
         && events
             .streamEvents(check.tenant())
             .anyMatch(

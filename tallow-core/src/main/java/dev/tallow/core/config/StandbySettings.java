@@ -26,5 +26,11 @@ public final class StandbySettings {
           "30s",
           "time between checks that the standby still has a tenant");
 
+  public static final Setting<Duration> EPOCH_INTERVAL =
+      Setting.ofDuration(
+          "standby.epoch-interval",
+          "5m",
+          "time between renewals of a tenant's fence; a repository that goes back further is noticed");
+
   private StandbySettings() {}
 }

@@ -36,6 +36,7 @@ public final class StandbyApplier implements Closeable {
   private final TenantId tenant;
   private @Nullable StandbyReplica replica;
   private long epoch;
+  private long epochEndTime;
   private long nextCheckTime;
   private long retryTime;
   private long retryDelayMs = MIN_RETRY_DELAY_MS;
@@ -52,6 +53,10 @@ public final class StandbyApplier implements Closeable {
       return false;
     }
     try {
+      // The epoch is the standby's only record of its age, and reveals an older repository.
+      if (context.clock().millis() >= epochEndTime) {
+        close();
+      }
       boolean progressed = advance(catalog.refresh());
       retryDelayMs = MIN_RETRY_DELAY_MS;
       if (catalog.getState().standby().error() != null) {
@@ -231,6 +236,18 @@ public final class StandbyApplier implements Closeable {
       completePromotion();
       return false;
     }
+    if (owner != null
+        && owned
+        && standby.phase() == Phase.FOLLOWING
+        && owner.epoch() > standby.epoch()) {
+      CatalogState current = catalog.refresh();
+      if (owner.epoch() > current.standby().epoch()) {
+        // Replaying old log over newer rows would leave states that the source never had.
+        requireBaseline(
+            current, "the repository was replaced by a copy that is older than the standby");
+      }
+      return false;
+    }
     boolean intact =
         owner != null
             && owned
@@ -291,6 +308,9 @@ public final class StandbyApplier implements Closeable {
                   current -> current.withEpoch(Math.max(current.epoch(), fencedEpoch) + 1))
               .epoch();
       replica = context.cluster().claim(tenant, epoch);
+      epochEndTime =
+          context.clock().millis()
+              + context.settings().get().get(StandbySettings.EPOCH_INTERVAL).toMillis();
     }
     return replica;
   }

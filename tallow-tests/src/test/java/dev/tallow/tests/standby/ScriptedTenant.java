@@ -36,6 +36,7 @@ import dev.tallow.storage.store.FileObjectStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -95,6 +96,10 @@ final class ScriptedTenant implements Closeable {
         .create(
             catalog.getFullDirectory(backupId) + "/manifest", storage.documents().encode(manifest));
     catalog.storeFull(backupId, new Backup.Stored("manifest", logFrom, cut), 1, 1);
+  }
+
+  void advanceClock(Duration duration) {
+    time.addAndGet(duration.toMillis());
   }
 
   TableName getTableName() {

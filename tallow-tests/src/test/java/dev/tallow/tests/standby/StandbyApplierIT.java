@@ -263,6 +263,9 @@ class StandbyApplierIT {
   void h3OnlyTheNewestEpochWritesAlsoAfterRegionMove() throws Exception {
     ScriptedTenant tenant = createTenant("fence");
     TableName table = tenant.getTableName();
+    // A check would notice the new epoch before a write meets the fence.
+    tenant.settings.put("standby.check-interval", "1h");
+    tenant.runApplier();
     StandbyReplica stale = resources.register(cluster.claim(tenant.id, 100));
     List<Cell> cells = List.of(tenant.logCell(PUT, "r1", "d:a", 1));
     stale.writeCells(TABLE, cells);
@@ -342,6 +345,28 @@ class StandbyApplierIT {
     Cell cell = tenant.logCell(PUT, "r1", "d:new", 1);
     tenant.applyAndCompare();
     assertThat(tenant.scanStandby()).containsExactly(formatCell(cell));
+  }
+
+  @Test
+  void h10OlderRepositoryIsNotReplayedOverNewerRows() throws Exception {
+    ScriptedTenant tenant = createTenant("rollback");
+    long epoch = tenant.getState().epoch();
+    Cell put = tenant.logCell(PUT, "r1", "d:a", 1);
+    Cell newer =
+        new Cell(put.row(), put.family(), put.qualifier(), 2, PUT, put.value(), Cell.EMPTY, 0, 0);
+    resources.register(cluster.claim(tenant.id, epoch + 1)).writeCells(TABLE, List.of(newer));
+    tenant.applyAndCompare();
+    assertThat(tenant.listEventTypes()).containsExactly("standby_rebaseline");
+  }
+
+  @Test
+  void epochIsRenewedAfterItsInterval() throws Exception {
+    ScriptedTenant tenant = createTenant("renewal");
+    long epoch = tenant.getState().epoch();
+    tenant.logCell(PUT, "r1", "d:a", 1);
+    tenant.advanceClock(Duration.ofMinutes(5));
+    tenant.applyAndCompare();
+    assertThat(tenant.getState().epoch()).isEqualTo(epoch + 1);
   }
 
   @Test
