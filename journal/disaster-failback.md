@@ -37,3 +37,11 @@ The standby's fence is a namespace property that a region reads from the master.
 would be captured as a setting, and make the first write of every region depend on the master.
 `READONLY` would be captured as a schema change and come back in restores. The fence is a marker
 next to the kill switch, which RegionServers already poll.
+
+## Measurements
+
+`promote --all` for 401 tenants with the source killed took 34.5 s in one run, at a host load average
+of 115, with eight requests in flight. The sequential command was not measured.
+
+A link poll can report a step while the agent is still running it. The first version then ran the
+step again after it had ended, so the agent now remembers the last step that ended.
