@@ -29,14 +29,17 @@ public final class CaptureService implements CaptureClock {
   private static final int SEALER_THREADS = 16;
   private static final Duration SEAL_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final int ENCODER_THREADS = 4;
+  private static final int READER_THREADS = 48;
   private static final int SOURCE_THREADS = 128;
 
   private final AgentContext context;
   private final Shards shards;
   private final Sequencer sequencer;
+  private final Executor queueReaders;
 
   private CaptureService(AgentContext context, WalSource source) throws IOException {
     this.context = context;
+    this.queueReaders = context.tasks().newExecutor("queue-reader", READER_THREADS);
     this.shards = Shards.open(context.storage(), context.settings());
     this.sequencer =
         new Sequencer(
@@ -47,7 +50,8 @@ public final class CaptureService implements CaptureClock {
             context.settings(),
             context.ownership(),
             context.clock(),
-            createEncoders(context.tasks()));
+            createEncoders(context.tasks()),
+            context.tasks().newExecutor("slice-reader", READER_THREADS));
   }
 
   /** Starts the tasks, which stop with the context's {@link TaskRunner}. */
@@ -77,7 +81,8 @@ public final class CaptureService implements CaptureClock {
             context.spool(),
             source,
             context.settings(),
-            context.clock());
+            context.clock(),
+            queueReaders);
     ShardWorker worker = new ShardWorker(shards, shard, context.ownership(), capture, collector);
     context.tasks().repeat("capture-" + shard.getIndex(), this::getInterval, worker::runOnce);
   }

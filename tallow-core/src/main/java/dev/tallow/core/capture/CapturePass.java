@@ -68,8 +68,12 @@ final class CapturePass {
     List<StreamId> streams = selectStreams();
     // What is read ahead cannot be sealed until the most delayed stream advances. Leaving half of
     // the free space keeps room for that stream's next read.
-    long passBytes = Math.min(budget.batchBytes(), (budget.getCaptureBytes() - usedBytes) / 2);
-    long maxBytes = Math.max(1, passBytes / Math.max(1, streams.size()));
+    long spaceBytes = (budget.getCaptureBytes() - usedBytes) / 2 / Math.max(1, streams.size());
+    long[] unreadBytes =
+        streams.stream()
+            .mapToLong(stream -> getCursor(stream).position().estimateBytesTo(getEnd(stream)))
+            .toArray();
+    long maxBytes = Math.max(1, Math.min(spaceBytes, budget.computeReadLimit(unreadBytes)));
     calls
         .callEach("read", streams, READ_TIMEOUT, stream -> readStream(stream, maxBytes))
         .forEach(

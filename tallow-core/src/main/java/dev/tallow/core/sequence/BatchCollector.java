@@ -1,6 +1,7 @@
 package dev.tallow.core.sequence;
 
 import com.google.common.primitives.Bytes;
+import com.google.common.util.concurrent.Futures;
 import dev.tallow.core.capture.CaptureView;
 import dev.tallow.core.capture.Shard;
 import dev.tallow.core.capture.ShardBudget;
@@ -17,6 +18,7 @@ import dev.tallow.core.model.Gap;
 import dev.tallow.core.spool.Spool;
 import dev.tallow.core.spool.SpoolState;
 import dev.tallow.core.spool.TenantSpool;
+import dev.tallow.core.store.IoFutures;
 import dev.tallow.core.store.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
@@ -33,6 +35,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -55,12 +60,14 @@ public final class BatchCollector {
   private final WalSource source;
   private final Supplier<Settings> settings;
   private final InstantSource clock;
-  private final Map<String, Long> refreshTimes = new HashMap<>();
+  private final Executor readers;
+  private final Map<String, Long> refreshTimes = new ConcurrentHashMap<>();
   private final Map<String, Stall> stalls = new HashMap<>();
 
   /** A tenant with slices has been at {@code logTime} since this process's time {@code since}. */
   private record Stall(long logTime, long since) {}
 
+  /** Tenants' queues are read concurrently on {@code readers}, since capture waits meanwhile. */
   public BatchCollector(
       Shards shards,
       Shard shard,
@@ -68,7 +75,9 @@ public final class BatchCollector {
       Spool spool,
       WalSource source,
       Supplier<Settings> settings,
-      InstantSource clock) {
+      InstantSource clock,
+      Executor readers) {
+    this.readers = readers;
     this.shards = shards;
     this.shard = shard;
     this.objects = objects;
@@ -95,9 +104,13 @@ public final class BatchCollector {
   private ShardState removeSealedSlices() throws IOException {
     ShardState before = shard.getState();
     boolean pressure = before.getBatchBytes() > shards.getBudget().getSealPressureBytes();
-    Map<String, Long> sealedTimes = new HashMap<>();
+    Map<String, Future<Long>> reads = new HashMap<>();
     for (String tenant : groupByTenant(before.slices().stream()).keySet()) {
-      sealedTimes.put(tenant, readSealedTime(tenant, pressure));
+      reads.put(tenant, Futures.submit(() -> readSealedTime(tenant, pressure), readers));
+    }
+    Map<String, Long> sealedTimes = new HashMap<>();
+    for (Map.Entry<String, Future<Long>> read : reads.entrySet()) {
+      sealedTimes.put(read.getKey(), IoFutures.getResult(read.getValue()));
     }
     // Read after the sealed times, so it holds every entry that decided their final times.
     CaptureView view = shards.refresh();

@@ -1,5 +1,6 @@
 package dev.tallow.core.sequence;
 
+import com.google.common.util.concurrent.Futures;
 import dev.tallow.core.capture.Shards;
 import dev.tallow.core.capture.Slice;
 import dev.tallow.core.capture.SliceCodec;
@@ -12,19 +13,29 @@ import dev.tallow.core.model.Segment;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.model.TimedOperation;
 import dev.tallow.core.spool.TenantSpool;
+import dev.tallow.core.store.IoFutures;
 import dev.tallow.core.store.Storage;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 
 /** Turns a range of a tenant's timeline into a segment with stored parts. Thread-safe. */
 final class SegmentBuilder {
+  /** A large tenant has a slice in every batch, and each read waits for several round trips. */
+  private static final int MAX_PREFETCH_COUNT = 8;
+
+  private static final long MAX_PREFETCH_BYTES = 16 << 20;
+
   private final Storage storage;
   private final Shards shards;
   private final WalSource source;
   private final Executor encoders;
+  private final Executor readers;
   private final SliceReader reader;
 
   /** Captured changes that can never be read again. */
@@ -40,7 +51,9 @@ final class SegmentBuilder {
     }
   }
 
-  SegmentBuilder(Storage storage, Shards shards, WalSource source, Executor encoders) {
+  SegmentBuilder(
+      Storage storage, Shards shards, WalSource source, Executor encoders, Executor readers) {
+    this.readers = readers;
     this.storage = storage;
     this.shards = shards;
     this.source = source;
@@ -56,11 +69,7 @@ final class SegmentBuilder {
     Optional<List<ObjectRef>> parts = Optional.empty();
     List<TimedOperation> operations = new ArrayList<>();
     try {
-      for (Slice slice : timeline.listSlices()) {
-        if (slice.extent() != null && timeline.getFirstTimeAfter(slice, from) <= to) {
-          addCells(readSlice(slice, slice.extent()), timeline, from, to, writer);
-        }
-      }
+      addSlices(timeline, from, to, writer);
       for (Slice.Marker marker : timeline.listMarkers(from, to)) {
         if (marker.operation() != null) {
           operations.add(new TimedOperation(timeline.getTime(marker), marker.operation()));
@@ -76,6 +85,27 @@ final class SegmentBuilder {
       }
     }
     return parts.map(stored -> new Segment(from, to, stored, operations, null));
+  }
+
+  private void addSlices(Timeline timeline, long from, long to, PartWriter writer)
+      throws IOException {
+    Queue<Future<byte[]>> reads = new ArrayDeque<>();
+    long prefetchedBytes = 0;
+    for (Slice slice : timeline.listSlices()) {
+      Slice.Extent extent = slice.extent();
+      if (extent != null && timeline.getFirstTimeAfter(slice, from) <= to) {
+        reads.add(Futures.submit(() -> readSlice(slice, extent), readers));
+        prefetchedBytes += extent.length();
+      }
+      while (reads.size() >= MAX_PREFETCH_COUNT || prefetchedBytes > MAX_PREFETCH_BYTES) {
+        byte[] content = IoFutures.getResult(reads.remove());
+        prefetchedBytes -= content.length;
+        addCells(content, timeline, from, to, writer);
+      }
+    }
+    while (!reads.isEmpty()) {
+      addCells(IoFutures.getResult(reads.remove()), timeline, from, to, writer);
+    }
   }
 
   private byte[] readSlice(Slice slice, Slice.Extent extent) throws IOException {

@@ -64,7 +64,10 @@ public final class Sequencer implements CaptureClock {
     boolean lossReported;
   }
 
-  /** Parts of large segments are encoded on {@code encoders}; see {@link PartWriter}. */
+  /**
+   * Parts of large segments are encoded on {@code encoders}; see {@link PartWriter}. Slices are
+   * read on {@code readers}.
+   */
   public Sequencer(
       Storage storage,
       Shards shards,
@@ -73,14 +76,15 @@ public final class Sequencer implements CaptureClock {
       Supplier<Settings> settings,
       Ownership ownership,
       InstantSource clock,
-      Executor encoders) {
+      Executor encoders,
+      Executor readers) {
     this.shards = shards;
     this.spool = spool;
     this.source = source;
     this.settings = settings;
     this.ownership = ownership;
     this.clock = clock;
-    this.builder = new SegmentBuilder(storage, shards, source, encoders);
+    this.builder = new SegmentBuilder(storage, shards, source, encoders, readers);
   }
 
   /** Finds namespaces that have no captured change. Sealing does not wait for this call. */
@@ -238,7 +242,7 @@ public final class Sequencer implements CaptureClock {
     boolean ready =
         (due && (firstTime <= limit || state.isDiscarding()))
             || limit - firstTime >= 2 * interval
-            || SealPlan.findSizeLimit(timeline, from, segmentBytes) <= limit;
+            || SealPlan.findSizeLimit(timeline, from, segmentBytes / 2) <= limit;
     if (!ready) {
       if (firstTime > from + 1) {
         queue.reportIdle(Segment.ofIdle(from, Math.min(limit, firstTime - 1)));

@@ -1,21 +1,18 @@
 package dev.tallow.storage.format;
 
-import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Futures;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.store.CorruptObjectException;
+import dev.tallow.core.store.IoFutures;
 import dev.tallow.core.store.RunFormat;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -121,20 +118,6 @@ final class RunReader implements RunFormat.Reader {
     return source.read(offset, (int) (offsets.get(index + 1) - offset));
   }
 
-  private static byte[] waitForBlock(Future<byte[]> read) throws IOException {
-    try {
-      return read.get();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while waiting for a block");
-    } catch (ExecutionException e) {
-      Throwable cause = Objects.requireNonNull(e.getCause());
-      Throwables.throwIfInstanceOf(cause, IOException.class);
-      Throwables.throwIfUnchecked(cause);
-      throw new IOException(cause);
-    }
-  }
-
   private final class Cursor implements CellCursor {
     private final String table;
     private final KeyRange range;
@@ -174,7 +157,7 @@ final class RunReader implements RunFormat.Reader {
     private BlockDecoder openBlock(int index) throws IOException {
       Future<byte[]> prefetched = nextBlock;
       nextBlock = null;
-      byte[] bytes = prefetched == null ? readBlock(index) : waitForBlock(prefetched);
+      byte[] bytes = prefetched == null ? readBlock(index) : IoFutures.getResult(prefetched);
       BlockDecoder opened =
           new BlockDecoder(Crc.verify(name, "block " + index, bytes), blocks.get(index));
       if (isInRange(index + 1)) {

@@ -40,11 +40,21 @@ final class SimulatedAgent {
       ShardCapture capture =
           new ShardCapture(shards, shard, source, process, process, Runnable::run);
       BatchCollector collector =
-          new BatchCollector(shards, shard, storage.objects(), spool, source, settings, process);
+          new BatchCollector(
+              shards, shard, storage.objects(), spool, source, settings, process, Runnable::run);
       process.repeat(1, new ShardWorker(shards, shard, process, capture, collector)::runOnce);
     }
     Sequencer sequencer =
-        new Sequencer(storage, shards, spool, source, settings, process, process, Runnable::run);
+        new Sequencer(
+            storage,
+            shards,
+            spool,
+            source,
+            settings,
+            process,
+            process,
+            Runnable::run,
+            Runnable::run);
     process.repeat(2, sequencer::refreshNamespaces);
     process.repeat(1, () -> process.runForEach(sequencer.listTenantsToSeal(), sequencer::runOnce));
     repeatForOwned(simulation.getMaintenanceTicks(), new SpoolCollector(spool)::runOnce);
