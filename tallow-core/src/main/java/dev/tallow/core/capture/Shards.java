@@ -1,6 +1,7 @@
 package dev.tallow.core.capture;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import dev.tallow.core.config.CaptureSettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SpoolSettings;
@@ -20,6 +21,8 @@ public final class Shards {
   private static final String LAYOUT = DIRECTORY + "/layout";
 
   private static final int DEFAULT_SHARD_COUNT = 8;
+  private static final int MAX_DEFAULT_SHARD_COUNT = 24;
+  private static final long LARGE_SHARD_BYTES = 20_000_000_000L;
   private static final long MIN_SHARD_BYTES = 32 << 20;
 
   private final List<Shard> shards;
@@ -47,11 +50,15 @@ public final class Shards {
   }
 
   /**
-   * A shard captures at most its space per pass, so a small cap is not divided into tiny shares.
+   * A shard captures at most its space per pass, so a small cap is not divided into tiny shares. A
+   * large cap implies a high write rate, and one shard moves only about 10 MB/s across a network.
    */
   private static int selectShardCount(Settings settings) {
     long batchBytes = new CapBudget(settings.get(SpoolSettings.CAP)).getBatchBytes();
-    return (int) Math.max(1, Math.min(DEFAULT_SHARD_COUNT, batchBytes / MIN_SHARD_BYTES));
+    long preferredCount =
+        Longs.constrainToRange(
+            batchBytes / LARGE_SHARD_BYTES, DEFAULT_SHARD_COUNT, MAX_DEFAULT_SHARD_COUNT);
+    return (int) Math.max(1, Math.min(preferredCount, batchBytes / MIN_SHARD_BYTES));
   }
 
   public List<Shard> listShards() {
