@@ -45,7 +45,11 @@ public final class Shards {
                 .get()
                 .find(CaptureSettings.SHARDS)
                 .orElseGet(() -> selectShardCount(settings.get())));
-    storage.objects().create(LAYOUT, storage.documents().encode(configured));
+    // Only a running agent can drain a full spool, so a restart must not need to write.
+    if (storage.objects().list(DIRECTORY).stream()
+        .noneMatch(entry -> LAYOUT.equals(DIRECTORY + "/" + entry.name()))) {
+      storage.objects().create(LAYOUT, storage.documents().encode(configured));
+    }
     return new Shards(storage, settings, storage.readDocument(LAYOUT, Layout.class).shardCount());
   }
 
