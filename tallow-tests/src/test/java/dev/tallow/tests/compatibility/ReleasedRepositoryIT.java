@@ -15,9 +15,7 @@ import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/**
- * A repository that release 0.1.0 wrote restores to what its source showed. Never regenerate it.
- */
+/** A repository that release 0.1.0 wrote restores the same cells. Never regenerate it. */
 class ReleasedRepositoryIT {
   static final String TENANT = "acme";
   private static final Path RELEASED = Path.of("src/test/released/0.1.0").toAbsolutePath();
@@ -47,7 +45,7 @@ class ReleasedRepositoryIT {
   void everyRecordedBackupRestores() throws Exception {
     Map<String, Map<String, String>> digestsByBackup =
         new ObjectMapper()
-            .readValue(RELEASED.resolve("source-digests.json").toFile(), new TypeReference<>() {});
+            .readValue(RELEASED.resolve("digests.json").toFile(), new TypeReference<>() {});
     assertThat(digestsByBackup).hasSize(3);
     assertThat(FIXTURE.runCommand("verify", "--deep").exitCode()).isZero();
 

@@ -7,6 +7,7 @@ import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
 import dev.tallow.tests.harness.ClusterFixture;
+import dev.tallow.workload.Cut;
 import dev.tallow.workload.history.HistoryWorkload;
 import dev.tallow.workload.traffic.Shape;
 import dev.tallow.workload.traffic.TrafficPlan;
@@ -38,6 +39,23 @@ class ReleasedRepositoryWriter {
               .withRegionServers(1)
               .withSetting("remote.repository", OUTPUT.resolve("repository").toUri().toString()));
 
+  /**
+   * A flush can change the source's answer for the history table without a write, so the checker
+   * judges that table. The others must equal the source.
+   */
+  private static Map<String, String> digestCheckedRestore(
+      TallowCli cli, HistoryWorkload history, TallowCli.BackupStatus backup) throws Exception {
+    Connection remote = FIXTURE.getConnection(Site.REMOTE);
+    String namespace = cli.restoreBackup(TENANT, backup);
+    history.check(TENANT, remote, namespace, Cut.at(backup.cut())).requireValid();
+    Map<String, String> restored = NamespaceDump.digestTables(remote, namespace);
+    Map<String, String> expected =
+        NamespaceDump.digestTables(FIXTURE.getConnection(Site.SOURCE), TENANT);
+    expected.put("history", restored.get("history"));
+    assertThat(restored).isEqualTo(expected);
+    return restored;
+  }
+
   @Test
   void writeRepository() throws Exception {
     TallowCli cli = new TallowCli(FIXTURE.getCluster().getConfigFile());
@@ -66,8 +84,8 @@ class ReleasedRepositoryWriter {
           admin.disableTable(TableName.valueOf(TENANT, Shape.SERIES.name()));
           admin.truncateTable(TableName.valueOf(TENANT, Shape.SERIES.name()), true);
         }
-        digestsByBackup.put(
-            cli.runIncremental(TENANT).id(), NamespaceDump.digestTables(source, TENANT));
+        TallowCli.BackupStatus backup = cli.runIncremental(TENANT);
+        digestsByBackup.put(backup.id(), digestCheckedRestore(cli, history, backup));
       }
     }
     assertThat(FIXTURE.runCommand("verify", "--deep").exitCode()).isZero();
@@ -77,6 +95,6 @@ class ReleasedRepositoryWriter {
         OUTPUT.resolve("repository.key"));
     new ObjectMapper()
         .writerWithDefaultPrettyPrinter()
-        .writeValue(OUTPUT.resolve("source-digests.json").toFile(), digestsByBackup);
+        .writeValue(OUTPUT.resolve("digests.json").toFile(), digestsByBackup);
   }
 }
