@@ -1,0 +1,54 @@
+# The tamsin profile on separate machines
+
+## Problem
+
+Every earlier figure came from loopback, where an HDFS call costs well under a millisecond and a
+capture shard has one or two RegionServers. On virtual machines with a 3 ms round trip, and 120
+RegionServers, the first run could not hold the recovery-point target at all.
+
+## Harness
+
+`dev up --hosts` gives every host the same specification, and each starts only its own nodes, so no
+process controls another host. `bench --attach` therefore cannot cut the link; it infers an outage
+from two seconds without a byte at the emulator. Restarting all agents at once looks the same, and
+ended the full phase of one debugging run early. Preloading ran at 33 MB/s, limited by four 2-core
+RegionServers, so a table for a 20-minute full was out of reach and the full repeats instead.
+
+## Bottlenecks, in the order found
+
+The first large run had 4 agents, 4 servers, 8 shards and `log.cap` 200 GB. Agents and servers were
+restarted with each change while the load ran, so the figures below are single observations.
+
+| observation | cause | change | effect |
+| --- | --- | --- | --- |
+| 400 tenants at 25 MB/s, 2 agents: worst age 38 s and rising. 45 of 80 sampled sealer stacks were in the quota ledger | one commit per quota change, under one lock | concurrent calls share a commit; quotas are not lowered while half of the budget is free | 0 of 80 sampled stacks. The age did not improve: those machines were out of processor time |
+| standby lag of 260 s beside an age of 14 s | a segment after idle time covered the idle range, so the sync point went back | idle ranges of 5 s or more stay in the log | not seen again |
+| one tenant's standby applied 21 MB/s; 14 of 25 stacks waited for a block | one HDFS read at a time | first guess: read up to 2 MiB at once | none, and removed: a block is already 1.2 MB |
+| | | prefetch the next block on another thread | 4 of 20 stacks; no clean rate was measured |
+| the lagging standby made no progress for over 100 s | compaction had merged unapplied log into segments of gigabytes, and a segment is one step | unapplied log merges only up to 512 MiB | not measured alone |
+| 15 of 20 stacks read rows from the standby of a table without any delete | a step with a purge treated every put as possibly masked | a row is read only if a stored or logged tombstone can reach its put | not measured alone |
+| at 83 MB/s the worst age grew by 0.3 to 0.9 s per second | first guess: serial slice reads while sealing | up to 8 slices are prefetched; a segment is sealed at two parts; 16 sealers | none on the worst age. Small tenants were late too, which pointed to capture |
+| | a pass divided its 32 MiB equally among 15 streams: about 1 MB/s for a server that wrote 3 to 6 | busy streams share what quiet ones leave | none by itself, because the shards were already full |
+| | after each pass, a shard read every tenant's queue in turn | concurrent reads | none by itself, for the same reason |
+| | with the shards half full, capture reads only the most delayed backlog, seals constantly and copies stragglers | `log.cap` raised to 5 TB | link 20 to 40 MB/s, median age 36 to 12 s, p99 falling from 310 s; the worst still rose, to 400 s |
+| | a shard reads, writes and commits in turn, about 10 MB/s here | new run with 24 shards and 8 agents; the default now follows `log.cap` | the figures in docs/scale.md |
+
+## Open
+
+- Full shards make capture slower, so a backlog that fills them does not drain by itself. At 83 MB/s,
+  200 GB of `log.cap` (1.25 GB usable per shard) was too little to recover from 100 s of delay.
+- A shard's read, write and commit do not overlap. One RegionServer that writes faster than its shard
+  moves falls behind whatever the number of agents.
+- One tenant's standby step runs on one thread.
+- The link idles between repeated fulls, and a full's workers wait for each chunk's receipt.
+
+## Power loss
+
+Only the DataNodes of the spool and the repository lost power; HBase had its own HDFS, because its
+unsynced files would have hidden the result. A file that the dev cluster had written minutes before,
+without a sync, was empty afterwards on each machine, so unsynced data really was dropped. A build
+without `SYNC_BLOCK` was not run as a control.
+
+In the first attempt that empty file kept the DataNodes down for 4.5 minutes, and the benchmark exited
+because `status` timed out. All objects verified. Three tenants got a `capture_loss` gap and a new
+baseline, because a region opened while the plugin could not write its record to the spool.
