@@ -52,3 +52,13 @@ without `SYNC_BLOCK` was not run as a control.
 In the first attempt that empty file kept the DataNodes down for 4.5 minutes, and the benchmark exited
 because `status` timed out. All objects verified. Three tenants got a `capture_loss` gap and a new
 baseline, because a region opened while the plugin could not write its record to the spool.
+
+## The second run
+
+It used 24 shards, 8 agents, 8 servers and every change above, so no gain is attributable to one of
+them. Worst age with a full in flight: 28 s, against 400 s and rising. Onboarding 400 new tenants, from
+the first table to every baseline, took under 100 s in both runs.
+
+The catch-up took twice its bound. After 50 s only the largest tenant was late, and it gained about
+25 MB/s while the link had room. The cause was not found; its backlog merge and its single shipper are
+the candidates.
