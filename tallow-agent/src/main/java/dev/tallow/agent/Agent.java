@@ -1,6 +1,5 @@
 package dev.tallow.agent;
 
-import com.google.common.io.Closer;
 import dev.tallow.agent.api.AgentApi;
 import dev.tallow.agent.capture.CaptureService;
 import dev.tallow.agent.failover.FailoverService;
@@ -20,67 +19,53 @@ import dev.tallow.core.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.store.ObjectStores;
 import dev.tallow.hbase.wal.HBaseWalSource;
+import dev.tallow.rpc.Daemon;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
 import dev.tallow.storage.Storages;
 import dev.tallow.storage.config.SettingsFile;
-import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.InstantSource;
 
 /** The source-site process: wires its services together and stops them. */
-public final class Agent implements Closeable {
-  private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration BUDGET_INTERVAL = Duration.ofSeconds(5);
+public final class Agent {
 
-  private final Closer resources = Closer.create();
+  private static final Duration BUDGET_INTERVAL = Duration.ofSeconds(5);
 
   private Agent() {}
 
   /** Starts every service, or throws {@link ConfigException} before any has started. */
-  public static Agent start(SettingsFile file) throws IOException, InterruptedException {
+  public static Daemon start(SettingsFile file) throws IOException, InterruptedException {
     file.get().get(SpoolSettings.CAP);
     file.get().get(LinkSettings.BANDWIDTH);
-    Agent agent = new Agent();
-    try {
-      agent.startServices(file);
-    } catch (IOException | InterruptedException | RuntimeException e) {
-      agent.close();
-      throw e;
-    }
-    return agent;
+    return Daemon.start(file, Agent::startServices);
   }
 
-  private void startServices(SettingsFile file) throws IOException, InterruptedException {
+  private static void startServices(Daemon daemon, SettingsFile file)
+      throws IOException, InterruptedException {
     Settings settings = file.get();
     InstantSource clock = InstantSource.system();
-    HBaseSite site = resources.register(HBaseSite.load(settings, SiteSettings.SOURCE_HBASE_CONFIG));
+    HBaseSite site = daemon.register(HBaseSite.load(settings, SiteSettings.SOURCE_HBASE_CONFIG));
     URI spoolUri = settings.get(SiteSettings.SPOOL);
     Storage storage = Storages.open(ObjectStores.open(spoolUri, site.getConfiguration()));
     Ownership ownership =
-        resources.register(new ZooKeeperOwnership(site.getZooKeeperQuorum(), "agents", settings));
-    TaskRunner tasks = resources.register(new TaskRunner());
+        daemon.register(new ZooKeeperOwnership(site.getZooKeeperQuorum(), "agents", settings));
+    TaskRunner tasks = daemon.startTasks(file);
     CappedSpool spool = new CappedSpool(storage, file, clock);
     AgentContext context = new AgentContext(file, clock, ownership, tasks, site, storage, spool);
 
-    tasks.repeat("configuration", () -> RELOAD_INTERVAL, file::reload);
     SpoolService.start(context, spool);
-    HBaseWalSource walSource = resources.register(new HBaseWalSource(site, spoolUri));
+    HBaseWalSource walSource = daemon.register(new HBaseWalSource(site, spoolUri));
     tasks.repeat(
         "held-file-budget",
         () -> BUDGET_INTERVAL,
         () -> walSource.publishBudget(new CapBudget(file.get().get(SpoolSettings.CAP))));
     CaptureService capture = CaptureService.start(context, walSource);
-    LinkService link = resources.register(LinkService.start(context));
+    LinkService link = daemon.register(LinkService.start(context));
     capture.startSealPolling(link.getClient());
     FailoverService.start(context, link.getClient(), capture);
     FullService fulls = FullService.start(context, link.getClient(), capture);
-    resources.register(AgentApi.start(context, capture, fulls));
-  }
-
-  @Override
-  public void close() throws IOException {
-    resources.close();
+    daemon.register(AgentApi.start(context, capture, fulls));
   }
 }

@@ -1,6 +1,5 @@
 package dev.tallow.server;
 
-import com.google.common.io.Closer;
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.RepositorySettings;
@@ -13,6 +12,7 @@ import dev.tallow.core.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.hbase.store.RepositoryStore;
+import dev.tallow.rpc.Daemon;
 import dev.tallow.rpc.LinkHandlers;
 import dev.tallow.rpc.api.Route;
 import dev.tallow.rpc.link.ServerLink;
@@ -27,7 +27,6 @@ import dev.tallow.server.restore.RestoreService;
 import dev.tallow.server.standby.StandbyService;
 import dev.tallow.storage.config.SettingsFile;
 import dev.tallow.storage.crypto.MasterKeys;
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,48 +34,39 @@ import java.time.InstantSource;
 import java.util.List;
 
 /** The remote-site process: wires its services together and stops them. */
-public final class Server implements Closeable {
-  private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
-
-  private final Closer resources = Closer.create();
+public final class Server {
+  private static final Duration KEY_INTERVAL = Duration.ofSeconds(1);
 
   private Server() {}
 
   /** Starts every service, or throws {@link ConfigException} and stops those that had started. */
-  public static Server start(SettingsFile file) throws IOException, InterruptedException {
-    Server server = new Server();
-    try {
-      server.startServices(file);
-    } catch (IOException | InterruptedException | RuntimeException e) {
-      server.close();
-      throw e;
-    }
-    return server;
+  public static Daemon start(SettingsFile file) throws IOException, InterruptedException {
+    return Daemon.start(file, Server::startServices);
   }
 
-  private void startServices(SettingsFile file) throws IOException, InterruptedException {
+  private static void startServices(Daemon daemon, SettingsFile file)
+      throws IOException, InterruptedException {
     Settings settings = file.get();
     InstantSource clock = InstantSource.system();
-    HBaseSite site = resources.register(HBaseSite.load(settings, SiteSettings.REMOTE_HBASE_CONFIG));
+    HBaseSite site = daemon.register(HBaseSite.load(settings, SiteSettings.REMOTE_HBASE_CONFIG));
     RepositoryStore store = RepositoryStore.open(settings, site.getConfiguration());
     Storage storage = store.storage();
     Ownership ownership =
-        resources.register(new ZooKeeperOwnership(site.getZooKeeperQuorum(), "servers", settings));
-    TaskRunner tasks = resources.register(new TaskRunner());
+        daemon.register(new ZooKeeperOwnership(site.getZooKeeperQuorum(), "servers", settings));
+    TaskRunner tasks = daemon.startTasks(file);
     Repository repository = new Repository(storage, clock);
     ServerContext context =
         new ServerContext(file, clock, ownership, tasks, site, storage, repository);
 
-    tasks.repeat("configuration", () -> RELOAD_INTERVAL, file::reload);
     Path keyFile = Path.of(settings.get(RepositorySettings.KEY_FILE));
     tasks.repeat(
         "key-holder",
-        () -> RELOAD_INTERVAL,
+        () -> KEY_INTERVAL,
         () -> store.keyHolders().publishKeys(ownership.getSelf(), MasterKeys.read(keyFile)));
     ChainService.start(context, repository);
-    HBaseStandby standby = resources.register(StandbyService.start(context)).getCluster();
-    RestoreService restores = resources.register(RestoreService.start(context));
-    LinkHandlers handlers = resources.register(LinkServer.start(context)).getHandlers();
+    HBaseStandby standby = daemon.register(StandbyService.start(context)).getCluster();
+    RestoreService restores = daemon.register(RestoreService.start(context));
+    LinkHandlers handlers = daemon.register(LinkServer.start(context)).getHandlers();
     FullReceiver.start(context, handlers);
     SealRequests seals = new SealRequests();
     handlers.register(ServerLink.LIST_SEAL_REQUESTS, (poll, payload) -> seals.listTenants());
@@ -84,11 +74,6 @@ public final class Server implements Closeable {
     BranchService.start(context, repository, standby, handlers);
     List<Route> recoveryRoutes =
         RecoveryService.start(context, repository, store.keys(), standby, restores.getRestores());
-    resources.register(ServerApi.start(context, repository, restores, seals, recoveryRoutes));
-  }
-
-  @Override
-  public void close() throws IOException {
-    resources.close();
+    daemon.register(ServerApi.start(context, repository, restores, seals, recoveryRoutes));
   }
 }

@@ -22,11 +22,10 @@ import dev.tallow.rpc.api.ApiServer;
 import dev.tallow.rpc.api.Content;
 import dev.tallow.rpc.api.HttpSiteReader;
 import dev.tallow.rpc.api.Route;
+import dev.tallow.rpc.api.SiteApi;
 import dev.tallow.rpc.api.StatusReader;
 import dev.tallow.rpc.api.TenantChange;
-import dev.tallow.rpc.api.Webhook;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -34,8 +33,6 @@ import java.util.stream.Stream;
 
 /** The HTTP API of an agent: the source's status, and changes to tenants. */
 public final class AgentApi {
-  private static final Duration PUBLISH_INTERVAL = Duration.ofSeconds(1);
-  private static final int READER_THREAD_COUNT = 16;
 
   private final AgentContext context;
 
@@ -48,6 +45,9 @@ public final class AgentApi {
       throws IOException {
     SourceProbe probe = AgentProbe.start(context, capture, fulls);
     Supplier<Settings> settings = context.settings();
+    SiteApi site =
+        new SiteApi(
+            settings, context.clock(), context.ownership(), context.tasks(), context.storage());
     SourceReporter reporter =
         new SourceReporter(
             context.storage(),
@@ -55,30 +55,11 @@ public final class AgentApi {
             probe,
             settings,
             context.clock(),
-            context.tasks().newExecutor("status-reader", READER_THREAD_COUNT));
-    context
-        .tasks()
-        .repeat("status", () -> PUBLISH_INTERVAL, () -> reporter.publish(context.ownership()));
+            site.newReaderPool());
     AgentApi api = new AgentApi(context);
-    List<Route> routes =
-        new ArrayList<>(
-            StatusReader.listRoutes(
-                "source",
-                () ->
-                    new StatusReader(
-                        reporter,
-                        HttpSiteReader.ofRemote(
-                            settings.get(),
-                            Tokens.readFile(settings.get(), ApiSettings.SOURCE_TOKEN_FILE)),
-                        settings.get())));
+    List<Route> routes = new ArrayList<>();
     routes.add(Route.ofGet("/metrics", request -> api.readMetrics(reporter)));
-    Webhook.start(
-        new AlertSource.Source(reporter, settings),
-        context.storage(),
-        settings,
-        context.clock(),
-        context.ownership(),
-        context.tasks());
+
     routes.add(Route.ofGet("/v1/source/namespaces", request -> api.listNamespaces()));
     for (TenantChange.Action action : TenantChange.Action.values()) {
       routes.add(
@@ -89,11 +70,17 @@ public final class AgentApi {
                       request.getParameter("tenant"), action, request.isSet("dry_run")),
               "dry_run"));
     }
-    return new ApiServer(
-        settings.get(),
+    return site.start(
+        () -> reporter.publish(context.ownership()),
+        new AlertSource.Source(reporter, settings),
+        () ->
+            new StatusReader(
+                reporter,
+                HttpSiteReader.ofRemote(
+                    settings.get(), Tokens.readFile(settings.get(), ApiSettings.SOURCE_TOKEN_FILE)),
+                settings.get()),
         routes,
-        AccessControl.ofAgent(settings, context.storage(), context.clock()),
-        context.tasks());
+        AccessControl.ofAgent(settings, context.storage(), context.clock()));
   }
 
   private Content readMetrics(SourceReporter reporter) throws IOException, InterruptedException {

@@ -16,6 +16,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.hadoop.hbase.ClusterMetrics;
 import org.apache.hadoop.hbase.ServerMetrics;
@@ -27,23 +28,26 @@ public final class RemoteCheck extends SiteCheck {
           SiteSettings.REMOTE_HBASE_CONFIG, SiteSettings.REPOSITORY, RepositorySettings.KEY_FILE);
 
   public RemoteCheck(Settings settings) {
-    super(settings, "remote", SiteSettings.REMOTE_HBASE_CONFIG);
+    super(
+        settings,
+        new Profile(
+            "remote",
+            SiteSettings.REMOTE_HBASE_CONFIG,
+            REQUIRED_KEYS,
+            ApiSettings.TOKEN_FILE,
+            "server"));
   }
 
   @Override
-  void runTests(HBaseSite site) {
-    runTest("configuration", output -> checkRequiredKeys(output, REQUIRED_KEYS));
-    runTest("hbase", output -> checkVersion(output, site));
-    runTest(
-        "hbase-site",
-        output ->
-            checkProperties(
-                output, site.getConfiguration(), StandbyPluginSettings.getProperties()));
+  Map<String, String> getPluginProperties() {
+    return StandbyPluginSettings.getProperties();
+  }
+
+  @Override
+  void runSiteTests(HBaseSite site) {
     runTest("plugin", output -> checkPlugin(output, readClusterMetrics(site)));
     runTest("repository", output -> checkRepository(output, site));
     runTest("keys", output -> checkKeys(output, site));
-    runTest("api", output -> checkApi(output, ApiSettings.TOKEN_FILE));
-    runTest("certificate", output -> checkCertificate(output, "server"));
   }
 
   private static void checkPlugin(Findings output, ClusterMetrics metrics) {

@@ -33,8 +33,7 @@ public abstract class SiteCheck {
   private static final Duration EXPIRY_WARNING = Duration.ofDays(90);
 
   final Settings settings;
-  private final String siteName;
-  private final Setting<String> hbaseConfig;
+  private final Profile profile;
   private final List<Finding> findings = new ArrayList<>();
   private final Map<String, String> properties = new TreeMap<>();
 
@@ -46,24 +45,44 @@ public abstract class SiteCheck {
    */
   public record Report(String site, List<Finding> findings, Map<String, String> hbaseSite) {}
 
-  SiteCheck(Settings settings, String siteName, Setting<String> hbaseConfig) {
+  /** The parameters of the tests that both sites share. */
+  record Profile(
+      String siteName,
+      Setting<String> hbaseConfig,
+      List<Setting<?>> requiredKeys,
+      Setting<String> tokenFile,
+      String linkRole) {}
+
+  SiteCheck(Settings settings, Profile profile) {
     this.settings = settings;
-    this.siteName = siteName;
-    this.hbaseConfig = hbaseConfig;
+    this.profile = profile;
   }
 
-  abstract void runTests(HBaseSite site);
+  abstract Map<String, String> getPluginProperties();
+
+  abstract void runSiteTests(HBaseSite site);
 
   /** Whether this host has the site's HBase configuration. */
   public boolean isLocal() {
-    return settings.find(hbaseConfig).map(Path::of).filter(Files::isDirectory).isPresent();
+    return settings
+        .find(profile.hbaseConfig())
+        .map(Path::of)
+        .filter(Files::isDirectory)
+        .isPresent();
   }
 
   public Report buildReport() throws IOException {
-    try (HBaseSite site = HBaseSite.loadInteractive(settings, hbaseConfig)) {
-      runTests(site);
+    try (HBaseSite site = HBaseSite.loadInteractive(settings, profile.hbaseConfig())) {
+      runTest("configuration", output -> checkRequiredKeys(output, profile.requiredKeys()));
+      runTest("hbase", output -> checkVersion(output, site));
+      runTest(
+          "hbase-site",
+          output -> checkProperties(output, site.getConfiguration(), getPluginProperties()));
+      runSiteTests(site);
+      runTest("api", output -> checkApi(output, profile.tokenFile()));
+      runTest("certificate", output -> checkCertificate(output, profile.linkRole()));
     }
-    return new Report(siteName, findings, properties);
+    return new Report(profile.siteName(), findings, properties);
   }
 
   /** A test that adds its findings, or throws. */
@@ -87,14 +106,15 @@ public abstract class SiteCheck {
   }
 
   void runTest(String name, Probe probe) {
-    Findings sink = (result, message) -> findings.add(new Finding(siteName, name, result, message));
+    Findings sink =
+        (result, message) -> findings.add(new Finding(profile.siteName(), name, result, message));
     try {
       probe.run(sink);
     } catch (IOException | RuntimeException e) {
       String message =
           e instanceof RetriesExhaustedException
               ? "HBase does not answer; check the cluster and "
-                  + hbaseConfig.key()
+                  + profile.hbaseConfig().key()
                   + ": "
                   + Throwables.getRootCause(e)
               : Objects.requireNonNullElse(e.getMessage(), e.toString());

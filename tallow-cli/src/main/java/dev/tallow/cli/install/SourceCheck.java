@@ -39,19 +39,24 @@ public final class SourceCheck extends SiteCheck {
   private static final long DEFAULT_WAL_TTL_MILLIS = 600_000;
 
   public SourceCheck(Settings settings) {
-    super(settings, "source", SiteSettings.SOURCE_HBASE_CONFIG);
+    super(
+        settings,
+        new Profile(
+            "source",
+            SiteSettings.SOURCE_HBASE_CONFIG,
+            REQUIRED_KEYS,
+            ApiSettings.SOURCE_TOKEN_FILE,
+            "agent"));
   }
 
   @Override
-  void runTests(HBaseSite site) {
+  Map<String, String> getPluginProperties() {
+    return PluginSettings.getSourceProperties(getSpool().toString());
+  }
+
+  @Override
+  void runSiteTests(HBaseSite site) {
     Configuration configuration = site.getConfiguration();
-    runTest("configuration", output -> checkRequiredKeys(output, REQUIRED_KEYS));
-    runTest("hbase", output -> checkVersion(output, site));
-    runTest(
-        "hbase-site",
-        output ->
-            checkProperties(
-                output, configuration, PluginSettings.getSourceProperties(getSpool().toString())));
     runTest(
         "plugin",
         output ->
@@ -64,8 +69,6 @@ public final class SourceCheck extends SiteCheck {
     runTest(
         "spool",
         output -> checkStore(output, getSpool(), ObjectStores.open(getSpool(), configuration)));
-    runTest("api", output -> checkApi(output, ApiSettings.SOURCE_TOKEN_FILE));
-    runTest("certificate", output -> checkCertificate(output, "agent"));
   }
 
   private URI getSpool() {

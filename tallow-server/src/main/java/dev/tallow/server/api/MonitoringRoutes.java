@@ -3,7 +3,6 @@ package dev.tallow.server.api;
 import com.google.common.io.Resources;
 import dev.tallow.core.config.MonitoringSettings;
 import dev.tallow.core.model.TenantId;
-import dev.tallow.core.monitor.AlertSource;
 import dev.tallow.core.monitor.ComplianceReport;
 import dev.tallow.core.monitor.HistoryRecorder;
 import dev.tallow.core.monitor.HistoryStore;
@@ -17,7 +16,6 @@ import dev.tallow.rpc.api.ApiRequest;
 import dev.tallow.rpc.api.Content;
 import dev.tallow.rpc.api.Route;
 import dev.tallow.rpc.api.TimelineView;
-import dev.tallow.rpc.api.Webhook;
 import dev.tallow.server.ServerContext;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -48,13 +46,7 @@ record MonitoringRoutes(
           }
         });
     tasks.repeat("link-usage", () -> LinkUsage.SAMPLE_INTERVAL, linkUsage::runOnce);
-    Webhook.start(
-        new AlertSource.Remote(reporter),
-        context.storage(),
-        context.settings(),
-        context.clock(),
-        context.ownership(),
-        tasks);
+
     return new MonitoringRoutes(context, reporter, history, linkUsage);
   }
 

@@ -4,24 +4,23 @@ import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.full.FullProgressReader;
 import dev.tallow.core.link.SealRequests;
+import dev.tallow.core.monitor.AlertSource;
 import dev.tallow.core.status.RemoteReporter;
 import dev.tallow.rpc.api.AccessControl;
 import dev.tallow.rpc.api.ApiServer;
 import dev.tallow.rpc.api.HttpSiteReader;
 import dev.tallow.rpc.api.Route;
+import dev.tallow.rpc.api.SiteApi;
 import dev.tallow.rpc.api.StatusReader;
 import dev.tallow.server.ServerContext;
 import dev.tallow.server.restore.RestoreService;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
 /** The HTTP API of a server: the remote site's status, backups and restores. */
 public final class ServerApi {
-  private static final Duration PUBLISH_INTERVAL = Duration.ofSeconds(1);
-  private static final int READER_THREAD_COUNT = 16;
 
   private ServerApi() {}
 
@@ -34,23 +33,13 @@ public final class ServerApi {
       List<Route> recoveryRoutes)
       throws IOException {
     Supplier<Settings> settings = context.settings();
+    SiteApi site =
+        new SiteApi(
+            settings, context.clock(), context.ownership(), context.tasks(), context.storage());
     RemoteReporter reporter =
         new RemoteReporter(
-            context.storage(),
-            repository,
-            settings,
-            context.clock(),
-            context.tasks().newExecutor("status-reader", READER_THREAD_COUNT));
-    context
-        .tasks()
-        .repeat("status", () -> PUBLISH_INTERVAL, () -> reporter.publish(context.ownership()));
-    List<Route> routes =
-        new ArrayList<>(
-            StatusReader.listRoutes(
-                "remote",
-                () ->
-                    new StatusReader(
-                        HttpSiteReader.ofSource(settings.get()), reporter, settings.get())));
+            context.storage(), repository, settings, context.clock(), site.newReaderPool());
+    List<Route> routes = new ArrayList<>();
     routes.addAll(new RestoreRoutes(restores, repository).listRoutes());
     routes.addAll(
         new BackupRoutes(
@@ -64,10 +53,11 @@ public final class ServerApi {
     routes.addAll(new StandbyRoutes(repository).listRoutes());
     routes.addAll(MonitoringRoutes.start(context, reporter).listRoutes());
     routes.addAll(recoveryRoutes);
-    return new ApiServer(
-        settings.get(),
+    return site.start(
+        () -> reporter.publish(context.ownership()),
+        new AlertSource.Remote(reporter),
+        () -> new StatusReader(HttpSiteReader.ofSource(settings.get()), reporter, settings.get()),
         routes,
-        AccessControl.ofServer(settings, context.storage(), context.clock()),
-        context.tasks());
+        AccessControl.ofServer(settings, context.storage(), context.clock()));
   }
 }

@@ -1,0 +1,45 @@
+package dev.tallow.rpc.api;
+
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.monitor.AlertSource;
+import dev.tallow.core.store.Storage;
+import dev.tallow.core.work.Ownership;
+import dev.tallow.core.work.Task;
+import dev.tallow.core.work.TaskRunner;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Supplier;
+
+/** What the APIs of both sites share: the status report, its routes and the alerts. */
+public record SiteApi(
+    Supplier<Settings> settings,
+    InstantSource clock,
+    Ownership ownership,
+    TaskRunner tasks,
+    Storage storage) {
+  private static final Duration PUBLISH_INTERVAL = Duration.ofSeconds(1);
+  private static final int READER_THREAD_COUNT = 16;
+
+  public ExecutorService newReaderPool() {
+    return tasks.newExecutor("status-reader", READER_THREAD_COUNT);
+  }
+
+  /** Repeats {@code publisher}, delivers {@code alerts}, and serves on {@code api.listen}. */
+  public ApiServer start(
+      Task publisher,
+      AlertSource alerts,
+      Supplier<StatusReader> readers,
+      List<Route> siteRoutes,
+      AccessControl access)
+      throws IOException {
+    tasks.repeat("status", () -> PUBLISH_INTERVAL, publisher);
+    Webhook.start(alerts, storage, settings, clock, ownership, tasks);
+    List<Route> routes = new ArrayList<>(StatusReader.listRoutes(alerts.getSite(), readers));
+    routes.addAll(siteRoutes);
+    return new ApiServer(settings.get(), routes, access, tasks);
+  }
+}
