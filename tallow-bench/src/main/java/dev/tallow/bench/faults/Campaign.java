@@ -16,11 +16,11 @@ import org.apache.hadoop.hbase.HConstants;
 
 /** Alternates rounds of overlapping faults with recoveries, while the audits run throughout. */
 final class Campaign {
-  static final long CAP_BYTES = 100_000_000;
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(5);
   private static final int RESTORE_THREAD_COUNT = 10;
 
   private final Rig rig;
+  private final long capBytes;
   private final CampaignLog log;
   private final FaultsCommand options;
   private final SplittableRandom random;
@@ -31,6 +31,7 @@ final class Campaign {
     this.rig = rig;
     this.log = rig.log();
     this.options = options;
+    capBytes = rig.cluster().getCapBytes();
     random = new SplittableRandom(options.seed);
     events = new EventAudit(log);
     copies = new CopyAudit(rig, events, random.split());
@@ -66,19 +67,21 @@ final class Campaign {
   private void startAudits(Loops loops) {
     Path archivedWals =
         new Path(
-            rig.getCluster().loadConfiguration(Site.SOURCE).get(HConstants.HBASE_DIR),
+            rig.cluster().loadConfiguration(Site.SOURCE).get(HConstants.HBASE_DIR),
             HConstants.HREGION_OLDLOGDIR_NAME);
-    loops.start("supervisor", Duration.ofSeconds(1), rig.processes()::restartExitedNodes);
+    if (options.ownsCluster()) {
+      loops.start("supervisor", Duration.ofSeconds(1), rig.processes()::restartExitedNodes);
+    }
     loops.start(
         "cap",
         Duration.ofMillis(500),
         () -> {
           long retainedBytes = rig.spool().measureRetainedBytes(archivedWals);
           log.increment("cap samples");
-          log.recordMaximum("peak retained bytes, cap " + CAP_BYTES, retainedBytes);
-          if (retainedBytes > CAP_BYTES) {
+          log.recordMaximum("peak retained bytes, cap " + capBytes, retainedBytes);
+          if (retainedBytes > capBytes) {
             log.addFinding(
-                "the source retains " + retainedBytes + " bytes; log.cap is " + CAP_BYTES);
+                "the source retains " + retainedBytes + " bytes; log.cap is " + capBytes);
           }
         });
     for (int index = 0; index < RESTORE_THREAD_COUNT; index++) {
@@ -151,7 +154,7 @@ final class Campaign {
   private void runOverloadPhases() throws IOException, InterruptedException {
     OverloadPhases phases = new OverloadPhases(rig, events, random.split());
     if (options.getKinds().contains(FaultKind.OUTAGE_OVER_CAP)) {
-      phases.runOutageOverCap(CAP_BYTES, RECOVERY_TIMEOUT);
+      phases.runOutageOverCap(capBytes, RECOVERY_TIMEOUT);
       waitForRecovery();
     }
     if (options.getKinds().contains(FaultKind.TALLOW_DOWN)) {
@@ -191,7 +194,9 @@ final class Campaign {
       }
     }
     events.pollEvents(rig.cli());
-    rig.processes().checkPluginAborts();
+    if (options.ownsCluster()) {
+      rig.processes().checkPluginAborts();
+    }
   }
 
   private void verifyTenant(String tenant) throws InterruptedException {

@@ -1,7 +1,6 @@
 package dev.tallow.bench.faults;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
 import dev.tallow.workload.CheckResult;
 import dev.tallow.workload.Cut;
@@ -174,7 +173,7 @@ final class CopyAudit {
   }
 
   private void deleteNamespace(String namespace) {
-    try (Admin admin = rig.sites().getConnection(Site.REMOTE).getAdmin()) {
+    try (Admin admin = rig.remote().getAdmin()) {
       for (TableName table : admin.listTableNamesByNamespace(namespace)) {
         admin.disableTable(table);
         admin.deleteTable(table);

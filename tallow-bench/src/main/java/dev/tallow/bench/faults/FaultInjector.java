@@ -59,7 +59,7 @@ final class FaultInjector {
       List<Node> nameNodes = rig.listNodes(site, Role.NAMENODE);
       startGroup(
           site + " NameNode",
-          150,
+          60,
           List.of(FaultKind.NAMENODE_KILL),
           (kind, random) -> rig.processes().injectFault(kind, nameNodes, random, loops));
     }
@@ -106,7 +106,7 @@ final class FaultInjector {
   private void cutLink(FaultKind kind, SplittableRandom random) throws IOException {
     CampaignLog.Fault fault = rig.log().addFault(kind, "", "");
     try {
-      rig.getCluster()
+      rig.cluster()
           .updateLink(
               link ->
                   link.withUp(
@@ -114,7 +114,7 @@ final class FaultInjector {
                       kind == FaultKind.LINK_DOWN_TO_REMOTE));
       loops.sleep(random.nextInt(5) == 0 ? random.nextInt(15_000) : random.nextInt(3_000));
     } finally {
-      rig.getCluster().setLinkUp(true);
+      rig.cluster().setLinkUp(true);
       fault.markHealed();
     }
   }

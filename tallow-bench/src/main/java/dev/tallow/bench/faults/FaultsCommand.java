@@ -1,15 +1,18 @@
 package dev.tallow.bench.faults;
 
+import com.google.common.collect.Sets;
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.Units;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.CommonOptions;
+import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Role;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.TemporaryCluster;
 import dev.tallow.devcluster.TemporaryClusterOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -29,7 +32,11 @@ import picocli.CommandLine.Option;
     description =
         "Inject overlapping faults into a temporary two-site cluster under load, and judge every backup.")
 public final class FaultsCommand implements Callable<Integer> {
-  private static final int TENANT_COUNT = 6;
+  /** The kinds that need no control over a host's processes or over the link emulator. */
+  private static final Set<FaultKind> ATTACHED_KINDS =
+      Sets.union(
+          EnumSet.range(FaultKind.REGION_MOVE, FaultKind.WAL_ROLL),
+          EnumSet.range(FaultKind.SPOOL_FULL, FaultKind.CATALOG_BIT_FLIP));
 
   @Mixin CommonOptions common;
   @Mixin TemporaryClusterOptions clusterOptions;
@@ -75,6 +82,20 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "Time for the restores that remain at the end (default ${DEFAULT-VALUE}).")
   String drainTimeout = "30m";
 
+  @Option(
+      names = "--attach",
+      paramLabel = "D",
+      description =
+          "Use the running dev cluster of this directory, and leave process and link faults to you.")
+  @Nullable Path attachDirectory;
+
+  @Option(
+      names = "--clock-uncertainty",
+      paramLabel = "T",
+      description =
+          "With --attach: the largest clock difference between hosts (default ${DEFAULT-VALUE}).")
+  String clockUncertainty = "100ms";
+
   /** What {@code --json} prints. */
   record Result(
       long seed,
@@ -102,8 +123,13 @@ public final class FaultsCommand implements Callable<Integer> {
     }
   }
 
+  boolean ownsCluster() {
+    return attachDirectory == null;
+  }
+
   Set<FaultKind> getKinds() {
-    Set<FaultKind> kinds = EnumSet.allOf(FaultKind.class);
+    Set<FaultKind> kinds =
+        ownsCluster() ? EnumSet.allOf(FaultKind.class) : EnumSet.copyOf(ATTACHED_KINDS);
     excludedKinds.forEach(kinds::remove);
     return kinds;
   }
@@ -135,27 +161,20 @@ public final class FaultsCommand implements Callable<Integer> {
       throw new ConfigException(
           "--faults, --duration, --round and --drain-timeout must be positive");
     }
-    ClusterSpec spec = buildSpec();
     CampaignLog log = new CampaignLog();
+    if (attachDirectory != null) {
+      Duration uncertainty = parseDuration("--clock-uncertainty", clockUncertainty);
+      try (Rig rig = Rig.start(DevCluster.open(attachDirectory), uncertainty, seed, log)) {
+        return runCampaign(rig) ? 0 : 1;
+      }
+    }
+    ClusterSpec spec = buildSpec();
     log.print("starting " + spec.listNodes().size() + " nodes");
     try (TemporaryCluster sites = clusterOptions.startCluster(spec);
-        Rig rig = sites.keepLogsOnFailure(() -> Rig.start(sites, TENANT_COUNT, seed, log))) {
-      long startNanos = System.nanoTime();
-      try {
-        new Campaign(rig, this).run();
-      } catch (IOException | UncheckedIOException e) {
-        log.addFinding("the campaign ended early: " + e.getMessage());
-      }
-      Result result =
-          new Result(
-              seed,
-              Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
-              log.listFaults().size(),
-              log.countFaults(),
-              log.getCounters(),
-              log.listFindings());
-      common.print(result, result.formatText());
-      if (result.findings().isEmpty()) {
+        Rig rig =
+            sites.keepLogsOnFailure(
+                () -> Rig.start(sites.getCluster(), Duration.ZERO, seed, log))) {
+      if (runCampaign(rig)) {
         return 0;
       }
       sites.keepLogs();
@@ -167,13 +186,34 @@ public final class FaultsCommand implements Callable<Integer> {
     }
   }
 
+  /** Prints the result, and returns whether it has no finding. */
+  private boolean runCampaign(Rig rig) throws IOException, InterruptedException {
+    CampaignLog log = rig.log();
+    long startNanos = System.nanoTime();
+    try {
+      new Campaign(rig, this).run();
+    } catch (IOException | UncheckedIOException e) {
+      log.addFinding("the campaign ended early: " + e.getMessage());
+    }
+    Result result =
+        new Result(
+            seed,
+            Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
+            log.listFaults().size(),
+            log.countFaults(),
+            log.getCounters(),
+            log.listFindings());
+    common.print(result, result.formatText());
+    return result.findings().isEmpty();
+  }
+
   private static ClusterSpec buildSpec() {
     ClusterSpec spec =
         new ClusterSpec()
             .withAgents(2)
             .withServers(2)
             .withLinkMbps(100)
-            .withSetting("log.cap", Campaign.CAP_BYTES / 1_000_000 + "MB")
+            .withSetting("log.cap", "100MB")
             .withSetting("policy.target", "60s")
             .withSetting("policy.incremental-interval", "25s")
             .withSetting("policy.full-interval", "4m")

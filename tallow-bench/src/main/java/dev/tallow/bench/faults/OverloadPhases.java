@@ -36,28 +36,26 @@ record OverloadPhases(Rig rig, EventAudit events, SplittableRandom random) {
   /** The bursting tenant must get a breach and then an exact baseline; no other may lose log. */
   void runOutageOverCap(long capBytes, Duration recoveryTimeout)
       throws IOException, InterruptedException {
-    Connection source = rig.sites().getConnection(Site.SOURCE);
+    Connection source = rig.source();
     List<String> tenants = List.of(BURST_TENANT);
     try (TrafficWorkload burst =
         new TrafficWorkload(
             source, new TrafficPlan(tenants, "data", List.of(Shape.BLOB), 1, random.nextLong()))) {
       rig.cli().waitUntilCurrent(tenants, System.currentTimeMillis(), recoveryTimeout);
       CampaignLog.Fault fault = rig.log().addFault(FaultKind.OUTAGE_OVER_CAP, "", BURST_TENANT);
-      rig.getCluster().setLinkUp(false);
+      rig.cluster().setLinkUp(false);
       for (int step = 0; step < 12; step++) {
         burst.preload(BURST_TENANT, capBytes / 10);
         Thread.sleep(1000);
       }
       waitForBreach();
-      rig.getCluster().setLinkUp(true);
+      rig.cluster().setLinkUp(true);
       fault.markHealed();
       long time = System.currentTimeMillis();
       rig.cli().waitUntilCurrent(tenants, time, recoveryTimeout);
       time = Objects.requireNonNull(rig.cli().getStatus().get(BURST_TENANT)).restorableTo();
       for (String namespace : List.of(BURST_TENANT, rig.cli().restoreTime(BURST_TENANT, time))) {
-        CheckResult result =
-            burst.check(
-                BURST_TENANT, rig.sites().getConnection(Site.REMOTE), namespace, Cut.at(time));
+        CheckResult result = burst.check(BURST_TENANT, rig.remote(), namespace, Cut.at(time));
         if (!result.isValid()) {
           rig.log().addFinding("wrong copy " + namespace + " after a cap breach: " + result);
         }

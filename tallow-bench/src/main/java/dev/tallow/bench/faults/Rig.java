@@ -4,7 +4,6 @@ import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Node;
 import dev.tallow.devcluster.Role;
 import dev.tallow.devcluster.Site;
-import dev.tallow.devcluster.TemporaryCluster;
 import dev.tallow.devcluster.client.TallowCli;
 import dev.tallow.workload.CheckResult;
 import dev.tallow.workload.Cut;
@@ -15,6 +14,7 @@ import dev.tallow.workload.traffic.TrafficPlan;
 import dev.tallow.workload.traffic.TrafficWorkload;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,10 +28,14 @@ import org.apache.hadoop.hbase.client.ConnectionFactory;
 /**
  * A running cluster with its workloads.
  *
+ * @param clockUncertainty the largest difference between the clocks of the hosts
  * @param tenants busiest first
  */
 record Rig(
-    TemporaryCluster sites,
+    DevCluster cluster,
+    Connection source,
+    Connection remote,
+    Duration clockUncertainty,
     TallowCli cli,
     List<String> tenants,
     HistoryWorkload history,
@@ -42,17 +46,17 @@ record Rig(
     ProcessFaults processes,
     CampaignLog log)
     implements Closeable {
+  private static final int TENANT_COUNT = 6;
   private static final int REQUESTS_PER_SECOND = 120;
   private static final int WAL_BYTES_PER_SECOND = 40_000;
   private static final int ADMIN_TIMEOUT_MILLIS = 4_000;
   private static final int PRELOAD_BYTES = 8_000_000;
 
   /** Creates the tenants and starts their writers. */
-  static Rig start(TemporaryCluster sites, int tenantCount, long seed, CampaignLog log)
+  static Rig start(DevCluster cluster, Duration clockUncertainty, long seed, CampaignLog log)
       throws IOException {
-    DevCluster cluster = sites.getCluster();
-    Connection source = sites.getConnection(Site.SOURCE);
-    TrafficPlan plan = TrafficPlan.of(tenantCount, Shape.MIX, WAL_BYTES_PER_SECOND, seed);
+    Connection source = ConnectionFactory.createConnection(cluster.loadConfiguration(Site.SOURCE));
+    TrafficPlan plan = TrafficPlan.of(TENANT_COUNT, Shape.MIX, WAL_BYTES_PER_SECOND, seed);
     TrafficWorkload traffic = new TrafficWorkload(source, plan);
     HistoryWorkload history = new HistoryWorkload(source, seed, REQUESTS_PER_SECOND);
     for (String tenant : plan.tenants()) {
@@ -62,7 +66,10 @@ record Rig(
     traffic.start();
     history.start();
     return new Rig(
-        sites,
+        cluster,
+        source,
+        ConnectionFactory.createConnection(cluster.loadConfiguration(Site.REMOTE)),
+        clockUncertainty,
         new TallowCli(cluster.getConfigFile()),
         plan.tenants(),
         history,
@@ -88,13 +95,9 @@ record Rig(
     return ConnectionFactory.createConnection(configuration);
   }
 
-  DevCluster getCluster() {
-    return sites.getCluster();
-  }
-
   List<Node> listNodes(Site site, Role... roles) {
     return Stream.of(roles)
-        .flatMap(role -> getCluster().getSpec().listNodes(site, role).stream())
+        .flatMap(role -> cluster.getSpec().listNodes(site, role).stream())
         .toList();
   }
 
@@ -112,12 +115,18 @@ record Rig(
   /** Compares a namespace of the remote site with what the clients of {@code tenant} recorded. */
   CheckResult checkCopy(String tenant, String namespace, Cut cut) throws IOException {
     return Workload.checkAll(
-        List.of(history, traffic), tenant, sites.getConnection(Site.REMOTE), namespace, cut);
+        List.of(history, traffic),
+        tenant,
+        remote,
+        namespace,
+        cut.withClockUncertainty(clockUncertainty));
   }
 
   @Override
   public void close() throws IOException {
-    try (spool;
+    try (source;
+        remote;
+        spool;
         repository;
         history) {
       traffic.close();
