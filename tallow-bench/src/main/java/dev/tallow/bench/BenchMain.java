@@ -112,7 +112,15 @@ public final class BenchMain implements Callable<Integer> {
                   cluster.loadConfiguration(Site.SOURCE),
                   cluster.getSpoolUri(),
                   options.getCapBytes(plan));
-      Scenario scenario = new Scenario(plan, new LocalTestbed(sites), system);
+      Scenario scenario =
+          new Scenario(
+              plan,
+              new Testbed(
+                  cluster,
+                  sites.getConnection(Site.SOURCE),
+                  sites.getConnection(Site.REMOTE),
+                  Duration.ZERO),
+              system);
       Report report = scenario.runPhases(csv);
       List<Scenario.ShapeResult> shapes = new ArrayList<>();
       if (!shapeDuration.isZero()) {

@@ -12,6 +12,7 @@ import java.util.Locale;
 /** Takes samples, keeps them, and writes them as a CSV time series. */
 final class Recorder {
   static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(5);
   private static final long PROGRESS_INTERVAL_MILLIS = 10_000;
 
   /** Decides when a phase ends. */
@@ -70,8 +71,24 @@ final class Recorder {
     }
   }
 
+  /** Retries failed reads, whose duration counts toward the next sample's ages. */
+  private List<SystemUnderTest.Progress> readProgress() throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + PROGRESS_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        return system.getProgress(traffic.getTenants());
+      } catch (IOException e) {
+        if (System.nanoTime() > deadline) {
+          throw e;
+        }
+        System.err.println("Reading the tenants' progress failed: " + e.getMessage());
+        Thread.sleep(INTERVAL.toMillis());
+      }
+    }
+  }
+
   Sample takeSample(Phase phase) throws IOException, InterruptedException {
-    List<SystemUnderTest.Progress> progress = system.getProgress(traffic.getTenants());
+    List<SystemUnderTest.Progress> progress = readProgress();
     Sample sample =
         new Sample(
             System.currentTimeMillis(),

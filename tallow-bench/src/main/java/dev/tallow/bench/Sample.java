@@ -17,10 +17,6 @@ public record Sample(
     long walBytes,
     long linkBytes,
     SystemUnderTest.Retention retention) {
-  public long getAgeMillis(int tenantIndex) {
-    return time - progress.get(tenantIndex).recoveryPoint();
-  }
-
   public LongStream streamAges() {
     return progress.stream().mapToLong(tenant -> time - tenant.recoveryPoint());
   }

@@ -60,11 +60,7 @@ public final class Scenario {
       if (system.hasBackups()) {
         system.startFull(plan.getLargeTenant());
         fullComplete =
-            recorder.recordUntil(
-                    Phase.FULL,
-                    plan.fullWindow(),
-                    sample -> testbed.isLinkDown() || system.isFullComplete())
-                && !testbed.isLinkDown();
+            recorder.recordUntil(Phase.FULL, plan.fullWindow(), sample -> system.isFullComplete());
       } else {
         recorder.recordUntil(Phase.STEADY, RESTART_DURATION, sample -> false);
       }
@@ -78,7 +74,7 @@ public final class Scenario {
       Thread checkThread = new Thread(outageChecks, "restore-checks");
       checkThread.setDaemon(true);
       checkThread.start();
-      recorder.recordUntil(Phase.OUTAGE, plan.outage(), sample -> !testbed.isLinkDown());
+      recorder.recordUntil(Phase.OUTAGE, plan.outage(), sample -> false);
 
       testbed.setLinkUp(true);
       long caughtUpAge = Report.getCaughtUpAgeMillis(recorder.getSamples());
@@ -191,14 +187,14 @@ public final class Scenario {
               tenant,
               remote,
               tenant,
-              Cut.atLeast(syncPoint).withClockUncertainty(testbed.getClockUncertainty()));
+              Cut.atLeast(syncPoint).withClockUncertainty(testbed.clockUncertainty()));
       results.add(
           standby.merge(
               traffic.check(
                   tenant,
                   remote,
                   system.restoreTenant(tenant, recoveryPoint),
-                  Cut.at(recoveryPoint).withClockUncertainty(testbed.getClockUncertainty()))));
+                  Cut.at(recoveryPoint).withClockUncertainty(testbed.clockUncertainty()))));
     }
     return results;
   }

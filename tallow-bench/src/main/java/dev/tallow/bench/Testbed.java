@@ -1,30 +1,37 @@
 package dev.tallow.bench;
 
+import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Site;
 import java.io.IOException;
 import java.time.Duration;
 import org.apache.hadoop.hbase.client.Connection;
 
-/** Two HBase clusters and the link between them, whatever runs on top. */
-public interface Testbed {
-  /** Returns a shared connection, which callers must not close. */
-  Connection getConnection(Site site) throws IOException;
-
-  void setLinkUp(boolean up) throws IOException;
-
-  /** Tests whether the link is down, which may be the result of a fault injected from outside. */
-  boolean isLinkDown() throws IOException;
-
-  /** Returns the largest difference between this machine's clock and a node's. */
-  default Duration getClockUncertainty() {
-    return Duration.ZERO;
+/**
+ * Two HBase clusters and the link between them, whatever runs on top. The link emulator runs on
+ * this host. The caller keeps ownership of the connections.
+ *
+ * @param clockUncertainty the largest difference between this host's clock and a node's
+ */
+public record Testbed(
+    DevCluster cluster, Connection source, Connection remote, Duration clockUncertainty) {
+  public Connection getConnection(Site site) {
+    return site == Site.SOURCE ? source : remote;
   }
 
-  void setLinkMbps(int mbps) throws IOException;
+  public void setLinkUp(boolean up) throws IOException {
+    cluster.setLinkUp(up);
+  }
+
+  /** Sets the emulator's rate, and {@code link.bandwidth} on this host. */
+  public void setLinkMbps(int mbps) throws IOException {
+    cluster.setLinkMbps(mbps);
+  }
 
   /**
    * Returns the cumulative TCP payload sent to the remote site, counted outside the system under
    * test.
    */
-  long getLinkBytes() throws IOException;
+  public long getLinkBytes() throws IOException {
+    return cluster.getLinkStatus().bytesToRemote();
+  }
 }

@@ -105,9 +105,9 @@ final class CapEnforcer {
     evict(
         victim,
         usedBytes,
-        "its share of log.cap, "
-            + Units.formatSize(getCapBudget().capBytes())
-            + ", which was reached");
+        "its share of the %s that log.cap (%s) leaves for segments, all of which was in use"
+            .formatted(
+                Units.formatSize(getBudgetBytes()), Units.formatSize(getCapBudget().capBytes())));
     return victim;
   }
 

@@ -2,7 +2,6 @@ package dev.tallow.storage.format;
 
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.store.CorruptObjectException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -49,10 +48,6 @@ public final class ByteInput {
 
   public int readByte() throws CorruptObjectException {
     return buffer[skip(1)] & 0xFF;
-  }
-
-  public int readFixedInt() throws CorruptObjectException {
-    return ByteBuffer.wrap(buffer).getInt(skip(Integer.BYTES));
   }
 
   public byte[] readBytes(int length) throws CorruptObjectException {
