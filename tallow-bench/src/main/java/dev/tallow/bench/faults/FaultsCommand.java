@@ -217,7 +217,6 @@ public final class FaultsCommand implements Callable<Integer> {
             .withSetting("policy.target", "60s")
             .withSetting("policy.incremental-interval", "25s")
             .withSetting("policy.full-interval", "4m")
-            .withSetting("standby.epoch-interval", "20s")
             .withSetting("full.chunk-size", "1MiB")
             .withSetting("full.snapshot-pause", "5s");
     for (Site site : Site.values()) {

@@ -28,9 +28,7 @@ public final class StandbySettings {
 
   public static final Setting<Duration> EPOCH_INTERVAL =
       Setting.ofDuration(
-          "standby.epoch-interval",
-          "5m",
-          "time between renewals of a tenant's fence; a repository that goes back further is noticed");
+          "standby.epoch-interval", "5m", "time between renewals of a tenant's fence");
 
   private StandbySettings() {}
 }

@@ -34,6 +34,7 @@ final class BaselineLoader {
 
   /** Returns what the standby holds once it has acknowledged the whole image. */
   StandbyState.Replica loadImage(long epoch) throws IOException, InterruptedException {
+    replica.recordTarget(new StandbyCluster.Target(image.getCut(), true));
     replica.dropAllTables();
     Map<String, Boolean> tables = new TreeMap<>();
     for (TenantImage.TableImage table : image.getImage().getTables()) {
@@ -44,6 +45,7 @@ final class BaselineLoader {
       tables.put(name, table.isEnabled());
     }
     replica.applySettings(image.getImage().getSettings());
+    replica.recordTarget(new StandbyCluster.Target(image.getCut(), false));
     replica.advanceMark(0, image.getCut());
     return new StandbyState.Replica(
         epoch,

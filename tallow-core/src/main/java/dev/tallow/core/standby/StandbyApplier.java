@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
  * <p>An applier commits a new epoch, fences the standby with it, commits the target of a step,
  * applies the step, and commits the watermark. Both commits require its epoch. After any failure it
  * starts again with a new epoch, so a write of unknown outcome cannot land after its replay.
+ *
+ * <p>Each target is committed, then recorded in the standby, then written. So a standby whose epoch
+ * or target exceeds the catalog's reveals a repository that has returned to an older state.
  */
 public final class StandbyApplier implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(StandbyApplier.class);
@@ -37,6 +40,7 @@ public final class StandbyApplier implements Closeable {
   private @Nullable StandbyReplica replica;
   private long epoch;
   private long epochEndTime;
+  private long committedTarget;
   private long nextCheckTime;
   private long retryTime;
   private long retryDelayMs = MIN_RETRY_DELAY_MS;
@@ -53,7 +57,6 @@ public final class StandbyApplier implements Closeable {
       return false;
     }
     try {
-      // The epoch is the standby's only record of its age, and reveals an older repository.
       if (context.clock().millis() >= epochEndTime) {
         close();
       }
@@ -85,7 +88,10 @@ public final class StandbyApplier implements Closeable {
 
   private boolean advance(CatalogState state) throws IOException, InterruptedException {
     StandbyState standby = state.standby();
-    if (standby.epoch() != epoch) {
+    if (replica != null && standby.target() < committedTarget) {
+      nextCheckTime = 0;
+      close();
+    } else if (standby.epoch() != epoch) {
       close();
     }
     if (standby.isFinal() || (standby.phase() == Phase.DISABLED && !standby.promotionRequested())) {
@@ -150,6 +156,7 @@ public final class StandbyApplier implements Closeable {
     }
     StandbyState.Replica before = state.standby().replica().withFencedEpoch(epoch);
     commitProgress(Phase.FOLLOWING, step.from(), step.to(), before);
+    replica.recordTarget(new StandbyCluster.Target(step.to(), false));
     StepApplier.RepairListener listener =
         () -> commitProgress(Phase.FOLLOWING, step.from(), step.to(), before.withRepairing());
     try (StepApplier applier = new StepApplier(context, replica, epoch, state, step, listener)) {
@@ -236,12 +243,9 @@ public final class StandbyApplier implements Closeable {
       completePromotion();
       return false;
     }
-    if (owner != null
-        && owned
-        && standby.phase() == Phase.FOLLOWING
-        && owner.epoch() > standby.epoch()) {
+    if (owner != null && !owner.target().baselining() && isAhead(owner, standby)) {
       CatalogState current = catalog.refresh();
-      if (owner.epoch() > current.standby().epoch()) {
+      if (isAhead(owner, current.standby())) {
         // Replaying old log over newer rows would leave states that the source never had.
         requireBaseline(
             current, "the repository was replaced by a copy that is older than the standby");
@@ -253,6 +257,7 @@ public final class StandbyApplier implements Closeable {
             && owned
             && owner.epoch() >= standby.replica().fencedEpoch()
             && owner.mark() >= standby.replica().mark()
+            && !owner.target().baselining()
             && (standby.hasPendingStep()
                 || owner.tables().equals(standby.replica().tables().keySet()));
     if (standby.watermark() > 0 && !intact) {
@@ -265,6 +270,12 @@ public final class StandbyApplier implements Closeable {
         context.clock().millis()
             + context.settings().get().get(StandbySettings.CHECK_INTERVAL).toMillis();
     return true;
+  }
+
+  private boolean isAhead(StandbyCluster.Holder owner, StandbyState standby) {
+    return standby.phase() == Phase.FOLLOWING
+        && owner.incarnation() == tenant.incarnation()
+        && (owner.epoch() > standby.epoch() || owner.target().time() > standby.target());
   }
 
   private void discardCopy(StandbyState standby) throws IOException {
@@ -300,13 +311,19 @@ public final class StandbyApplier implements Closeable {
         throw new IOException("the standby of " + tenant + " changed while it was being claimed");
       }
       // The standby's epoch is the greater one if the repository has returned to an older state.
-      long fencedEpoch =
-          context.cluster().inspect(tenant.name()).map(StandbyCluster.Holder::epoch).orElse(0L);
-      epoch =
-          catalog
-              .updateStandby(
-                  current -> current.withEpoch(Math.max(current.epoch(), fencedEpoch) + 1))
-              .epoch();
+      Optional<StandbyCluster.Holder> owner = context.cluster().inspect(tenant.name());
+      long fencedEpoch = owner.map(StandbyCluster.Holder::epoch).orElse(0L);
+      StandbyState claimed =
+          catalog.updateStandby(
+              current -> {
+                if (owner.isPresent() && isAhead(owner.get(), current)) {
+                  throw new RefusedException(
+                      "the standby of " + tenant + " is ahead of the repository");
+                }
+                return current.withEpoch(Math.max(current.epoch(), fencedEpoch) + 1);
+              });
+      epoch = claimed.epoch();
+      committedTarget = claimed.target();
       replica = context.cluster().claim(tenant, epoch);
       epochEndTime =
           context.clock().millis()
@@ -324,8 +341,14 @@ public final class StandbyApplier implements Closeable {
                 "standby epoch %d of tenant %s was superseded by epoch %d"
                     .formatted(epoch, tenant, state.epoch()));
           }
+          if (state.target() < committedTarget) {
+            throw new RefusedException(
+                "the repository has standby target %d for tenant %s, but had committed %d"
+                    .formatted(state.target(), tenant, committedTarget));
+          }
           return state.withPhase(phase).withProgress(watermark, target, content);
         });
+    committedTarget = target;
   }
 
   /** Gives up the current epoch; a later {@link #runOnce} claims a new one. */

@@ -19,6 +19,22 @@ public interface StandbyCluster {
    */
   StandbyReplica claim(TenantId tenant, long epoch) throws IOException, InterruptedException;
 
-  /** Who holds a namespace, which tables it has, and its greatest mark or zero. */
-  record Holder(long incarnation, long epoch, boolean promoted, Set<String> tables, long mark) {}
+  /** Who holds a namespace, which tables it has, its greatest mark or zero, and its last target. */
+  record Holder(
+      long incarnation,
+      long epoch,
+      boolean promoted,
+      Set<String> tables,
+      long mark,
+      Target target) {}
+
+  /**
+   * The standby's own record of how far it was written, which a repository cannot take back.
+   *
+   * @param time the copy may hold changes up to this time
+   * @param baselining whether a baseline has begun to replace the copy and has not completed
+   */
+  record Target(long time, boolean baselining) {
+    public static final Target NONE = new Target(0, false);
+  }
 }

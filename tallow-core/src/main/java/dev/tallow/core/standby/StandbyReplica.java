@@ -56,6 +56,9 @@ public interface StandbyReplica extends Closeable {
    */
   void purgeTombstones(String table, List<Cell> tombstones) throws IOException;
 
+  /** Durably replaces the last target. It must precede the changes that it covers. */
+  void recordTarget(StandbyCluster.Target target) throws IOException;
+
   /**
    * Stores {@code time} in the standby, where a return to an older state loses it with the cells.
    *

@@ -6,6 +6,7 @@ import dev.tallow.core.model.NamespaceSettings;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.TableSchema;
 import dev.tallow.core.model.TenantId;
+import dev.tallow.core.standby.StandbyCluster;
 import dev.tallow.core.standby.StandbyReplica;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
@@ -44,6 +45,7 @@ final class HBaseReplica implements StandbyReplica {
   /** Not bound to the session, which may write only to fenced namespaces. */
   private final HBaseSite site;
 
+  private final TenantId tenant;
   private final String namespace;
   private final Fence fence;
   private final TableLoader loader;
@@ -51,6 +53,7 @@ final class HBaseReplica implements StandbyReplica {
   HBaseReplica(Session session, HBaseSite site, TenantId tenant, long epoch) {
     this.site = site;
     this.session = session;
+    this.tenant = tenant;
     this.namespace = tenant.name();
     this.fence = new Fence(tenant.incarnation(), epoch, session.getId(), false);
     this.loader = new TableLoader(session.getSite());
@@ -243,16 +246,21 @@ final class HBaseReplica implements StandbyReplica {
   }
 
   @Override
+  public void recordTarget(StandbyCluster.Target target) throws IOException {
+    StandbyMarks.writeTarget(site.getConnection(), tenant, fence.epoch(), target);
+  }
+
+  @Override
   public void advanceMark(long expectedTime, long time) throws IOException {
     Connection connection = site.getConnection();
-    TenantId tenant = new TenantId(namespace, fence.incarnation());
-    long mark = StandbyMarks.readMark(connection, tenant);
+    StandbyMarks marks = StandbyMarks.read(connection, tenant, fence.epoch());
+    long mark = marks.getMark();
     if (mark < expectedTime) {
       throw new IOException(
           "the standby of %s has mark %d, but acknowledged %d"
               .formatted(tenant, mark, expectedTime));
     }
-    StandbyMarks.writeMark(connection, tenant, time);
+    marks.writeMark(connection, time);
   }
 
   @Override

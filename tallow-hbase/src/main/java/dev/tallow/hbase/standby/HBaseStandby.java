@@ -44,14 +44,17 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
           Stream.of(admin.listTableNamesByNamespace(namespace))
               .map(TableName::getQualifierAsString)
               .collect(Collectors.toSet());
+      StandbyMarks marks =
+          StandbyMarks.read(
+              site.getConnection(), new TenantId(namespace, fence.incarnation()), fence.epoch());
       return Optional.of(
           new Holder(
               fence.incarnation(),
               fence.epoch(),
               fence.promoted(),
               tables,
-              StandbyMarks.readMark(
-                  site.getConnection(), new TenantId(namespace, fence.incarnation()))));
+              marks.getMark(),
+              marks.getTarget()));
     } catch (NamespaceNotFoundException e) {
       return Optional.empty();
     }

@@ -1,7 +1,13 @@
 package dev.tallow.hbase.standby;
 
 import dev.tallow.core.model.TenantId;
+import dev.tallow.core.standby.StandbyCluster;
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableExistsException;
 import org.apache.hadoop.hbase.TableName;
@@ -18,34 +24,94 @@ import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.util.Bytes;
 
 /**
- * The time up to which each copy was applied, in a table of the remote HBase. A mark is a cell's
- * timestamp, so a late write of an earlier epoch cannot lower it.
+ * One copy's row in a table of the remote HBase: the time up to which it was applied, and a column
+ * with the last target of each recent epoch. Times are cell timestamps, so a late write cannot
+ * lower them.
  */
 public final class StandbyMarks {
   public static final TableName TABLE =
       TableName.valueOf(NamespaceDescriptor.SYSTEM_NAMESPACE_NAME_STR, "tallow_standby");
+
   private static final byte[] FAMILY = Bytes.toBytes("m");
+  private static final byte[] MARK_QUALIFIER = FAMILY;
+
+  /** Sorts after the mark, which release 0.1.0 reads as the row's first cell. */
+  private static final byte[] TARGET_PREFIX = Bytes.toBytes("t");
+
   private static final byte[] EMPTY = new byte[0];
 
-  private StandbyMarks() {}
+  private final TenantId tenant;
+  private final long mark;
 
-  /** Returns zero if the tenant has no mark. */
-  static long readMark(Connection connection, TenantId tenant) throws IOException {
+  /** In order of their epochs. Those above the fence's belong to a namespace that was dropped. */
+  private final List<Cell> targets;
+
+  private StandbyMarks(TenantId tenant, long epoch, Result row) {
+    Cell markCell = row.getColumnLatestCell(FAMILY, MARK_QUALIFIER);
+    this.tenant = tenant;
+    this.mark = markCell == null ? 0 : markCell.getTimestamp();
+    this.targets =
+        row.isEmpty()
+            ? List.of()
+            : Stream.of(row.rawCells())
+                .filter(cell -> !CellUtil.matchingQualifier(cell, MARK_QUALIFIER))
+                .filter(
+                    cell ->
+                        Bytes.toLong(CellUtil.cloneQualifier(cell), TARGET_PREFIX.length) <= epoch)
+                .toList();
+  }
+
+  static StandbyMarks read(Connection connection, TenantId tenant, long epoch) throws IOException {
     try (Table table = connection.getTable(TABLE)) {
-      Result result = table.get(new Get(formatRow(tenant)));
-      return result.isEmpty() ? 0 : result.rawCells()[0].getTimestamp();
+      return new StandbyMarks(tenant, epoch, table.get(new Get(formatRow(tenant))));
     } catch (TableNotFoundException e) {
-      return 0;
+      return new StandbyMarks(tenant, epoch, Result.EMPTY_RESULT);
     }
   }
 
-  static void writeMark(Connection connection, TenantId tenant, long time) throws IOException {
-    Put put =
+  /** Returns zero if the tenant has no mark. */
+  long getMark() {
+    return mark;
+  }
+
+  StandbyCluster.Target getTarget() {
+    if (targets.isEmpty()) {
+      return StandbyCluster.Target.NONE;
+    }
+    Cell last = targets.get(targets.size() - 1);
+    return new StandbyCluster.Target(
+        last.getTimestamp(), Bytes.toBoolean(CellUtil.cloneValue(last)));
+  }
+
+  /** Writes the mark, and deletes the targets that a later epoch has replaced. */
+  void writeMark(Connection connection, long time) throws IOException {
+    Put put = new Put(formatRow(tenant)).addColumn(FAMILY, MARK_QUALIFIER, time, EMPTY);
+    for (int index = 0; index < targets.size() - 1; index++) {
+      Cell target = targets.get(index);
+      put.add(
+          new KeyValue(
+              put.getRow(),
+              FAMILY,
+              CellUtil.cloneQualifier(target),
+              target.getTimestamp(),
+              KeyValue.Type.DeleteColumn));
+    }
+    writePut(connection, put);
+  }
+
+  static void writeTarget(
+      Connection connection, TenantId tenant, long epoch, StandbyCluster.Target target)
+      throws IOException {
+    byte[] qualifier = Bytes.add(TARGET_PREFIX, Bytes.toBytes(epoch));
+    writePut(
+        connection,
         new Put(formatRow(tenant))
-            .addColumn(FAMILY, FAMILY, time, EMPTY)
-            .setDurability(Durability.FSYNC_WAL);
+            .addColumn(FAMILY, qualifier, target.time(), Bytes.toBytes(target.baselining())));
+  }
+
+  private static void writePut(Connection connection, Put put) throws IOException {
     try (Table table = connection.getTable(TABLE)) {
-      table.put(put);
+      table.put(put.setDurability(Durability.FSYNC_WAL));
     }
   }
 

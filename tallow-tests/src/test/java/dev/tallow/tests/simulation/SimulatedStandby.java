@@ -25,6 +25,7 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
     long incarnation;
     long epoch;
     long mark;
+    Target target = Target.NONE;
     boolean hasTable;
     NamespaceSettings settings;
   }
@@ -40,7 +41,8 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
                     copy.epoch,
                     false,
                     copy.hasTable ? Set.of(NamespaceHistory.TABLE) : Set.of(),
-                    copy.mark));
+                    copy.mark,
+                    copy.target));
   }
 
   @Override
@@ -138,6 +140,11 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
     @Override
     public void loadCells(String table, CellCursor cells) throws IOException {
       writeCells(table, Invariant.readCells(cells));
+    }
+
+    @Override
+    public void recordTarget(Target target) throws IOException {
+      apply(() -> copy.target = target);
     }
 
     @Override

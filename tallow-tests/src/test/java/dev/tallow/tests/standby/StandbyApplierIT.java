@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.tallow.core.catalog.StandbyState;
 import dev.tallow.core.catalog.StandbyState.Phase;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SiteSettings;
@@ -160,8 +161,9 @@ class StandbyApplierIT {
     tenant.logPurge();
     Cell visible = tenant.logCell(PUT, "r1", "d:visible", 50);
     tenant.sealSegment();
-    // The empty batch of decided rows succeeds, and the response to the purge is lost.
-    cluster.failAfter(1);
+    // The target and the empty batch of decided rows succeed, and the response to the purge is
+    // lost.
+    cluster.failAfter(2);
     assertThatThrownBy(tenant::runApplier).hasMessageContaining(FailingCluster.MESSAGE);
     tenant.applyAndCompare();
     assertThat(tenant.scanStandby()).containsExactly(formatCell(visible));
@@ -194,7 +196,7 @@ class StandbyApplierIT {
       }
       tenant.sealSegment();
       long syncPoint = tenant.getSyncPoint();
-      cluster.failAfter(random.nextInt(5));
+      cluster.failAfter(random.nextInt(6));
       try {
         tenant.runApplier();
       } catch (IOException e) {
@@ -239,7 +241,7 @@ class StandbyApplierIT {
         new Operation.DefineNamespace(
             new NamespaceSettings(Map.of("owner", "x"), Cell.EMPTY, Cell.EMPTY)));
     tenant.sealSegment();
-    cluster.failAfter(2);
+    cluster.failAfter(4);
     assertThatThrownBy(tenant::runApplier).hasMessageContaining(FailingCluster.MESSAGE);
     tenant.applyAndCompare();
     assertThat(tenant.scanStandby()).containsExactly(formatCell(kept), formatCell(added));
@@ -357,6 +359,51 @@ class StandbyApplierIT {
     resources.register(cluster.claim(tenant.id, epoch + 1)).writeCells(TABLE, List.of(newer));
     tenant.applyAndCompare();
     assertThat(tenant.listEventTypes()).containsExactly("standby_rebaseline");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void h10RepositoryRollbackWithinAnEpochIsNoticed(boolean interrupted) throws Exception {
+    ScriptedTenant tenant = createTenant("recent" + interrupted);
+    tenant.settings.put("standby.check-interval", "1h");
+    tenant.settings.put("standby.epoch-interval", "1h");
+    Cell cell = tenant.logCell(PUT, "r3", "d:a", 1);
+    tenant.applyAndCompare();
+    StandbyState older = tenant.getState();
+    tenant.logCell(PUT, "r3", "d:a", 2);
+    tenant.sealSegment();
+    if (interrupted) {
+      // The cells are written, and the mark is not.
+      cluster.failAfter(1);
+      assertThatThrownBy(tenant::runApplier).hasMessageContaining(FailingCluster.MESSAGE);
+    } else {
+      tenant.runApplier();
+    }
+    assertThat(tenant.getState().epoch()).isEqualTo(older.epoch());
+    tenant.catalog.updateStandby(state -> older);
+
+    tenant.applyAndCompare();
+    assertThat(tenant.listEventTypes()).containsExactly("standby_rebaseline");
+    assertThat(tenant.scanStandby()).contains(formatCell(cell));
+  }
+
+  @Test
+  void h10RepositoryRollbackOverAnIncompleteBaselineWithdrawsTheSyncPoint() throws Exception {
+    ScriptedTenant tenant = createTenant("incomplete");
+    StandbyControl.enforcePolicy(
+        tenant.catalog, new Settings(Map.of("policy.standby", "false")), 1);
+    StandbyState older = tenant.getState().withPhase(Phase.NEEDS_BASELINE);
+    tenant.catalog.updateStandby(state -> older);
+    // The table is created again, and stays empty.
+    cluster.failAfter(2);
+    assertThatThrownBy(tenant::runApplier).hasMessageContaining(FailingCluster.MESSAGE);
+    assertThat(tenant.scanStandby()).isEmpty();
+    tenant.catalog.updateStandby(state -> older.withEpoch(state.epoch()));
+
+    StandbyControl.requestPromotion(tenant.catalog);
+    tenant.runApplier();
+    assertThat(tenant.listEventTypes()).containsExactly("standby_data_loss", "standby_promoted");
+    assertThat(tenant.scanStandby()).hasSize(1);
   }
 
   @Test
