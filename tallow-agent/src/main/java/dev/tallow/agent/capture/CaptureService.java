@@ -1,5 +1,6 @@
 package dev.tallow.agent.capture;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.core.capture.CaptureClock;
@@ -30,6 +31,7 @@ public final class CaptureService implements CaptureClock {
   private static final Duration SEAL_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final int ENCODER_THREADS = 4;
   private static final int READER_THREADS = 48;
+  private static final int SHARD_READER_THREADS = 24;
   private static final int SOURCE_THREADS = 128;
 
   private final AgentContext context;
@@ -40,7 +42,11 @@ public final class CaptureService implements CaptureClock {
   private CaptureService(AgentContext context, WalSource source) throws IOException {
     this.context = context;
     this.queueReaders = context.tasks().newExecutor("queue-reader", READER_THREADS);
-    this.shards = Shards.open(context.storage(), context.settings());
+    this.shards =
+        Shards.open(
+            context.storage(),
+            context.settings(),
+            context.tasks().newExecutor("shard-reader", SHARD_READER_THREADS));
     this.sequencer =
         new Sequencer(
             context.storage(),
@@ -84,7 +90,20 @@ public final class CaptureService implements CaptureClock {
             context.clock(),
             queueReaders);
     ShardWorker worker = new ShardWorker(shards, shard, context.ownership(), capture, collector);
-    context.tasks().repeat("capture-" + shard.getIndex(), this::getInterval, worker::runOnce);
+    // The interval runs from start to start, so slow storage does not add to the recovery-point
+    // age.
+    Stopwatch sinceStart = Stopwatch.createUnstarted();
+    context
+        .tasks()
+        .repeat(
+            "capture-" + shard.getIndex(),
+            () ->
+                Comparators.max(
+                    getInterval().minus(sinceStart.elapsed()), getInterval().dividedBy(4)),
+            () -> {
+              sinceStart.reset().start();
+              worker.runOnce();
+            });
   }
 
   /** Returns an executor that runs a task on the calling thread when all its threads are busy. */

@@ -1,11 +1,11 @@
 package dev.tallow.core.capture;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,7 +18,6 @@ import java.util.TreeSet;
 /** Derives a shard's next state from one round of samples and reads. */
 final class CapturePass {
   private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
 
   private static final long SCAN_READ_BYTES = 1 << 20;
   private static final int SCAN_READ_COUNT = 256;
@@ -26,64 +25,40 @@ final class CapturePass {
   private final ShardState base;
   private final WalSource source;
   private final ServerCalls calls;
-  private final ShardBudget budget;
-  private final long usedBytes;
+
   private final long sampleTime;
   private final BatchBuilder batch;
-  private final Map<StreamId, StreamRead> reads = new HashMap<>();
+  private Map<StreamId, StreamRead> reads = Map.of();
   private Map<String, WalSource.Sample> samples = Map.of();
   private Map<StreamId, Lookahead> lookaheads = Map.of();
   private long latestTime;
   private boolean outOfSpace;
 
-  private record StreamId(String server, String stream) {
-    @Override
-    public String toString() {
-      return stream + " of " + server;
-    }
-  }
-
   CapturePass(
-      ShardState base,
-      WalSource source,
-      ServerCalls calls,
-      ShardBudget budget,
-      long usedBytes,
-      long sampleTime) {
+      ShardState base, WalSource source, ServerCalls calls, BatchBuilder batch, long sampleTime) {
     this.base = base;
     this.source = source;
     this.calls = calls;
-    this.budget = budget;
-    this.usedBytes = usedBytes;
+    this.batch = batch;
     this.sampleTime = sampleTime;
-    this.batch = new BatchBuilder(base, budget, budget.getCaptureBytes() - usedBytes);
   }
 
   /** Samples and reads {@code servers}, which were listed after the sample time was taken. */
-  void read(List<String> servers, InstantSource clock) throws InterruptedException {
+  void read(
+      List<String> servers,
+      InstantSource clock,
+      ShardBudget budget,
+      long usedBytes,
+      PassReader.Window window)
+      throws IOException, InterruptedException {
     List<String> unfinished =
         servers.stream().filter(server -> !base.getServer(server).finished()).toList();
     samples = calls.callEach("sample", unfinished, SAMPLE_TIMEOUT, source::sample);
     latestTime = Math.max(sampleTime, clock.millis());
-    List<StreamId> streams = selectStreams();
-    // What is read ahead cannot be sealed until the most delayed stream advances. Leaving half of
-    // the free space keeps room for that stream's next read.
-    long spaceBytes = (budget.getCaptureBytes() - usedBytes) / 2 / Math.max(1, streams.size());
-    long[] unreadBytes =
-        streams.stream()
-            .mapToLong(stream -> getCursor(stream).position().estimateBytesTo(getEnd(stream)))
-            .toArray();
-    long maxBytes = Math.max(1, Math.min(spaceBytes, budget.computeReadLimit(unreadBytes)));
-    calls
-        .callEach("read", streams, READ_TIMEOUT, stream -> readStream(stream, maxBytes))
-        .forEach(
-            (stream, read) -> {
-              if (batch.tryAdd(read)) {
-                reads.put(stream, read);
-              } else if (reads.isEmpty()) {
-                outOfSpace = true;
-              }
-            });
+    Map<StreamId, WalPosition> ends = Maps.toMap(listUnreadStreams(), this::getEnd);
+    PassReader reader = new PassReader(base, source, calls, batch, ends, sampleTime, latestTime);
+    reads = reader.readStreams(budget, usedBytes, window);
+    outOfSpace = reader.isOutOfSpace();
   }
 
   /** Scans the backlog that {@link #read} left, without storing it. */
@@ -92,7 +67,7 @@ final class CapturePass {
     for (StreamId stream : listUnreadStreams()) {
       StreamRead read = reads.get(stream);
       ServerCursor.StreamCursor cursor =
-          read == null ? getCursor(stream) : read.getCursor(sampleTime);
+          read == null ? base.getCursor(stream) : read.getCursor(sampleTime);
       if (read == null || cursor.backlogged()) {
         backlogs.put(stream, cursor);
       }
@@ -101,7 +76,7 @@ final class CapturePass {
         calls.callEach(
             "scan",
             backlogs.keySet(),
-            READ_TIMEOUT,
+            PassReader.READ_TIMEOUT,
             stream -> scanStream(stream, Objects.requireNonNull(backlogs.get(stream))));
   }
 
@@ -131,19 +106,6 @@ final class CapturePass {
     return outOfSpace;
   }
 
-  /**
-   * Lists the streams with unread entries, the most delayed first. What a stream reads ahead of
-   * another cannot be sealed yet, so once that fills the shard, only the most delayed one goes on.
-   */
-  private List<StreamId> selectStreams() {
-    List<StreamId> streams = listUnreadStreams();
-    streams.sort(Comparator.comparingLong(stream -> getCursor(stream).nextTime()));
-    if (usedBytes > budget.getPinnedBytes() && !streams.isEmpty()) {
-      streams.subList(1, streams.size()).removeIf(stream -> getCursor(stream).backlogged());
-    }
-    return streams;
-  }
-
   private List<StreamId> listUnreadStreams() {
     List<StreamId> streams = new ArrayList<>();
     samples.forEach(
@@ -156,22 +118,8 @@ final class CapturePass {
     return streams;
   }
 
-  private StreamRead readStream(StreamId stream, long maxBytes) throws IOException {
-    ServerCursor.StreamCursor cursor = getCursor(stream);
-    // A compressed WAL, or a large last entry, can yield more than a batch holds.
-    for (long limit = maxBytes; ; limit = Math.max(1, limit / 8)) {
-      WalSource.Read read =
-          source.read(stream.server(), stream.stream(), cursor.position(), getEnd(stream), limit);
-      StreamRead result = new StreamRead(base, stream.server(), cursor, latestTime, read);
-      if (result.getEncodedBytes() <= budget.batchBytes() * 3 / 2 || limit == 1) {
-        return result;
-      }
-    }
-  }
-
-  /** Stores the batch and returns the change that commits it. */
-  ShardChange.Capture finish(List<String> servers, Shard shard, List<String> members)
-      throws IOException, InterruptedException {
+  /** Stores the last batch and returns the change that commits the pass. */
+  ShardChange.Capture finish(List<String> servers) throws IOException, InterruptedException {
     Map<String, ServerCursor> cursors = new TreeMap<>(base.servers());
     cursors.entrySet().removeIf(entry -> entry.getValue().finished());
     for (String server : servers) {
@@ -188,7 +136,7 @@ final class CapturePass {
     }
     Map<String, Progress> delays = new TreeMap<>();
     Progress progress = resolve(servers, cursors, delays);
-    List<Slice> slices = batch.store(shard, members);
+    List<Slice> slices = batch.finish();
     return new ShardChange.Capture(sampleTime, progress, delays, cursors, marks, slices, walBytes);
   }
 
@@ -201,7 +149,7 @@ final class CapturePass {
     Progress progress = getCompleteProgress();
     for (String name : new TreeSet<>(sample.ends().keySet())) {
       StreamId stream = new StreamId(server, name);
-      ServerCursor.StreamCursor cursor = getCursor(stream);
+      ServerCursor.StreamCursor cursor = base.getCursor(stream);
       StreamRead read = reads.get(stream);
       if (read != null) {
         cursor = read.getCursor(sampleTime);
@@ -274,16 +222,12 @@ final class CapturePass {
     return new Progress(sampleTime, base.pass() + 1, base.pass() + 1, null);
   }
 
-  private ServerCursor.StreamCursor getCursor(StreamId stream) {
-    return base.getServer(stream.server()).getStream(stream.stream());
-  }
-
   private WalPosition getEnd(StreamId stream) {
     WalSource.Sample sample = Objects.requireNonNull(samples.get(stream.server()));
     return Objects.requireNonNull(sample.ends().get(stream.stream()));
   }
 
   private boolean isAtEnd(StreamId stream) {
-    return getCursor(stream).position().equals(getEnd(stream));
+    return base.getCursor(stream).position().equals(getEnd(stream));
   }
 }

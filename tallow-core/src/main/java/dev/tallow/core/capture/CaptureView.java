@@ -1,10 +1,13 @@
 package dev.tallow.core.capture;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -16,6 +19,7 @@ public final class CaptureView {
   private final List<ShardState> states;
   private final Supplier<Map<String, List<Slice>>> slicesByTenant;
   private final Supplier<long[]> batchBytes;
+  private final Map<ShardBudget, Map<String, Long>> earlySealTimes = new ConcurrentHashMap<>();
 
   CaptureView(List<ShardState> states) {
     this.states = states;
@@ -108,6 +112,38 @@ public final class CaptureView {
   /** Returns the argument for {@link #hasCapturedBeyond}. */
   public long[] getPasses() {
     return states.stream().mapToLong(ShardState::pass).toArray();
+  }
+
+  /**
+   * Returns the time up to which sealing the tenant frees the oldest batches of a shard that is
+   * filling up, or zero. Only sealable bytes count, so a shard that is full of log read ahead
+   * causes no seal, and a tenant is sealed early at most once for each fixed amount of log.
+   */
+  public long getEarlySealTime(String tenant, ShardBudget budget) {
+    return earlySealTimes
+        .computeIfAbsent(budget, this::findEarlySealTimes)
+        .getOrDefault(tenant, 0L);
+  }
+
+  private Map<String, Long> findEarlySealTimes(ShardBudget budget) {
+    Map<String, Long> times = new HashMap<>();
+    Map<String, Progress> progressByTenant = new HashMap<>();
+    for (int i = 0; i < states.size(); i++) {
+      if (batchBytes.get()[i] <= budget.getSealPressureBytes()) {
+        continue;
+      }
+      long sealableBytes = 0;
+      for (Slice slice : Lists.reverse(states.get(i).slices())) {
+        long time = slice.getLastCellTime();
+        if (time <= progressByTenant.computeIfAbsent(slice.tenant(), this::getProgress).time()) {
+          sealableBytes += slice.getStoredBytes();
+          if (sealableBytes > budget.getEarlySealBytes()) {
+            times.merge(slice.tenant(), time, Math::max);
+          }
+        }
+      }
+    }
+    return times;
   }
 
   public long getLargestShardBytes() {

@@ -17,6 +17,9 @@ public final class Shard {
   private final CommitLog<ShardState, ShardChange> log;
   private final String batchDirectory;
 
+  /** The cells of one slice, as consecutive pieces that decompress to {@code rawLength} bytes. */
+  public record Content(List<byte[]> pieces, long rawLength) {}
+
   Shard(int index, Storage storage) {
     String directory = Shards.DIRECTORY + "/shard-" + index;
     this.index = index;
@@ -47,21 +50,25 @@ public final class Shard {
    * Stores {@code contents} as one batch, which only the change that follows {@code base} may refer
    * to, and returns their extents.
    */
-  public List<Slice.Extent> writeBatch(ShardState base, List<byte[]> contents) throws IOException {
+  public List<Slice.Extent> writeBatch(ShardState base, List<Content> contents) throws IOException {
     if (contents.isEmpty()) {
       return List.of();
     }
-    byte[] batch = Bytes.concat(contents.toArray(byte[][]::new));
+    byte[] batch =
+        Bytes.concat(
+            contents.stream().flatMap(content -> content.pieces().stream()).toArray(byte[][]::new));
     // If the name exists, another attempt on this revision stored the same content.
     String name =
         batchDirectory + "/" + base.revision() + "-" + Long.toHexString(Checksums.compute(batch));
     objects.create(name, batch);
     List<Slice.Extent> extents = new ArrayList<>();
     int offset = 0;
-    for (byte[] content : contents) {
+    for (Content content : contents) {
+      int length = content.pieces().stream().mapToInt(piece -> piece.length).sum();
+      long checksum = Checksums.compute(batch, offset, length);
       extents.add(
-          new Slice.Extent(name, batch.length, offset, content.length, Checksums.compute(content)));
-      offset += content.length;
+          new Slice.Extent(name, batch.length, offset, length, checksum, content.rawLength()));
+      offset += length;
     }
     return extents;
   }

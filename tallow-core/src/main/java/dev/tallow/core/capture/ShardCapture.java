@@ -23,11 +23,13 @@ public final class ShardCapture {
   private final Ownership ownership;
   private final InstantSource clock;
   private final ServerCalls calls;
+  private final Executor executor;
+  private final PassReader.Window window = new PassReader.Window();
   private final Map<String, Map<String, WalPosition>> released = new ConcurrentHashMap<>();
 
   /** How a pass ended. */
   public enum Outcome {
-    /** Nothing more can be read before the next interval. */
+    /** There is too little log, or too little space, for a pass before the next interval. */
     WAITING,
     /** It read part of a backlog, so the next pass should follow at once. */
     BACKLOGGED,
@@ -35,7 +37,7 @@ public final class ShardCapture {
     OUT_OF_SPACE
   }
 
-  /** Calls to {@code source} run on {@code executor}, which needs a thread for each stream. */
+  /** Calls to {@code source} and batch writes run on {@code executor}: one thread for each. */
   public ShardCapture(
       Shards shards,
       Shard shard,
@@ -49,6 +51,7 @@ public final class ShardCapture {
     this.ownership = ownership;
     this.clock = clock;
     this.calls = new ServerCalls(executor);
+    this.executor = executor;
   }
 
   public Outcome runOnce() throws IOException, InterruptedException {
@@ -62,13 +65,18 @@ public final class ShardCapture {
             .filter(server -> shards.selectShard(server) == shard)
             .sorted()
             .toList();
-    CapturePass pass =
-        new CapturePass(base, source, calls, shards.getBudget(), usedBytes, sampleTime);
-    pass.read(servers, clock);
-    if (shards.getView().needsLookahead(shards.getBudget())) {
-      pass.scanBacklog();
+    ShardBudget budget = shards.getBudget().shareHeap(shards.listOwnedShards(ownership).size());
+    CapturePass pass;
+    ShardChange.Capture change;
+    try (BatchBuilder batches =
+        new BatchBuilder(base, shard, ownership.getMembers(), budget, usedBytes, executor)) {
+      pass = new CapturePass(base, source, calls, batches, sampleTime);
+      pass.read(servers, clock, budget, usedBytes, window);
+      if (shards.getView().needsLookahead(budget)) {
+        pass.scanBacklog();
+      }
+      change = pass.finish(servers);
     }
-    ShardChange.Capture change = pass.finish(servers, shard, ownership.getMembers());
     ShardState committed = shard.commit(base, change);
     released.keySet().retainAll(servers);
     calls.callEach(
@@ -79,7 +87,11 @@ public final class ShardCapture {
     if (pass.isOutOfSpace()) {
       return Outcome.OUT_OF_SPACE;
     }
-    return change.walBytes() > 0 && committed.isBacklogged() ? Outcome.BACKLOGGED : Outcome.WAITING;
+    // In a nearly full shard, each further pass would cost a commit and store half as much.
+    boolean hasSpace = budget.computePassLimit(usedBytes) >= budget.batchBytes() / 4;
+    return change.walBytes() > 0 && committed.isBacklogged() && hasSpace
+        ? Outcome.BACKLOGGED
+        : Outcome.WAITING;
   }
 
   private boolean release(String server, ServerCursor cursor) throws IOException {

@@ -42,6 +42,10 @@ public record ShardState(
     return servers.getOrDefault(server, ServerCursor.NEW);
   }
 
+  ServerCursor.StreamCursor getCursor(StreamId stream) {
+    return getServer(stream.server()).getStream(stream.stream());
+  }
+
   /** Returns the size of each batch object that a slice refers to, by name. */
   public Map<String, Integer> getBatchSizes() {
     Map<String, Integer> sizes = new HashMap<>();

@@ -2,16 +2,20 @@ package dev.tallow.core.capture;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Futures;
 import dev.tallow.core.config.CaptureSettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SpoolSettings;
 import dev.tallow.core.spool.CapBudget;
+import dev.tallow.core.store.IoFutures;
 import dev.tallow.core.store.Storage;
 import dev.tallow.core.work.Ownership;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -27,18 +31,26 @@ public final class Shards {
 
   private final List<Shard> shards;
   private final Supplier<Settings> settings;
+  private final Executor readers;
   private volatile CaptureView view;
 
   /** Fixed by the first agent, because cursors belong to the shard that their server hashes to. */
   public record Layout(int shardCount) {}
 
-  private Shards(Storage storage, Supplier<Settings> settings, int shardCount) {
+  private Shards(Storage storage, Supplier<Settings> settings, int shardCount, Executor readers) {
+    this.readers = readers;
     this.settings = settings;
     this.shards = IntStream.range(0, shardCount).mapToObj(i -> new Shard(i, storage)).toList();
     this.view = new CaptureView(Collections.nCopies(shardCount, ShardState.EMPTY));
   }
 
   public static Shards open(Storage storage, Supplier<Settings> settings) throws IOException {
+    return open(storage, settings, Runnable::run);
+  }
+
+  /** {@link #refresh} reads the shards concurrently on {@code readers}. */
+  public static Shards open(Storage storage, Supplier<Settings> settings, Executor readers)
+      throws IOException {
     Layout configured =
         new Layout(
             settings
@@ -50,12 +62,13 @@ public final class Shards {
         .noneMatch(entry -> LAYOUT.equals(DIRECTORY + "/" + entry.name()))) {
       storage.objects().create(LAYOUT, storage.documents().encode(configured));
     }
-    return new Shards(storage, settings, storage.readDocument(LAYOUT, Layout.class).shardCount());
+    return new Shards(
+        storage, settings, storage.readDocument(LAYOUT, Layout.class).shardCount(), readers);
   }
 
   /**
    * A shard captures at most its space per pass, so a small cap is not divided into tiny shares. A
-   * large cap implies a high write rate, and one shard moves only about 10 MB/s across a network.
+   * large cap implies a high write rate, which needs more agents.
    */
   private static int selectShardCount(Settings settings) {
     long batchBytes = new CapBudget(settings.get(SpoolSettings.CAP)).getBatchBytes();
@@ -94,13 +107,26 @@ public final class Shards {
 
   /** Returns a view that includes every commit completed before this call. */
   public CaptureView refresh() throws IOException {
+    List<Future<ShardState>> reads = new ArrayList<>();
+    shards.forEach(shard -> reads.add(Futures.submit(shard::refresh, readers)));
+    List<ShardState> states = new ArrayList<>();
+    for (Future<ShardState> read : reads) {
+      states.add(IoFutures.getResult(read));
+    }
+    return advanceView(states);
+  }
+
+  /** Returns a view that includes every commit that this process has made or read. */
+  public CaptureView updateView() throws IOException {
     List<ShardState> states = new ArrayList<>();
     for (Shard shard : shards) {
-      states.add(shard.refresh());
+      states.add(shard.getState());
     }
-    synchronized (this) {
-      view = view.advanceTo(states);
-      return view;
-    }
+    return advanceView(states);
+  }
+
+  private synchronized CaptureView advanceView(List<ShardState> states) {
+    view = view.advanceTo(states);
+    return view;
   }
 }

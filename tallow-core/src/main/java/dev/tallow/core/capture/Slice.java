@@ -70,14 +70,32 @@ public record Slice(
     }
   }
 
-  /** Bytes of a batch object that is {@code batchSize} long. */
-  public record Extent(String batch, int batchSize, int offset, int length, long checksum) {}
+  /**
+   * Bytes of a batch object that is {@code batchSize} long.
+   *
+   * @param rawLength the length after decompression; absent, and so zero, in version 1
+   */
+  public record Extent(
+      String batch, int batchSize, int offset, int length, long checksum, long rawLength) {}
 
   /** The times {@code [firstTime, lastTime]}. */
   public record LostRange(long firstTime, long lastTime, Gap gap) {}
 
   public long getStoredBytes() {
     return extent == null ? 0 : extent.length();
+  }
+
+  public long getRawBytes() {
+    return extent == null ? 0 : Math.max(extent.length(), extent.rawLength());
+  }
+
+  /** Returns the greatest provisional time of the cells; zero if there are none. */
+  public long getLastCellTime() {
+    long lastTime = 0;
+    for (Span span : spans) {
+      lastTime = Math.max(lastTime, span.lastTime());
+    }
+    return lastTime;
   }
 
   /** Combines slices of one tenant under the id of the first. */

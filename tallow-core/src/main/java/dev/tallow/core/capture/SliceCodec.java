@@ -1,30 +1,46 @@
 package dev.tallow.core.capture;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellType;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes the cells of a slice in arrival order, which costs little more than copying them.
+ * Encodes the cells of a slice in arrival order, with the fastest entropy-coding zstd level.
  *
  * <p>The content is a series of records, so contents can be concatenated. A record starts with a
  * tag. Tag 1 is an epoch key: length and UTF-8. Tag 2 is an entry of the last epoch: time, sequence
  * id and cell count, then per cell the timestamp, the type, and row, family, qualifier, value and
- * tags, each with its length. Length -1 repeats the field of the entry's previous cell. Another
- * version of the format uses other tags.
+ * tags, each with its length. Length -1 repeats the field of the entry's previous cell. Tag 3,
+ * added in version 2, is a frame: the raw length, the compressed length, and records with the other
+ * tags as a zstd frame. Another version of the format uses other tags.
  */
 public final class SliceCodec {
   private static final byte EPOCH = 1;
   private static final byte ENTRY = 2;
+  private static final byte FRAME = 3;
+  private static final int FRAME_HEADER_BYTES = 9;
+  private static final int FRAME_BYTES = 256 << 10;
   private static final int REPEATED = -1;
   private static final int ENTRY_HEADER_BYTES = 21;
+  private static final int FIELD_COUNT = 5;
   private static final CellType[] TYPES = CellType.values();
 
+  private static final ThreadLocal<ZstdCompressCtx> COMPRESSORS =
+      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(1));
+  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSORS =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
+
+  private final List<byte[]> frames = new ArrayList<>();
+  private long framedRawBytes;
   private ByteBuffer buffer = ByteBuffer.allocate(256);
   private String lastEpochKey = "";
 
@@ -32,6 +48,9 @@ public final class SliceCodec {
   public interface Visitor {
     /** Starts an epoch's entries; returns the least final time of the epoch. */
     long beginEpoch(String epochKey, String table);
+
+    /** Whether the cells with this final time are to be visited. */
+    boolean includesTime(long time);
 
     void visitCell(Cell cell) throws IOException;
   }
@@ -56,14 +75,43 @@ public final class SliceCodec {
       putField(cell.tags(), null);
       previous = cell;
     }
+    if (buffer.position() >= FRAME_BYTES) {
+      closeFrame();
+    }
   }
 
-  int getSize() {
-    return buffer.position();
+  /** Compresses the entries since the last frame, or keeps them as they are if that is smaller. */
+  void closeFrame() {
+    int rawLength = buffer.position();
+    if (rawLength == 0) {
+      return;
+    }
+    int bound = (int) Zstd.compressBound(rawLength);
+    byte[] frame = new byte[FRAME_HEADER_BYTES + bound];
+    int length =
+        COMPRESSORS
+            .get()
+            .compressByteArray(frame, FRAME_HEADER_BYTES, bound, buffer.array(), 0, rawLength);
+    ByteBuffer.wrap(frame).put(FRAME).putInt(rawLength).putInt(length);
+    frames.add(
+        FRAME_HEADER_BYTES + length < rawLength
+            ? Arrays.copyOf(frame, FRAME_HEADER_BYTES + length)
+            : Arrays.copyOf(buffer.array(), rawLength));
+    framedRawBytes += rawLength;
+    buffer.clear();
   }
 
-  byte[] toByteArray() {
-    return Arrays.copyOf(buffer.array(), buffer.position());
+  long getRawBytes() {
+    return framedRawBytes + buffer.position();
+  }
+
+  /** Returns the size of the closed frames. */
+  long getStoredBytes() {
+    return frames.stream().mapToLong(frame -> frame.length).sum();
+  }
+
+  List<byte[]> listFrames() {
+    return frames;
   }
 
   private void putField(byte[] field, byte @Nullable [] previous) {
@@ -93,9 +141,31 @@ public final class SliceCodec {
         floor = visitor.beginEpoch(key, separator < 0 ? key : key.substring(0, separator));
       } else if (tag == ENTRY) {
         decodeEntry(input, floor, visitor);
+      } else if (tag == FRAME) {
+        decode(decompressFrame(input), visitor);
       } else {
         throw new IOException(
             "a capture batch has the unknown record tag " + tag + "; upgrade this agent");
+      }
+    }
+  }
+
+  private static byte[] decompressFrame(ByteBuffer input) {
+    byte[] records = new byte[input.getInt()];
+    int length = input.getInt();
+    DECOMPRESSORS
+        .get()
+        .decompressByteArray(records, 0, records.length, input.array(), input.position(), length);
+    input.position(input.position() + length);
+    return records;
+  }
+
+  private static void skipCells(ByteBuffer input) {
+    for (int remaining = input.getInt(); remaining > 0; remaining--) {
+      input.position(input.position() + Long.BYTES + 1);
+      for (int field = 0; field < FIELD_COUNT; field++) {
+        int length = Math.max(0, input.getInt());
+        input.position(input.position() + length);
       }
     }
   }
@@ -104,6 +174,10 @@ public final class SliceCodec {
       throws IOException {
     long time = Math.max(input.getLong(), floor);
     long sequenceId = input.getLong();
+    if (!visitor.includesTime(time)) {
+      skipCells(input);
+      return;
+    }
     byte[] row = Cell.EMPTY;
     byte[] family = Cell.EMPTY;
     for (int remaining = input.getInt(); remaining > 0; remaining--) {

@@ -8,7 +8,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** One read of a stream: its entries without duplicates, with provisional times, by tenant. */
+/**
+ * One round's read of a stream: its entries without duplicates, with provisional times, by tenant.
+ * The cursor, marks, losses and WAL bytes include the earlier rounds of the pass.
+ */
 final class StreamRead {
   private static final long NO_SEQUENCE_ID = Long.MIN_VALUE;
 
@@ -16,9 +19,12 @@ final class StreamRead {
   private final long latestTime;
   private final Map<String, ShardState.Mark> previousMarks;
   private final Map<String, ShardState.Mark> marks = new HashMap<>();
-  private final Map<String, TenantEntries> tenants = new TreeMap<>();
-  private final WalSource.Read read;
-  private final @Nullable Lookahead lookahead;
+  private final List<WalSource.Loss> losses = new ArrayList<>();
+  private Map<String, TenantEntries> tenants = new TreeMap<>();
+  private WalPosition position;
+  private @Nullable Lookahead lookahead;
+  private boolean reachedEnd;
+  private long walBytes;
   private long lastTime;
   private long order;
 
@@ -37,26 +43,50 @@ final class StreamRead {
     }
   }
 
-  /** Clamps write times to {@code [cursor.nextTime, latestTime]}. */
-  StreamRead(
-      ShardState base,
-      String server,
-      ServerCursor.StreamCursor cursor,
-      long latestTime,
-      WalSource.Read read) {
+  /** Starts at the stream's cursor, and clamps write times from there to {@code latestTime}. */
+  StreamRead(ShardState base, StreamId stream, long latestTime) {
+    ServerCursor.StreamCursor cursor = base.getCursor(stream);
     this.base = base;
     this.latestTime = latestTime;
-    this.previousMarks = base.marks().getOrDefault(server, Map.of());
+    this.previousMarks = base.marks().getOrDefault(stream.server(), Map.of());
+    this.position = cursor.position();
+    this.lookahead = cursor.lookahead();
     this.lastTime = cursor.nextTime();
-    this.lookahead =
-        cursor.lookahead() == null || !read.losses().isEmpty()
-            ? null
-            : cursor.lookahead().skipEntries(read.entries().size());
     this.order = base.pass() << 28;
-    this.read =
-        new WalSource.Read(
-            List.of(), read.next(), read.reachedEnd(), read.walBytes(), read.losses());
+  }
+
+  /** Continues {@code previous}, which stays valid if this read is discarded. */
+  StreamRead(StreamRead previous) {
+    this.base = previous.base;
+    this.latestTime = previous.latestTime;
+    this.previousMarks = previous.previousMarks;
+    this.position = previous.position;
+    this.lookahead = previous.lookahead;
+    this.lastTime = previous.lastTime;
+    this.order = previous.order;
+    this.walBytes = previous.walBytes;
+    marks.putAll(previous.marks);
+    losses.addAll(previous.losses);
+  }
+
+  /** Adds the entries after {@link #getPosition}; returns whether another call may yield more. */
+  boolean append(WalSource.Read read) {
+    boolean advanced = !read.next().equals(position);
+    lookahead =
+        lookahead == null || !read.losses().isEmpty()
+            ? null
+            : lookahead.skipEntries(read.entries().size());
+    position = read.next();
+    reachedEnd = read.reachedEnd();
+    walBytes += read.walBytes();
+    read.losses().stream().filter(loss -> !losses.contains(loss)).forEach(losses::add);
     read.entries().forEach(this::add);
+    return advanced && !reachedEnd;
+  }
+
+  /** Ends the read; {@link #getStoredBytes} is final afterwards. */
+  void compress() {
+    tenants.values().forEach(entries -> entries.cells.closeFrame());
   }
 
   private void add(WalEntry entry) {
@@ -115,29 +145,42 @@ final class StreamRead {
 
   /** Returns the cursor after this read, whose sample began after {@code sampleTime}. */
   ServerCursor.StreamCursor getCursor(long sampleTime) {
-    return read.reachedEnd()
-        ? new ServerCursor.StreamCursor(
-            read.next(), Math.max(lastTime, sampleTime + 1), false, null)
-        : new ServerCursor.StreamCursor(read.next(), lastTime, true, lookahead);
+    return reachedEnd
+        ? new ServerCursor.StreamCursor(position, Math.max(lastTime, sampleTime + 1), false, null)
+        : new ServerCursor.StreamCursor(position, lastTime, true, lookahead);
   }
 
-  long getEncodedBytes() {
-    return tenants.values().stream().mapToLong(entries -> entries.cells.getSize()).sum();
+  WalPosition getPosition() {
+    return position;
+  }
+
+  long getLastTime() {
+    return lastTime;
+  }
+
+  long getRawBytes() {
+    return tenants.values().stream().mapToLong(entries -> entries.cells.getRawBytes()).sum();
+  }
+
+  long getStoredBytes() {
+    return tenants.values().stream().mapToLong(entries -> entries.cells.getStoredBytes()).sum();
   }
 
   long getWalBytes() {
-    return read.walBytes();
+    return walBytes;
   }
 
   List<WalSource.Loss> listLosses() {
-    return read.losses();
+    return losses;
   }
 
   Map<String, ShardState.Mark> getMarks() {
     return marks;
   }
 
-  Map<String, TenantEntries> getTenants() {
-    return tenants;
+  Map<String, TenantEntries> removeTenants() {
+    Map<String, TenantEntries> removed = tenants;
+    tenants = new TreeMap<>();
+    return removed;
   }
 }

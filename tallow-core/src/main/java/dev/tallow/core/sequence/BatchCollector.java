@@ -1,7 +1,7 @@
 package dev.tallow.core.sequence;
 
-import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
 import dev.tallow.core.capture.CaptureView;
 import dev.tallow.core.capture.Shard;
 import dev.tallow.core.capture.ShardBudget;
@@ -41,6 +41,7 @@ import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,11 +64,16 @@ public final class BatchCollector {
   private final Executor readers;
   private final Map<String, Long> refreshTimes = new ConcurrentHashMap<>();
   private final Map<String, Stall> stalls = new HashMap<>();
+  private @Nullable Future<SealedTimes> startedRead;
+  private long observationTime;
+
+  /** What the tenants' queues held at or after this process's time {@code startTime}. */
+  private record SealedTimes(long startTime, Map<String, Long> byTenant) {}
 
   /** A tenant with slices has been at {@code logTime} since this process's time {@code since}. */
   private record Stall(long logTime, long since) {}
 
-  /** Tenants' queues are read concurrently on {@code readers}, since capture waits meanwhile. */
+  /** Tenants' queues and stragglers are read concurrently on {@code readers}. */
   public BatchCollector(
       Shards shards,
       Shard shard,
@@ -87,33 +93,54 @@ public final class BatchCollector {
     this.clock = clock;
   }
 
-  /** Frees what it can after a capture pass that ended with {@code outcome}. */
+  /**
+   * Frees what it can after a capture pass that ended with {@code outcome}. During a backlog, the
+   * queues are read for the next call while the next pass runs.
+   */
   public void runOnce(ShardCapture.Outcome outcome) throws IOException {
+    Future<SealedTimes> read = startedRead;
+    startedRead = null;
     if (shard.getState().slices().isEmpty()) {
       stalls.clear();
       return;
     }
     long bytesBefore = shard.getState().getBatchBytes();
-    copyStragglers(removeSealedSlices());
+    boolean backlogged = outcome == ShardCapture.Outcome.BACKLOGGED;
+    copyStragglers(
+        removeSealedSlices(IoFutures.getResult(read != null && backlogged ? read : startRead())));
     ShardState state = shard.getState();
     boolean blocked =
         outcome == ShardCapture.Outcome.OUT_OF_SPACE && state.getBatchBytes() >= bytesBefore;
     abandonStalledTenant(state, blocked ? 0 : shards.getBudget().getPinnedBytes());
+    if (backlogged) {
+      startedRead = startRead();
+    }
   }
 
-  private ShardState removeSealedSlices() throws IOException {
-    ShardState before = shard.getState();
-    boolean pressure = before.getBatchBytes() > shards.getBudget().getSealPressureBytes();
-    Map<String, Future<Long>> reads = new HashMap<>();
-    for (String tenant : groupByTenant(before.slices().stream()).keySet()) {
-      reads.put(tenant, Futures.submit(() -> readSealedTime(tenant, pressure), readers));
-    }
-    Map<String, Long> sealedTimes = new HashMap<>();
-    for (Map.Entry<String, Future<Long>> read : reads.entrySet()) {
-      sealedTimes.put(read.getKey(), IoFutures.getResult(read.getValue()));
-    }
-    // Read after the sealed times, so it holds every entry that decided their final times.
-    CaptureView view = shards.refresh();
+  private Future<SealedTimes> startRead() throws IOException {
+    long startTime = clock.millis();
+    Map<String, ListenableFuture<Long>> reads = new HashMap<>();
+    groupByTenant(shard.getState().slices().stream())
+        .forEach(
+            (tenant, slices) ->
+                reads.put(tenant, Futures.submit(() -> readSealedTime(tenant, slices), readers)));
+    return Futures.whenAllComplete(reads.values())
+        .call(
+            () -> {
+              Map<String, Long> times = new HashMap<>();
+              for (Map.Entry<String, ListenableFuture<Long>> read : reads.entrySet()) {
+                times.put(read.getKey(), IoFutures.getResult(read.getValue()));
+              }
+              // After the sealed times, so the view holds every entry that decided final times.
+              shards.refresh();
+              return new SealedTimes(startTime, times);
+            },
+            readers);
+  }
+
+  private ShardState removeSealedSlices(SealedTimes sealedTimes) throws IOException {
+    observationTime = sealedTimes.startTime();
+    CaptureView view = shards.updateView();
     ShardState state = view.getState(shard);
     Set<String> removedIds = new TreeSet<>();
     Map<String, Long> collectedTo = new TreeMap<>();
@@ -121,7 +148,7 @@ public final class BatchCollector {
     for (Map.Entry<String, List<Slice>> entry : slicesByTenant.entrySet()) {
       String tenant = entry.getKey();
       Timeline timeline = new Timeline(view.listSlices(tenant));
-      long sealedTo = sealedTimes.getOrDefault(tenant, 0L);
+      long sealedTo = sealedTimes.byTenant().getOrDefault(tenant, 0L);
       long collectableTime = timeline.getCollectableTime(sealedTo);
       long waitTime = view.getProgress(tenant).time();
       for (Slice slice : entry.getValue()) {
@@ -142,9 +169,10 @@ public final class BatchCollector {
   }
 
   /** Returns a time up to which the tenant needs no slice; zero if its queue cannot be read. */
-  private long readSealedTime(String tenant, boolean pressure) {
+  private long readSealedTime(String tenant, List<Slice> slices) {
     long now = clock.millis();
-    long interval = settings.get().get(CaptureSettings.SEAL_INTERVAL).toMillis();
+    long interval =
+        SealTiming.getIntervalMillis(settings.get(), shards.getView(), shards.getBudget());
     try {
       TenantSpool queue = spool.open(tenant);
       if (!SelectionSettings.isIncluded(settings.get(), tenant)) {
@@ -153,8 +181,10 @@ public final class BatchCollector {
         SpoolState state = queue.refresh();
         return state.tenant() == null ? Math.max(state.sealedTo(), resolvedTime) : state.sealedTo();
       }
-      if (!pressure && Math.abs(now - refreshTimes.computeIfAbsent(tenant, t -> now)) < interval) {
-        return queue.getState().sealedTo();
+      long knownTime = queue.getState().sealedTo();
+      if (Math.abs(now - refreshTimes.computeIfAbsent(tenant, name -> now)) < interval
+          && !isSealDue(tenant, slices, knownTime, interval)) {
+        return knownTime;
       }
       refreshTimes.put(tenant, now);
       SpoolState state = queue.refresh();
@@ -170,6 +200,20 @@ public final class BatchCollector {
       LOG.warn("cannot read how far tenant {} is sealed: {}", tenant, e.toString());
       return 0;
     }
+  }
+
+  /** Whether the tenant's owner should have sealed one of {@code slices} after {@code sealedTo}. */
+  private boolean isSealDue(String tenant, List<Slice> slices, long sealedTo, long intervalMillis) {
+    CaptureView view = shards.getView();
+    long dueTime =
+        Math.max(
+            sealedTo + intervalMillis <= view.getProgress(tenant).time()
+                ? view.getProgress(tenant).time() - intervalMillis / 2
+                : 0,
+            view.getEarlySealTime(tenant, shards.getBudget()));
+    return slices.stream()
+        .mapToLong(Slice::getLastCellTime)
+        .anyMatch(time -> time > sealedTo && time <= dueTime);
   }
 
   private boolean releaseBulkLoads(Slice slice) {
@@ -238,7 +282,7 @@ public final class BatchCollector {
             .filter(
                 slices ->
                     pressure
-                        ? sumBytes(slices) * 4 <= getExtent(slices.get(0)).batchSize() * 3L
+                        ? isWorthCopying(slices)
                         : slices.stream().allMatch(slice -> isStalled(slice.tenant(), age)))
             .sorted(Comparator.comparingLong(BatchCollector::sumBytes))
             .toList();
@@ -261,24 +305,46 @@ public final class BatchCollector {
     }
   }
 
+  /**
+   * Slices that merely wait for a backlog or the next seal free their batch without help, so they
+   * are copied only if that frees three times their size.
+   */
+  private boolean isWorthCopying(List<Slice> slices) {
+    long batchSize = getExtent(slices.get(0)).batchSize();
+    Duration shortStall = SealTiming.getShortStall(settings.get());
+    if (slices.stream().anyMatch(slice -> isStalled(slice.tenant(), shortStall))) {
+      return sumBytes(slices) * 4 <= batchSize * 3;
+    }
+    CaptureView view = shards.getView();
+    return sumBytes(slices) * 4 <= batchSize
+        && slices.stream()
+            .anyMatch(slice -> slice.getLastCellTime() > view.getProgress(slice.tenant()).time());
+  }
+
   private void copySlices(ShardState state, List<Slice> selected) throws IOException {
     Collection<List<Slice>> groups = groupByTenant(selected.stream()).values();
-    List<byte[]> contents = new ArrayList<>();
+    Map<String, Future<byte[]>> reads = new HashMap<>();
+    for (Slice slice : selected) {
+      reads.put(
+          slice.id(),
+          Futures.submit(() -> SliceReader.readUncached(objects, getExtent(slice)), readers));
+    }
+    List<Shard.Content> contents = new ArrayList<>();
     for (List<Slice> slices : groups) {
-      byte[][] pieces = new byte[slices.size()][];
-      for (int i = 0; i < pieces.length; i++) {
+      List<byte[]> pieces = new ArrayList<>();
+      for (Slice slice : slices) {
         try {
-          pieces[i] = SliceReader.readUncached(objects, getExtent(slices.get(i)));
+          pieces.add(IoFutures.getResult(Objects.requireNonNull(reads.get(slice.id()))));
         } catch (IOException e) {
           if (!SliceReader.isPermanent(e)) {
             throw e;
           }
           Gap gap = new Gap(Gap.Cause.CAPTURE_LOSS, "a batch cannot be read: " + e.getMessage());
-          abandon(state, List.of(slices.get(i)), gap);
+          abandon(state, List.of(slice), gap);
           return;
         }
       }
-      contents.add(Bytes.concat(pieces));
+      contents.add(new Shard.Content(pieces, slices.stream().mapToLong(Slice::getRawBytes).sum()));
     }
     Iterator<Slice.Extent> extents = shard.writeBatch(state, contents).iterator();
     List<Slice> copies = new ArrayList<>();
@@ -294,7 +360,7 @@ public final class BatchCollector {
 
   private boolean isStalled(String tenant, Duration duration) {
     Stall stall = stalls.get(tenant);
-    return stall != null && clock.millis() - stall.since() >= duration.toMillis();
+    return stall != null && observationTime - stall.since() >= duration.toMillis();
   }
 
   private static Map<String, List<Slice>> groupByTenant(Stream<Slice> slices) {

@@ -62,7 +62,7 @@ record SealPlan(long to, @Nullable Gap gap, boolean dropsNamespace) {
   static long findSizeLimit(Timeline timeline, long from, long maxBytes) {
     NavigableMap<Long, Long> bytesByTime = new TreeMap<>();
     for (Slice slice : timeline.listSlices()) {
-      bytesByTime.merge(timeline.getLastTime(slice), slice.getStoredBytes(), Long::sum);
+      bytesByTime.merge(timeline.getLastTime(slice), slice.getRawBytes(), Long::sum);
     }
     long bytes = 0;
     for (Map.Entry<Long, Long> entry : bytesByTime.tailMap(from, false).entrySet()) {

@@ -134,10 +134,13 @@ final class SegmentBuilder {
           }
 
           @Override
+          public boolean includesTime(long time) {
+            return time > from && time <= to;
+          }
+
+          @Override
           public void visitCell(Cell cell) {
-            if (cell.commitTime() > from && cell.commitTime() <= to) {
-              writer.add(cell);
-            }
+            writer.add(cell);
           }
         });
   }

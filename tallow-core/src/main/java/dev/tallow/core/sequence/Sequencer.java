@@ -6,7 +6,6 @@ import dev.tallow.core.capture.CaptureView;
 import dev.tallow.core.capture.Shards;
 import dev.tallow.core.capture.Slice;
 import dev.tallow.core.capture.WalSource;
-import dev.tallow.core.config.CaptureSettings;
 import dev.tallow.core.config.SelectionSettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SpoolSettings;
@@ -116,7 +115,8 @@ public final class Sequencer implements CaptureClock {
   /** Seals the tenant's segments that are due, and reports the idle range that follows them. */
   public void runOnce(String tenant) throws IOException {
     TenantState memory = states.computeIfAbsent(tenant, name -> new TenantState());
-    long interval = settings.get().get(CaptureSettings.SEAL_INTERVAL).toMillis();
+    long interval =
+        SealTiming.getIntervalMillis(settings.get(), shards.getView(), shards.getBudget());
     // An agent's tenants are due together and share batch reads; agents are due at different times.
     int offset = Hashing.murmur3_32_fixed().hashUnencodedChars(ownership.getSelf()).asInt();
     long tick = Math.floorDiv(clock.millis() + offset, interval);
@@ -140,7 +140,7 @@ public final class Sequencer implements CaptureClock {
     boolean due =
         newTick
             || requestedTime > 0
-            || view.getLargestShardBytes() > shards.getBudget().getSealPressureBytes();
+            || queue.getState().sealedTo() < view.getEarlySealTime(tenant, shards.getBudget());
     boolean sealed = true;
     while (sealed && register(tenant, queue, timeline)) {
       sealed = sealNext(queue, timeline, limit, due, interval);

@@ -6,23 +6,40 @@ import dev.tallow.core.capture.Shards;
 import dev.tallow.core.work.Ownership;
 import java.io.IOException;
 
-/** The periodic work on one shard. */
-public record ShardWorker(
-    Shards shards,
-    Shard shard,
-    Ownership ownership,
-    ShardCapture capture,
-    BatchCollector collector) {
+/** The periodic work on one shard. Not thread-safe. */
+public final class ShardWorker {
+  private final Shards shards;
+  private final Shard shard;
+  private final Ownership ownership;
+  private final ShardCapture capture;
+  private final BatchCollector collector;
+  private ShardCapture.Outcome outcome = ShardCapture.Outcome.WAITING;
 
-  /** Captures and collects while this process owns the shard and it has a backlog that fits. */
+  public ShardWorker(
+      Shards shards,
+      Shard shard,
+      Ownership ownership,
+      ShardCapture capture,
+      BatchCollector collector) {
+    this.shards = shards;
+    this.shard = shard;
+    this.ownership = ownership;
+    this.capture = capture;
+    this.collector = collector;
+  }
+
+  /** Collects and captures while this process owns the shard and it has a backlog that fits. */
   public void runOnce() throws IOException, InterruptedException {
-    ShardCapture.Outcome outcome = ShardCapture.Outcome.BACKLOGGED;
-    while (outcome == ShardCapture.Outcome.BACKLOGGED
-        && shards.listOwnedShards(ownership).contains(shard)) {
+    while (shards.listOwnedShards(ownership).contains(shard)) {
+      ShardCapture.Outcome previous = outcome;
+      outcome = ShardCapture.Outcome.WAITING;
       try {
-        outcome = capture.runOnce();
+        collector.runOnce(previous);
       } finally {
-        collector.runOnce(outcome);
+        outcome = capture.runOnce();
+      }
+      if (outcome != ShardCapture.Outcome.BACKLOGGED) {
+        return;
       }
     }
   }

@@ -41,6 +41,9 @@ final class StreamReader implements Closeable {
   private final RegionEpochs epochs;
   private @Nullable WalFileReader reader;
 
+  /** The final length of the file of {@link #reader}, once it is known. */
+  private OptionalLong closedLength = OptionalLong.empty();
+
   /** The state of one call of {@link #read}. */
   private static final class Batch {
     final List<WalEntry> entries = new ArrayList<>();
@@ -69,14 +72,10 @@ final class StreamReader implements Closeable {
   synchronized Read read(WalPosition from, WalPosition endPosition, long maxBytes)
       throws IOException {
     WalOffset end = new WalOffset(WalFileName.parse(endPosition.file()), endPosition.offset());
-    NavigableSet<WalFileName> files = new TreeSet<>(Set.of(end.file()));
-    if (!from.file().equals(endPosition.file())) {
-      files.addAll(cluster.control().getServer(server).listWalFiles(end.file().stream()));
-    }
     Batch batch =
         new Batch(
             from.equals(WalPosition.START)
-                ? new WalOffset(files.first(), 0)
+                ? new WalOffset(listFiles(end).first(), 0)
                 : new WalOffset(WalFileName.parse(from.file()), from.offset()),
             maxBytes);
     boolean reachedEnd = batch.position.file().compareTo(end.file()) > 0;
@@ -84,7 +83,7 @@ final class StreamReader implements Closeable {
       while (!reachedEnd && readFile(batch, end)) {
         reachedEnd = batch.position.file().equals(end.file());
         if (!reachedEnd) {
-          batch.position = new WalOffset(files.higher(batch.position.file()), 0);
+          batch.position = new WalOffset(listFiles(end).higher(batch.position.file()), 0);
         }
       }
     } catch (IOException | RuntimeException e) {
@@ -99,8 +98,15 @@ final class StreamReader implements Closeable {
         List.copyOf(batch.losses.values()));
   }
 
+  private NavigableSet<WalFileName> listFiles(WalOffset end) throws IOException {
+    NavigableSet<WalFileName> files = new TreeSet<>(Set.of(end.file()));
+    files.addAll(cluster.control().getServer(server).listWalFiles(end.file().stream()));
+    return files;
+  }
+
   @Override
   public synchronized void close() throws IOException {
+    closedLength = OptionalLong.empty();
     WalFileReader current = reader;
     reader = null;
     if (current != null) {
@@ -116,7 +122,9 @@ final class StreamReader implements Closeable {
       return true;
     }
     try {
-      long limit = open ? end.offset() : awaitClosedLength(file);
+      boolean lengthKnown = closedLength.isPresent() && isReaderAt(batch.position);
+      long limit =
+          open ? end.offset() : lengthKnown ? closedLength.getAsLong() : awaitClosedLength(file);
       if (!open && limit < batch.position.offset()) {
         throw new WalFileReader.DamagedWalException(
             "WAL %s has %d bytes, but %d were captured"
@@ -124,6 +132,7 @@ final class StreamReader implements Closeable {
             null);
       }
       if (!readEntries(batch, limit)) {
+        closedLength = open ? OptionalLong.empty() : OptionalLong.of(limit);
         return false;
       }
       if (open) {
@@ -163,8 +172,12 @@ final class StreamReader implements Closeable {
     throw new IOException("WAL " + file + " was rolled, but HBase has not closed it yet");
   }
 
+  private boolean isReaderAt(WalOffset position) {
+    return reader != null && reader.getOffset().equals(position);
+  }
+
   private boolean readEntries(Batch batch, long limit) throws IOException {
-    if (reader == null || !reader.getOffset().equals(batch.position)) {
+    if (reader == null || !isReaderAt(batch.position)) {
       close();
       // Another reader may have passed the open markers before this position.
       refreshEpochs(batch);

@@ -24,7 +24,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -109,14 +111,18 @@ class ShardSpaceTest {
         String server, String stream, WalPosition from, WalPosition end, long maxBytes) {
       RegionEpoch epoch = new RegionEpoch(server, 1, 1, KeyRange.ALL);
       byte[] key = {'k'};
-      byte[] value = new byte[VALUE_BYTES];
-      WalEntry.Payload cells =
-          new WalEntry.Cells(
-              List.of(new Cell(key, key, key, 1, CellType.PUT, value, Cell.EMPTY, 0, 0)));
+      Random random = new Random(from.offset());
+      Supplier<WalEntry.Payload> cells =
+          () -> {
+            byte[] value = new byte[VALUE_BYTES];
+            random.nextBytes(value);
+            return new WalEntry.Cells(
+                List.of(new Cell(key, key, key, 1, CellType.PUT, value, Cell.EMPTY, 0, 0)));
+          };
       long next = from.offset() + Math.max(1, maxBytes / VALUE_BYTES);
       List<WalEntry> entries =
           LongStream.rangeClosed(from.offset() + 1, next)
-              .mapToObj(id -> new WalEntry("tenant", "t", epoch, id, id, cells))
+              .mapToObj(id -> new WalEntry("tenant", "t", epoch, id, id, cells.get()))
               .toList();
       return new Read(entries, new WalPosition(server, next), false, maxBytes, List.of());
     }

@@ -94,7 +94,7 @@ class CaptureBacklogIT {
     DevCluster cluster = FIXTURE.getCluster();
     Connection source = FIXTURE.getConnection(Site.SOURCE);
     TallowCli cli = new TallowCli(cluster.getConfigFile());
-    TrafficPlan plan = new TrafficPlan(List.of(TENANT), "data", List.of(Shape.JSON), 30_000, 1);
+    TrafficPlan plan = new TrafficPlan(List.of(TENANT), "data", List.of(Shape.BLOB), 30_000, 1);
     try (TrafficWorkload traffic = new TrafficWorkload(source, plan);
         HistoryWorkload history = new HistoryWorkload(source, 1, 200);
         Admin admin = source.getAdmin()) {

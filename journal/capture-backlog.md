@@ -1,0 +1,45 @@
+# A backlog that filled the shards did not drain
+
+## Problem
+
+At 83 MB/s under a cap of 200 GB, capture never recovered from a delay of 100 s
+(scale-separate-machines.md). A shard also moved only about 10 MB/s there.
+
+## Reproduction
+
+`CaptureBenchmark` runs the production capture and sequencer of four agents on generated WALs (400
+Zipf tenants, 120 servers, 83 MB/s, 100 s behind at the start), with HDFS modelled as 3 ms per round
+trip, 20 MB/s per written file and 50 MB/s per read. With the old code the worst age rose from 107 to
+186 s in 100 s. `BacklogWorkTest` is the small, step-driven form: one log of 200 MB, captured live and
+as a backlog.
+
+## Causes
+
+The streams of a shard got equal bytes, so quiet servers ran ahead of the busy ones. Their slices
+could not be sealed, and filled the shard. Three rules then made it worse:
+
+| rule in a full shard | cost | now |
+| --- | --- | --- |
+| Only the most delayed backlog is read, but streams without a backlog go on | one stream per commit; the shard stays full | all streams are read over one window of time, twice as long as the most delayed one covers in a round |
+| Any shard above a quarter makes every tenant due, and every collector read every queue | a seal per tenant and pass, of almost nothing | only sealable bytes count, and only tenants whose slices have an eighth of the shard behind them are due |
+| Every batch that is a quarter sealed is copied, slice by slice | three bytes copied per byte freed, repeatedly, on the capture thread | that threshold applies to stalled tenants only; log that waits for a backlog is copied if three quarters are sealed; reads are concurrent |
+
+A fourth cost appeared in the design: a pass takes half of the free space, so a nearly full shard made
+a series of ever smaller passes. It now waits for the next interval.
+
+| `BacklogWorkTest` | old, live | old, backlog | new, live | new, backlog |
+| --- | --- | --- | --- | --- |
+| batch bytes written, MB | 206 | 375 | 107 | 115 |
+| files created | 4,951 | 3,032 | 2,918 | 2,140 |
+| storage calls | 21,966 | 15,997 | 14,015 | 9,273 |
+
+Holding back whole shards behind the slowest stream of any shard was rejected: one server whose WAL
+cannot be read would then stop tenants that never had a region on it.
+
+## Overlapping read, write and commit
+
+Starting the next pass before the previous one commits was rejected. The barrier for region openings
+relies on pass n + 2 beginning after pass n was seen committed. Instead one pass reads in rounds, and
+stores up to eight batches, three at a time, behind a single sample and commit. The collector reads
+the tenants' queues during the pass, shards are refreshed concurrently, and the interval runs from
+start to start.

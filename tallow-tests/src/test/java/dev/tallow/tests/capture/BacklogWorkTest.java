@@ -1,0 +1,151 @@
+package dev.tallow.tests.capture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.core.capture.Shard;
+import dev.tallow.core.capture.ShardCapture;
+import dev.tallow.core.capture.Shards;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.config.SpoolSettings;
+import dev.tallow.core.sequence.BatchCollector;
+import dev.tallow.core.sequence.Sequencer;
+import dev.tallow.core.spool.CapBudget;
+import dev.tallow.core.spool.CappedSpool;
+import dev.tallow.core.spool.SpoolState;
+import dev.tallow.core.spool.TenantSpool;
+import dev.tallow.core.store.Storage;
+import dev.tallow.core.work.Ownership;
+import dev.tallow.storage.Storages;
+import dev.tallow.storage.store.FileObjectStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compares the storage work for one log when it is captured live and as a backlog. */
+class BacklogWorkTest {
+  private static final Settings SETTINGS =
+      new Settings(Map.of("log.cap", "400MB", "capture.shards", "2"));
+  private static final long START_TIME = 1_000_000;
+  private static final long END_TIME = START_TIME + 200_000;
+  private static final long STEP_MILLIS = 500;
+  private static final int STEPS_PER_INTERVAL = 4;
+
+  @TempDir private Path directory;
+
+  private record Work(
+      long stepCount, long callCount, long createCount, long batchBytes, long peakShardBytes) {}
+
+  @Test
+  void aBacklogThatFillsTheShardsCostsNoMoreWorkThanLiveLog() throws Exception {
+    Work live = new Run(directory.resolve("live"), START_TIME).captureAll();
+    Work backlog = new Run(directory.resolve("backlog"), END_TIME).captureAll();
+
+    long shardBytes = new CapBudget(SETTINGS.get(SpoolSettings.CAP)).getBatchBytes() / 2;
+    assertThat(backlog.peakShardBytes()).isBetween(shardBytes / 2, shardBytes);
+    assertThat(backlog.stepCount()).isLessThan(live.stepCount() / 2);
+    assertThat(backlog.callCount()).isLessThan(live.callCount());
+    assertThat(backlog.createCount()).isLessThan(live.createCount());
+    assertThat(backlog.batchBytes()).isLessThan(live.batchBytes() * 5 / 4);
+  }
+
+  /** One agent. In a step, each shard makes at most one pass, and then the sequencer runs. */
+  private static final class Run {
+    private final List<ShardSteps> shardSteps = new ArrayList<>();
+    private final MeteredStore store;
+    private final SyntheticWalSource source;
+    private final CappedSpool spool;
+    private final Shards shards;
+    private final Sequencer sequencer;
+    private long time;
+    private long sealedCellCount;
+
+    Run(Path directory, long firstTime) throws IOException {
+      time = firstTime;
+      InstantSource clock = () -> Instant.ofEpochMilli(time);
+      Ownership ownership = FixedOwnership.of(0, 1);
+      store = new MeteredStore(new FileObjectStore(directory), NetworkModel.NONE);
+      source = new SyntheticWalSource(40, 24, 1_000_000, START_TIME, clock, NetworkModel.NONE);
+      source.stopWriting(END_TIME);
+      Storage storage = Storages.open(store);
+      spool = new CappedSpool(storage, () -> SETTINGS, clock);
+      shards = Shards.open(storage, () -> SETTINGS);
+      sequencer =
+          new Sequencer(
+              storage,
+              shards,
+              spool,
+              source,
+              () -> SETTINGS,
+              ownership,
+              clock,
+              Runnable::run,
+              Runnable::run);
+      for (Shard shard : shards.listShards()) {
+        shardSteps.add(
+            new ShardSteps(
+                new ShardCapture(shards, shard, source, ownership, clock, Runnable::run),
+                new BatchCollector(
+                    shards, shard, store, spool, source, () -> SETTINGS, clock, Runnable::run)));
+      }
+    }
+
+    Work captureAll() throws Exception {
+      long stepCount = 0;
+      long peakShardBytes = 0;
+      while (time <= END_TIME || sealedCellCount < source.countEntries()) {
+        assertThat(stepCount++).as("steps").isLessThan(1000);
+        for (ShardSteps steps : shardSteps) {
+          steps.runStep();
+        }
+        for (String tenant : sequencer.listTenantsToSeal()) {
+          sequencer.runOnce(tenant);
+          releaseSegments(spool.open(tenant));
+        }
+        peakShardBytes = Math.max(peakShardBytes, shards.getView().getLargestShardBytes());
+        time += STEP_MILLIS;
+      }
+      assertThat(sealedCellCount).isEqualTo(source.countEntries());
+      return new Work(
+          stepCount,
+          store.callCount.get(),
+          store.createCount.get(),
+          store.batchBytesWritten.get(),
+          peakShardBytes);
+    }
+
+    private void releaseSegments(TenantSpool queue) throws IOException {
+      SpoolState state = queue.getState();
+      for (SpoolState.Queued queued : state.queue()) {
+        assertThat(queued.segment().gap()).isNull();
+        sealedCellCount += queued.segment().getRawBytes() / SyntheticWalSource.ENTRY_BYTES;
+        queue.release(queued.tenant(), queued.segment().to());
+      }
+    }
+  }
+
+  private static final class ShardSteps {
+    private final ShardCapture capture;
+    private final BatchCollector collector;
+    private ShardCapture.Outcome outcome = ShardCapture.Outcome.BACKLOGGED;
+    private int idleStepCount;
+
+    ShardSteps(ShardCapture capture, BatchCollector collector) {
+      this.capture = capture;
+      this.collector = collector;
+    }
+
+    void runStep() throws Exception {
+      if (outcome == ShardCapture.Outcome.BACKLOGGED || ++idleStepCount == STEPS_PER_INTERVAL) {
+        idleStepCount = 0;
+        collector.runOnce(outcome);
+        outcome = capture.runOnce();
+      }
+    }
+  }
+}

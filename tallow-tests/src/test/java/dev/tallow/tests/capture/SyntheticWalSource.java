@@ -1,0 +1,162 @@
+package dev.tallow.tests.capture;
+
+import dev.tallow.core.capture.RegionEpoch;
+import dev.tallow.core.capture.WalEntry;
+import dev.tallow.core.capture.WalPosition;
+import dev.tallow.core.capture.WalSource;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.CellType;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.workload.Zipf;
+import java.nio.charset.StandardCharsets;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * WALs of Zipf tenants on unevenly busy servers, computed from the clock. Every entry has one cell
+ * that compresses to about half.
+ */
+final class SyntheticWalSource implements WalSource {
+  static final int ENTRY_BYTES = 1024;
+  private static final int VALUE_BYTES = ENTRY_BYTES - 38;
+  private static final String STREAM = "wal";
+  private static final byte[] COLUMN = {'d'};
+
+  private final Map<String, Server> servers = new TreeMap<>();
+  private final Set<String> tenants = new TreeSet<>();
+  private final byte[] values = new byte[16 << 20];
+  private final long startTime;
+  private final InstantSource clock;
+  private final NetworkModel network;
+  private volatile long endTime = Long.MAX_VALUE;
+
+  private record Region(String tenant, RegionEpoch epoch) {}
+
+  private static final class Server {
+    final TreeMap<Double, Region> regionsByRate = new TreeMap<>();
+    double entriesPerMilli;
+  }
+
+  SyntheticWalSource(
+      int tenantCount,
+      int serverCount,
+      long bytesPerSecond,
+      long startTime,
+      InstantSource clock,
+      NetworkModel network) {
+    this.startTime = startTime;
+    this.clock = clock;
+    this.network = network;
+    SplittableRandom random = new SplittableRandom(1);
+    for (int index = 0; index < values.length; index++) {
+      values[index] = (byte) ('a' + random.nextInt(16));
+    }
+    for (double share : Zipf.computeShares(tenantCount)) {
+      String tenant = "tenant" + tenants.size();
+      tenants.add(tenant);
+      int regionCount = Math.max(2, (int) (share * serverCount / 3));
+      for (int index = 0; index < regionCount; index++) {
+        Server server =
+            servers.computeIfAbsent("server" + random.nextInt(serverCount), name -> new Server());
+        RegionEpoch epoch = new RegionEpoch(tenant + "-" + index, 1, 1, KeyRange.ALL);
+        server.regionsByRate.put(server.entriesPerMilli, new Region(tenant, epoch));
+        server.entriesPerMilli += share / regionCount * bytesPerSecond / ENTRY_BYTES / 1000;
+      }
+    }
+  }
+
+  /** No entry is written after {@code time}. */
+  void stopWriting(long time) {
+    endTime = time;
+  }
+
+  long countEntries() {
+    return servers.values().stream().mapToLong(this::countEntries).sum();
+  }
+
+  private long countEntries(Server server) {
+    return (long) ((Math.min(endTime, clock.millis()) - startTime) * server.entriesPerMilli);
+  }
+
+  @Override
+  public Set<String> listServers() {
+    network.awaitRoundTrips(4);
+    return servers.keySet();
+  }
+
+  @Override
+  public Set<String> listTenants() {
+    return tenants;
+  }
+
+  @Override
+  public Set<String> listTenantsOn(String server) {
+    network.awaitRoundTrips(3);
+    return servers.get(server).regionsByRate.values().stream()
+        .map(Region::tenant)
+        .collect(Collectors.toSet());
+  }
+
+  @Override
+  public Sample sample(String server) {
+    network.awaitRoundTrips(2);
+    WalPosition end = new WalPosition(server, countEntries(servers.get(server)) * ENTRY_BYTES);
+    return new Sample(Map.of(STREAM, end), false, Set.of(), List.of());
+  }
+
+  @Override
+  public Read read(String name, String stream, WalPosition from, WalPosition end, long maxBytes) {
+    Server server = servers.get(name);
+    List<WalEntry> entries = new ArrayList<>();
+    long offset = from.offset();
+    for (; offset < end.offset() && offset - from.offset() < maxBytes; offset += ENTRY_BYTES) {
+      entries.add(createEntry(name, server, offset / ENTRY_BYTES + 1));
+    }
+    long walBytes = offset - from.offset();
+    network.awaitRead(walBytes);
+    return new Read(
+        entries, new WalPosition(name, offset), offset == end.offset(), walBytes, List.of());
+  }
+
+  private WalEntry createEntry(String name, Server server, long sequenceId) {
+    SplittableRandom random = new SplittableRandom(((long) name.hashCode() << 32) + sequenceId);
+    Region region =
+        server.regionsByRate.floorEntry(random.nextDouble(server.entriesPerMilli)).getValue();
+    long time = startTime + (long) (sequenceId / server.entriesPerMilli);
+    byte[] row = HexFormat.of().toHexDigits(random.nextLong()).getBytes(StandardCharsets.UTF_8);
+    int offset = random.nextInt(values.length - VALUE_BYTES);
+    byte[] value = Arrays.copyOfRange(values, offset, offset + VALUE_BYTES);
+    Cell cell = new Cell(row, COLUMN, COLUMN, time, CellType.PUT, value, Cell.EMPTY, 0, sequenceId);
+    return new WalEntry(
+        region.tenant(),
+        "data",
+        region.epoch(),
+        sequenceId,
+        time,
+        new WalEntry.Cells(List.of(cell)));
+  }
+
+  @Override
+  public CellCursor readBulkLoad(String reference) {
+    throw new UnsupportedOperationException("there is no bulk load " + reference);
+  }
+
+  @Override
+  public void releaseBulkLoad(String reference) {}
+
+  @Override
+  public void release(String server, Map<String, WalPosition> positions) {}
+
+  @Override
+  public void retire(String server) {}
+}
