@@ -26,3 +26,16 @@ tallow dev load --dir D --tenants 1 --rate 4MB/s --shapes blob --duration 130s  
 No restore was checked in this run. At its guaranteed 2% of the link, the full needs about four minutes
 for its first chunk, so the run does not show that it advances. `target_missed` and `target_met` alternate
 while an age hovers at the target; they have no hysteresis.
+
+## The cluster test
+
+`ManyTenantsIT` repeats this with a 4 Mbps link, and checks all 400 standbys and three restores. Its first
+run explained the 0 B. The guess above was half wrong: chunks were arriving (2.2 MB in four minutes), but
+progress counted only whole ranges, and every worker was still in its first one. A range can be 1 GiB, so
+the `scaled` profile would have shown no progress and no ETA for hours. Stored chunks now count.
+
+The same run showed the overloading tenant as "not being shipped" while it used 98% of the link, because a
+32 MiB part takes over a minute at that rate. The cause now says that it writes more than the link carries.
+
+Hysteresis for `target_missed` was rejected. Each event is true, and any margin would keep a tenant whose age
+settles just inside its target reported as missing it.

@@ -4,6 +4,7 @@ import dev.tallow.core.model.FullManifest;
 import dev.tallow.core.model.FullManifest.Chunk;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.NamespaceSettings;
+import dev.tallow.core.model.ObjectRef;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,20 @@ record FullState(
       return IntStream.range(0, chunks.size()).filter(i -> findRemainingKeys(i).isPresent());
     }
 
+    /**
+     * Estimates the store file bytes that an unfinished range has left. Its chunks' cells can be
+     * larger than compressed files, so the last tenth counts only when the range ends.
+     */
+    long estimateRemainingBytes(int rangeIndex) {
+      long sourceBytes = snapshot.ranges().get(rangeIndex).sourceBytes();
+      long storedBytes =
+          chunks.get(rangeIndex).stream()
+              .flatMap(chunk -> chunk.runs().stream())
+              .mapToLong(ObjectRef::rawBytes)
+              .sum();
+      return Math.max(sourceBytes / 10, sourceBytes - storedBytes);
+    }
+
     boolean isStored() {
       return listRemainingRanges().findAny().isEmpty();
     }
@@ -108,10 +123,7 @@ record FullState(
         ? getTotalBytes()
         : tables.stream()
             .flatMapToLong(
-                table ->
-                    table
-                        .listRemainingRanges()
-                        .mapToLong(i -> table.snapshot().ranges().get(i).sourceBytes()))
+                table -> table.listRemainingRanges().mapToLong(table::estimateRemainingBytes))
             .sum();
   }
 

@@ -1,5 +1,6 @@
 package dev.tallow.core.link;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tallow.core.store.CorruptObjectException;
 import dev.tallow.core.store.ObjectStore;
 import dev.tallow.core.store.Storage;
@@ -30,6 +31,7 @@ public record LinkStatus(
     Map<TrafficClass, Long> sentBytes,
     Map<String, Backlog> backlogs) {
   private static final Logger LOG = LoggerFactory.getLogger(LinkStatus.class);
+  private static final double SATURATED_FRACTION = 0.8;
 
   /**
    * A tenant's unsent log.
@@ -37,6 +39,12 @@ public record LinkStatus(
    * @param etaSeconds null if the link is down or cannot drain it at the current rates
    */
   public record Backlog(long bytes, @Nullable Long etaSeconds) {}
+
+  /** Whether the agents send at nearly {@code link.bandwidth}. */
+  @JsonIgnore
+  public boolean isSaturated() {
+    return sendRate > bandwidth * SATURATED_FRACTION;
+  }
 
   /** Reads the status from the spool or from the repository. */
   public static LinkStatus read(Storage storage, long now) throws IOException {

@@ -253,6 +253,14 @@ record TenantView(
           Units.formatSize(backlog.bytes()) + " of log is queued behind smaller backlogs",
           "tallow wait " + name + " --time now");
     }
+    if (backlog != null && backlog.etaSeconds() == null && link.isSaturated()) {
+      return new Diagnosis(
+          State.STALLED,
+          "the tenant writes more than the link can carry; "
+              + Units.formatSize(backlog.bytes())
+              + " of log is queued",
+          "raise link.bandwidth, or lower the tenant's writes");
+    }
     if (source != null && source.retainedBytes() > 0) {
       return new Diagnosis(
           State.STALLED,

@@ -93,6 +93,24 @@ class StatusMergerTest {
   }
 
   @Test
+  void stallNamesTheOverloadOnlyWhileTheLinkIsSaturated() {
+    assertThat(diagnoseStall(990)).contains("more than the link can carry");
+    assertThat(diagnoseStall(100)).doesNotContain("more than the link can carry");
+  }
+
+  private static String diagnoseStall(long sendRate) {
+    LinkStatus link =
+        new LinkStatus(
+            true, 1000, sendRate, Map.of(), Map.of("acme", new LinkStatus.Backlog(1, null)));
+    RemoteReport report =
+        new RemoteReport(link, RECENT, List.of(), List.of(newCatalog("acme", OLD, OLD, null)));
+    return StatusMerger.mergeReports(null, report, null, List.of(), SETTINGS, NOW)
+        .tenants()
+        .get(0)
+        .cause();
+  }
+
+  @Test
   void stalledStandbyIsNotHealthy() {
     RemoteTenant.Standby standby =
         new RemoteTenant.Standby(StandbyState.Phase.FOLLOWING, new Position(OLD, OLD), 7, null);
