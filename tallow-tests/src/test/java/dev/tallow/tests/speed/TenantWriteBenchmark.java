@@ -1,5 +1,8 @@
 package dev.tallow.tests.speed;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import com.google.common.math.Quantiles;
 import com.google.common.util.concurrent.Futures;
 import dev.tallow.core.work.TaskRunner;
@@ -26,36 +29,55 @@ import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import dev.tallow.devcluster.ClusterStatus;
+import dev.tallow.devcluster.client.TallowCli;
+import java.util.concurrent.locks.LockSupport;
 
 /**
- * T11: closed-loop writers of 1 kB rows, with all of Tallow at its default intervals or, with
- * {@code -Dbenchmark.stock=true}, on stock HBase.
+ * T11: tenants' puts of 1 kB rows on one RegionServer, first at a fixed rate and then in a closed
+ * loop. {@code benchmark.mode} is {@code stock}, {@code plugin} (no agent or server), {@code
+ * tallow}, or {@code colocated}. Except in the last, the source's HBase and HDFS and the writers
+ * have half of the CPUs, and all other processes the other half.
  */
 class TenantWriteBenchmark {
-  private static final boolean STOCK = Boolean.getBoolean("benchmark.stock");
+  private static final String MODE = System.getProperty("benchmark.mode", "tallow");
+  private static final boolean HAS_AGENT = MODE.equals("tallow") || MODE.equals("colocated");
   private static final int WRITER_COUNT = 8;
   private static final int TENANT_COUNT = 4;
+
+  /** Four times the log rate of one RegionServer of the reference site. */
+  private static final int PUTS_PER_SECOND = Integer.getInteger("benchmark.rate", 2000);
+
+  /** A multiple of the seal interval, so that each phase contains the same background work. */
   private static final Duration PHASE_DURATION =
-      Duration.ofSeconds(Long.getLong("benchmark.seconds", 20));
+      Duration.ofSeconds(Long.getLong("benchmark.seconds", 24));
+
   private static final byte[] FAMILY = {'f'};
 
   @RegisterExtension static final ClusterFixture FIXTURE = new ClusterFixture(createSpec());
 
   private static ClusterSpec createSpec() {
+    assertThat(MODE).as("benchmark.mode").isIn("stock", "plugin", "tallow", "colocated");
     ClusterSpec spec =
         new ClusterSpec()
             .withHeap(Role.REGIONSERVER, "4g")
+            .withHeap(Role.AGENT, "2g")
+            .withAgents(HAS_AGENT ? 1 : 0)
+            .withServers(HAS_AGENT ? 1 : 0)
+            .withSetting("log.cap", "20GB")
             .withSetting("policy.standby", "false")
             .withSetting("capture.interval", "2s")
             .withSetting("log.seal-interval", "12s");
-    return STOCK ? spec.withoutPlugin().withAgents(0).withServers(0) : spec;
+    return MODE.equals("stock") ? spec.withoutPlugin() : spec;
   }
 
   @Test
-  void measureWrites() throws IOException {
+  void measureWrites() throws IOException, InterruptedException {
+    List<String> tenants = new ArrayList<>();
     try (Admin admin = FIXTURE.getConnection(Site.SOURCE).getAdmin()) {
       for (int index = 0; index < TENANT_COUNT; index++) {
         TableName name = getTableName(index);
+        tenants.add(name.getNamespaceAsString());
         admin.createNamespace(NamespaceDescriptor.create(name.getNamespaceAsString()).build());
         admin.createTable(
             TableDescriptorBuilder.newBuilder(name)
@@ -63,42 +85,88 @@ class TenantWriteBenchmark {
                 .build());
       }
     }
-    measure("cold");
-    measure("warm");
+    if (!MODE.equals("colocated")) {
+      pinProcesses();
+    }
+    measureWrites("warm-up", 0);
+    measureWrites("fixed rate", WRITER_COUNT * 1_000_000_000L / PUTS_PER_SECOND);
+    measureWrites("closed loop", 0);
+    if (HAS_AGENT) {
+      long end = System.currentTimeMillis();
+      TallowCli cli = new TallowCli(FIXTURE.getCluster().getConfigFile());
+      assertThat(cli.getStatus().values())
+          .as("tenants whose capture kept up with the writers")
+          .filteredOn(tenant -> tenant.restorableTo() > end - 30_000)
+          .map(TallowCli.TenantStatus::name)
+          .containsAll(tenants);
+    }
+  }
+
+  private static void pinProcesses() throws IOException {
+    int cpuCount = Runtime.getRuntime().availableProcessors();
+    String tenantCpus = "0-" + (cpuCount / 2 - 1);
+    String otherCpus = cpuCount / 2 + "-" + (cpuCount - 1);
+    pinProcess(ProcessHandle.current().pid(), tenantCpus);
+    for (ClusterStatus.NodeStatus node : FIXTURE.getCluster().listNodes()) {
+      boolean servesTenants =
+          node.name().matches("source-(zookeeper|namenode|datanode|master|regionserver).*");
+      pinProcess(node.pid(), servesTenants ? tenantCpus : otherCpus);
+    }
+  }
+
+  /** Repeats {@code taskset}, which fails if a thread exits while it runs. */
+  private static void pinProcess(long pid, String cpus) {
+    ProcessBuilder taskset =
+        new ProcessBuilder("taskset", "--all-tasks", "--pid", "--cpu-list", cpus, "" + pid)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD);
+    await().until(() -> taskset.start().waitFor() == 0);
   }
 
   private static TableName getTableName(int index) {
     return TableName.valueOf("tenant" + index % TENANT_COUNT, "data");
   }
 
-  private static void measure(String name) throws IOException {
+  private static void measureWrites(String phase, long intervalNanos) throws IOException {
     double cpuBefore = CpuTimes.getSeconds(FIXTURE.getCluster(), "source-regionserver");
     List<Double> latencies = new ArrayList<>();
+    long start = System.nanoTime();
     try (TaskRunner tasks = new TaskRunner()) {
       ExecutorService executor = tasks.newExecutor("writer", WRITER_COUNT);
       IntStream.range(0, WRITER_COUNT)
-          .mapToObj(index -> executor.submit(() -> writeRows(getTableName(index))))
+          .mapToObj(
+              index ->
+                  executor.submit(
+                      () ->
+                          writeRows(
+                              getTableName(index),
+                              start + intervalNanos * index / WRITER_COUNT,
+                              intervalNanos)))
           .toList()
           .forEach(result -> latencies.addAll(Futures.getUnchecked(result)));
     }
     double cpuSeconds =
         CpuTimes.getSeconds(FIXTURE.getCluster(), "source-regionserver") - cpuBefore;
-    Map<Integer, Double> percentiles = Quantiles.percentiles().indexes(50, 99).compute(latencies);
+    Map<Integer, Double> quantiles = Quantiles.scale(1000).indexes(500, 990, 999).compute(latencies);
     System.out.printf(
-        "BENCHMARK %s, %s: %d puts/s, median %.0f us, p99 %.0f us, RegionServer CPU %.0f us per put%n",
-        STOCK ? "stock" : "Tallow",
-        name,
+        "BENCHMARK %s, %s: %d puts/s; p50 %.0f, p99 %.0f, p99.9 %.0f, RegionServer CPU %.0f us%n",
+        MODE,
+        phase,
         latencies.size() / PHASE_DURATION.toSeconds(),
-        percentiles.get(50),
-        percentiles.get(99),
+        quantiles.get(500),
+        quantiles.get(990),
+        quantiles.get(999),
         1e6 * cpuSeconds / latencies.size());
   }
 
-  /** Returns each put's latency in microseconds. */
-  private static List<Double> writeRows(TableName name) throws IOException {
+  /**
+   * Starts a put every {@code intervalNanos}, or when the previous one returns if that is later.
+   * Returns each put's duration in microseconds.
+   */
+  private static List<Double> writeRows(TableName name, long firstStart, long intervalNanos)
+      throws IOException {
     List<Double> latencies = new ArrayList<>();
     ThreadLocalRandom random = ThreadLocalRandom.current();
-    long deadline = System.nanoTime() + PHASE_DURATION.toNanos();
+    long deadline = firstStart + PHASE_DURATION.toNanos();
     try (Table table = FIXTURE.getConnection(Site.SOURCE).getTable(name)) {
       while (System.nanoTime() < deadline) {
         Put put = new Put(Bytes.toBytes(random.nextLong()));
@@ -107,6 +175,7 @@ class TenantWriteBenchmark {
           random.nextBytes(value);
           put.addColumn(FAMILY, new byte[] {column}, value);
         }
+        LockSupport.parkNanos(firstStart + intervalNanos * latencies.size() - System.nanoTime());
         long start = System.nanoTime();
         table.put(put);
         latencies.add((System.nanoTime() - start) / 1e3);
