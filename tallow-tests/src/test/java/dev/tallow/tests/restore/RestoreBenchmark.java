@@ -1,6 +1,7 @@
 package dev.tallow.tests.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Futures;
@@ -25,7 +26,14 @@ import dev.tallow.server.ServerContext;
 import dev.tallow.server.restore.RestoreService;
 import dev.tallow.tests.harness.ClusterFixture;
 import dev.tallow.tests.harness.CpuTimes;
+import com.google.common.util.concurrent.RateLimiter;
+import dev.tallow.core.restore.RestoreStatus;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryType;
+import java.time.Duration;
+import java.util.LongSummaryStatistics;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -51,17 +59,23 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  * docs/restore.md.
  */
 class RestoreBenchmark {
+  private static final int THREAD_COUNT = Integer.getInteger("benchmark.threads", 4);
+
   @RegisterExtension
   static final ClusterFixture FIXTURE =
       new ClusterFixture(
           new ClusterSpec()
               .withoutPlugin()
               .withAgents(0)
-              .withServers(0)
+              .withServers(0).withSetting("restore.threads", Integer.toString(THREAD_COUNT))
               .withHeap(Role.REGIONSERVER, "4g"));
 
+  private static final TableName RESTORED_TABLE = TableName.valueOf("restored", "replayed");
   private static final int PART_COUNT = 672;
-  private static final int SERVER_COUNT = Integer.getInteger("benchmark.servers", 1);
+  private static final List<Integer> SERVER_COUNTS =
+      Stream.of(System.getProperty("benchmark.servers", "1").split(",", -1))
+          .map(Integer::valueOf)
+          .toList();
   private static final int RUN_COUNT = Integer.getInteger("benchmark.runs", 4);
   private static final int COLUMN_COUNT = 10;
   private static final int VALUE_BYTES = Integer.getInteger("benchmark.value-bytes", 100);
@@ -97,30 +111,25 @@ class RestoreBenchmark {
 
   @Test
   void measureRestore() throws Exception {
-    try (RestoreClient client = new RestoreClient(FIXTURE.getCluster());
-        TaskRunner tasks = new TaskRunner()) {
+    try (RestoreClient client = new RestoreClient(FIXTURE.getCluster())) {
       RestoreContext context = client.getContext();
       ChainBuilder chain = new ChainBuilder(context.storage(), "large");
       buildChain(chain);
-      List<String> members = IntStream.range(0, SERVER_COUNT).mapToObj(Integer::toString).toList();
-      for (String member : members) {
-        RestoreService.start(
-            new ServerContext(
-                context.settings(),
-                context.clock(),
-                new Member(member, members),
-                tasks,
-                client.getSite(),
-                context.storage(),
-                context.catalog()));
-      }
-      for (int run = 0; run < RUN_COUNT; run++) {
-        String namespace = "run" + run;
-        measure(
-            "restore", () -> client.restore(RestoreClient.createRequest("large", null, namespace)));
-      }
-      for (int run = 0; run < RUN_COUNT; run++) {
-        checkRows(TableName.valueOf("run" + run, "replayed"));
+      for (int serverCount : SERVER_COUNTS) {
+        try (TaskRunner tasks = new TaskRunner()) {
+          startServers(client, tasks, serverCount);
+          for (int run = 1; run <= RUN_COUNT; run++) {
+            measure("restore x" + serverCount, () -> restore(client, () -> {}));
+            if (run == RUN_COUNT) {
+              checkRows(RESTORED_TABLE);
+            }
+            dropRestoredTable(client);
+          }
+          if (Boolean.getBoolean("benchmark.heap")) {
+            measureHeap(client);
+            dropRestoredTable(client);
+          }
+        }
       }
       if (!Boolean.getBoolean("benchmark.skip-puts")) {
         RunFormat format = context.storage().getRunFormat(chain.getCatalog().getTenant());
@@ -130,12 +139,67 @@ class RestoreBenchmark {
               new TableLoader(client.getSite()).createTable(descriptor, splitKeys);
               runParallel(
                   storedRuns.size(),
-                  4 * SERVER_COUNT,
+                  THREAD_COUNT,
                   index -> replayRun(format, context.storage(), storedRuns.get(index)));
             });
         checkRows(descriptor.getTableName());
       }
     }
+  }
+
+  private static void startServers(RestoreClient client, TaskRunner tasks, int serverCount) {
+    RestoreContext context = client.getContext();
+    List<String> members = IntStream.range(0, serverCount).mapToObj(Integer::toString).toList();
+    for (String member : members) {
+      RestoreService.start(
+          new ServerContext(
+              context.settings(),
+              context.clock(),
+              new Member(member, members),
+              tasks,
+              client.getSite(),
+              context.storage(),
+              context.catalog()));
+    }
+  }
+
+  /** Polls the job as often as the command does, and runs {@code onPoll} each time. */
+  private static void restore(RestoreClient client, Runnable onPoll) throws IOException {
+    String namespace = RESTORED_TABLE.getNamespaceAsString();
+    String id = client.submit(RestoreClient.createRequest("large", null, namespace)).id();
+    await()
+        .atMost(Duration.ofHours(1))
+        .pollInterval(Duration.ofMillis(100))
+        .until(
+            () -> {
+              onPoll.run();
+              return client.getRestores().getJob(id).state() != RestoreStatus.State.RUNNING;
+            });
+    assertThat(client.waitUntilComplete(id).rowCount()).isEqualTo(ROW_COUNT);
+  }
+
+  private static void dropRestoredTable(RestoreClient client) throws IOException {
+    new TableLoader(client.getSite()).dropNamespace(RESTORED_TABLE.getNamespaceAsString());
+  }
+
+  /** Collects all garbage twice a second, so this restore is not timed. */
+  private static void measureHeap(RestoreClient client) throws IOException {
+    LongSummaryStatistics liveBytes = new LongSummaryStatistics();
+    RateLimiter sampleRate = RateLimiter.create(2);
+    restore(
+        client,
+        () -> {
+          if (sampleRate.tryAcquire()) {
+            System.gc();
+            liveBytes.accept(
+                ManagementFactory.getMemoryPoolMXBeans().stream()
+                    .filter(pool -> pool.getType() == MemoryType.HEAP)
+                    .mapToLong(pool -> pool.getCollectionUsage().getUsed())
+                    .sum());
+          }
+        });
+    System.out.printf(
+        "BENCHMARK live heap: %d to %d MiB%n", liveBytes.getMin() >> 20, liveBytes.getMax() >> 20);
   }
 
   private static void measure(String name, Task task) throws Exception {
@@ -147,12 +211,10 @@ class RestoreBenchmark {
     double cpuSeconds = CpuTimes.getOwnSeconds() - cpuBefore;
     double megabytes = (double) ROW_COUNT * ROW_BYTES / 1e6;
     System.out.printf(
-        "BENCHMARK %s: %.0f MB in %.1f s (%.0f MB/s), %.1f CPU s (%.0f MB/s per core), HBase and HDFS %.1f CPU s%n",
+        "BENCHMARK %s: %.0f MB, %.1f s, %.0f MB/s per core, HBase and HDFS %.0f CPU s%n",
         name,
         megabytes,
         seconds,
-        megabytes / seconds,
-        cpuSeconds,
         megabytes / cpuSeconds,
         CpuTimes.getSeconds(FIXTURE.getCluster(), "remote-") - clusterCpuBefore);
   }
