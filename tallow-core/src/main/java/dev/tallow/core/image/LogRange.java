@@ -1,5 +1,6 @@
 package dev.tallow.core.image;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.model.CellCursor;
@@ -22,7 +23,7 @@ public final class LogRange implements Closeable {
     opener = new RunOpener(storage, catalog);
     List<Segment> log =
         state.listSegments(from, to).stream().map(segment -> segment.trimTo(from)).toList();
-    index = new LogIndex(opener, catalog.getDirectory(), log, to);
+    index = new LogIndex(opener, catalog.getDirectory(), log, to, MoreExecutors.directExecutor());
   }
 
   /** Returns an upper bound on the raw bytes of the table's cells; zero if it has none. */

@@ -1,5 +1,6 @@
 package dev.tallow.core.image;
 
+import java.util.HashMap;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellCursors;
@@ -23,7 +24,7 @@ final class MergedTableImage implements TenantImage.TableImage {
   private final Inputs inputs;
   private final SortedRun chunks;
   private final @Nullable CutoffIndex cutoffs;
-  private @Nullable TableLog log;
+  private final Map<KeyRange, TableLog> logsBySpan = new HashMap<>();
 
   /**
    * What the tables of one image share.
@@ -100,23 +101,23 @@ final class MergedTableImage implements TenantImage.TableImage {
   }
 
   @Override
-  public CellCursor read(KeyRange range, long ttlTime) throws IOException {
-    return history.resolve(readRaw(range, cell -> true), getSchema(), range, ttlTime);
+  public CellCursor read(KeyRange range, KeyRange span, long ttlTime) throws IOException {
+    return history.resolve(readRaw(range, span, cell -> true), getSchema(), range, ttlTime);
   }
 
   @Override
   public CellCursor readAsOf(FullManifest.TableBaseline snapshot, KeyRange range, long ttlTime)
       throws IOException {
-    CellCursor raw = readRaw(range, new CutoffIndex(snapshot)::covers);
+    CellCursor raw = readRaw(range, KeyRange.ALL, new CutoffIndex(snapshot)::covers);
     return history.resolve(raw, snapshot.schema(), range, ttlTime);
   }
 
-  private CellCursor readRaw(KeyRange range, Predicate<Cell> logFilter) throws IOException {
+  private CellCursor readRaw(KeyRange range, KeyRange span, Predicate<Cell> logFilter) throws IOException {
     return CellCursors.merge(
         List.of(
             CellCursors.filter(chunks.read(range), cell -> history.getFamilyStartTime(cell) == 0),
             CellCursors.filter(
-                getLog().read(range), cell -> followsBaseline(cell) && logFilter.test(cell))));
+                getLog(span).read(range), cell -> followsBaseline(cell) && logFilter.test(cell))));
   }
 
   private boolean followsBaseline(Cell cell) {
@@ -125,10 +126,17 @@ final class MergedTableImage implements TenantImage.TableImage {
         && (familyStartTime != 0 || cutoffs == null || !cutoffs.covers(cell));
   }
 
-  private synchronized TableLog getLog() throws IOException {
+  private synchronized TableLog getLog(KeyRange span) throws IOException {
+    TableLog log = logsBySpan.get(span);
     if (log == null) {
-      List<SortedRun.Piece> pieces = listParts().stream().map(LogIndex.Part::toPiece).toList();
+      List<SortedRun.Piece> pieces =
+          listParts().stream()
+              .map(LogIndex.Part::toPiece)
+              .filter(piece -> piece.range().overlaps(span))
+              .map(piece -> piece.restrict(span))
+              .toList();
       log = new TableLog(getSchema().name(), pieces, inputs.opener().getFormat(), inputs.spill());
+      logsBySpan.put(span, log);
     }
     return log;
   }

@@ -31,6 +31,11 @@ record SortedRun(List<Piece> pieces) {
           blocks.stream().mapToLong(RunFormat.Block::rawBytes).sum(),
           source);
     }
+
+    /** Returns the cells in {@code span}, which must overlap this piece. */
+    Piece restrict(KeyRange span) {
+      return new Piece(range.intersect(span), rawBytes, rows -> source.read(rows.intersect(span)));
+    }
   }
 
   /** Arranges bounded pieces in as few sorted runs as their overlap allows. */

@@ -45,7 +45,15 @@ public interface TenantImage extends Closeable {
      * that still mask, with distinct keys. Cells whose TTL ended before {@code ttlTime} are
      * omitted.
      */
-    CellCursor read(KeyRange range, long ttlTime) throws IOException;
+    default CellCursor read(KeyRange range, long ttlTime) throws IOException {
+      return read(range, KeyRange.ALL, ttlTime);
+    }
+
+    /**
+     * As {@link #read(KeyRange, long)}, for a caller whose reads all lie in {@code span}. The log
+     * outside {@code span} is not merged.
+     */
+    CellCursor read(KeyRange range, KeyRange span, long ttlTime) throws IOException;
 
     /**
      * As {@link #read}, but as the snapshot {@code snapshot} saw the table: of the log after its

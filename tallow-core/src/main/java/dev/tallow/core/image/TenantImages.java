@@ -1,5 +1,7 @@
 package dev.tallow.core.image;
 
+import com.google.common.util.concurrent.MoreExecutors;
+import java.util.concurrent.Executor;
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.RestorePlan;
 import dev.tallow.core.catalog.TenantCatalog;
@@ -26,7 +28,13 @@ public final class TenantImages {
    */
   public static TenantImage open(Storage storage, TenantCatalog catalog, RestorePlan plan)
       throws IOException {
-    return openImage(storage, catalog, plan, true);
+    return open(storage, catalog, plan, MoreExecutors.directExecutor());
+  }
+
+  /** As {@link #open(Storage, TenantCatalog, RestorePlan)}, and opens parts on {@code executor}. */
+  public static TenantImage open(Storage storage, TenantCatalog catalog, RestorePlan plan, Executor executor)
+      throws IOException {
+    return openImage(storage, catalog, plan, true, executor);
   }
 
   /**
@@ -35,11 +43,11 @@ public final class TenantImages {
    */
   public static TenantImage openBestEffort(Storage storage, TenantCatalog catalog, RestorePlan plan)
       throws IOException {
-    return openImage(storage, catalog, plan, false);
+    return openImage(storage, catalog, plan, false, MoreExecutors.directExecutor());
   }
 
   private static TenantImage openImage(
-      Storage storage, TenantCatalog catalog, RestorePlan plan, boolean exact) throws IOException {
+      Storage storage, TenantCatalog catalog, RestorePlan plan, boolean exact, Executor executor) throws IOException {
     Backup.Full full = plan.anchor().full();
     if (full == null || full.stored() == null) {
       throw new IllegalArgumentException("anchor " + plan.anchor().id() + " is not a stored full");
@@ -59,7 +67,7 @@ public final class TenantImages {
         }
       }
     }
-    LogIndex logIndex = new LogIndex(opener, catalog.getDirectory(), plan.log(), plan.cut());
+    LogIndex logIndex = new LogIndex(opener, catalog.getDirectory(), plan.log(), plan.cut(), executor);
     var inputs =
         new MergedTableImage.Inputs(opener, fullDirectory, logIndex, new SpillFile(), exact);
     List<TenantImage.TableImage> tables = new ArrayList<>();

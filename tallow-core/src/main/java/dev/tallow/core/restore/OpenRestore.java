@@ -1,5 +1,6 @@
 package dev.tallow.core.restore;
 
+import java.util.concurrent.Executor;
 import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.image.TenantImage;
 import dev.tallow.core.image.TenantImages;
@@ -14,11 +15,13 @@ final class OpenRestore implements Closeable {
   private final RestoreContext context;
   private final RestoreSpec spec;
   private final TenantCatalog catalog;
+ private final Executor readExecutor;
   private @Nullable TenantImage image;
   private @Nullable RestoreLayout layout;
   private long pinTime;
 
-  OpenRestore(RestoreContext context, RestoreSpec spec) {
+  OpenRestore(RestoreContext context, RestoreSpec spec, Executor readExecutor) {
+ this.readExecutor = readExecutor;
     this.context = context;
     this.spec = spec;
     this.catalog = context.catalog().open(spec.tenant());
@@ -47,7 +50,7 @@ final class OpenRestore implements Closeable {
 
   synchronized TenantImage getImage() throws IOException {
     if (image == null) {
-      image = TenantImages.open(context.storage(), catalog, context.store().readPlan(spec.id()));
+      image = TenantImages.open(context.storage(), catalog, context.store().readPlan(spec.id()), readExecutor);
     }
     return image;
   }

@@ -1,5 +1,6 @@
 package dev.tallow.core.restore;
 
+import java.util.stream.IntStream;
 import dev.tallow.core.image.TenantImage;
 import dev.tallow.core.model.KeyRange;
 import java.io.IOException;
@@ -22,6 +23,36 @@ public record RestoreLayout(List<List<byte[]>> splitKeys, List<Range> ranges) {
 
   /** The unit of work. */
   public record Range(int tableIndex, KeyRange rows) {}
+
+  /**
+   * Returns the indexes of the ranges that member {@code memberIndex} of {@code memberCount} loads.
+   * Each member gets an equal, consecutive share of each table, so that it merges only that share of
+   * the table's log. The shares rotate with the table, which spreads tables of one range.
+   */
+  List<Integer> listShare(int memberIndex, int memberCount) {
+    List<Integer> share = new ArrayList<>();
+    for (int first = 0, end = 0; first < ranges.size(); first = end) {
+      int tableIndex = ranges.get(first).tableIndex();
+      while (end < ranges.size() && ranges.get(end).tableIndex() == tableIndex) {
+        end++;
+      }
+      long shareIndex = (memberIndex + tableIndex) % memberCount;
+      IntStream.range(
+              first + (int) (shareIndex * (end - first) / memberCount),
+              first + (int) ((shareIndex + 1) * (end - first) / memberCount))
+          .forEach(share::add);
+    }
+    return share;
+  }
+
+  /** Returns the rows from the first to the last of {@code share} in the table of {@code range}. */
+  KeyRange getSpan(Range range, List<Integer> share) {
+    List<Range> sameTable =
+        share.stream().map(ranges::get).filter(other -> other.tableIndex() == range.tableIndex()).toList();
+    return sameTable.contains(range)
+        ? new KeyRange(sameTable.get(0).rows().start(), sameTable.get(sameTable.size() - 1).rows().end())
+        : range.rows();
+  }
 
   /** Divides {@code rows} of each table, finely enough to keep {@code threadCount} threads busy. */
   static RestoreLayout divide(

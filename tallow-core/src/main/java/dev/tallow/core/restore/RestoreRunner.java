@@ -1,5 +1,7 @@
 package dev.tallow.core.restore;
 
+import java.util.concurrent.Executor;
+import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.config.RestoreSettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.image.CellTtl;
@@ -29,6 +31,7 @@ public final class RestoreRunner {
 
   private final RestoreContext context;
   private final RestoreStore store;
+ private final Executor readExecutor;
   private final Map<String, OpenRestore> openJobs = new ConcurrentHashMap<>();
   private final Map<Step, Failures> failures = new ConcurrentHashMap<>();
 
@@ -42,7 +45,9 @@ public final class RestoreRunner {
     RestoreJob.Change run() throws IOException;
   }
 
-  public RestoreRunner(RestoreContext context) {
+  /** {@code readExecutor} reads the indexes of a log's parts. */
+  public RestoreRunner(RestoreContext context, Executor readExecutor) {
+ this.readExecutor = readExecutor;
     this.context = context;
     this.store = context.store();
   }
@@ -69,14 +74,28 @@ public final class RestoreRunner {
     for (String id : active) {
       RestoreJob job = store.readJob(id);
       if (job.isIn(RestoreJob.Phase.LOADING)) {
-        IntStream.range(0, job.rangeCount())
-            .filter(index -> !job.loadedRanges().contains(index))
-            .filter(index -> context.ownership().owns(id + "/" + index))
+        listShareOrAll(id, job).stream().filter(index -> !job.loadedRanges().contains(index))
             .limit(limit)
             .forEach(index -> steps.add(new Step(id, RestoreJob.Phase.LOADING, index)));
       }
     }
     return steps;
+  }
+
+  /** Without a readable layout, the load of any range reports the failure to the job. */
+  private List<Integer> listShareOrAll(String id, RestoreJob job) {
+    try {
+      return listShare(id, openJob(id).getLayout());
+    } catch (IOException e) {
+      return IntStream.range(0, job.rangeCount()).boxed().toList();
+    }
+  }
+
+  private List<Integer> listShare(String id, RestoreLayout layout) {
+    List<String> members = context.ownership().getMembers();
+    int memberIndex = members.indexOf(context.ownership().getSelf());
+    return layout.listShare(
+        Math.floorMod((long) memberIndex + id.hashCode(), members.size()), members.size());
   }
 
   /** Runs the job's phases until it waits for its key ranges or for a retry, or has ended. */
@@ -182,8 +201,10 @@ public final class RestoreRunner {
 
   private RestoreJob.Change loadCells(OpenRestore restore, int index) throws IOException {
     RestoreSpec spec = restore.getSpec();
-    RestoreLayout.Range range = restore.getLayout().ranges().get(index);
-    CellCursor cells = restore.getTable(range.tableIndex()).read(range.rows(), spec.cut());
+    RestoreLayout layout = restore.getLayout();
+    RestoreLayout.Range range = layout.ranges().get(index);
+    KeyRange span = layout.getSpan(range, listShare(spec.id(), layout));
+    CellCursor cells = restore.getTable(range.tableIndex()).read(range.rows(), span, spec.cut());
     if (!spec.request().keepTtl()) {
       cells = CellCursors.map(cells, CellTtl::removeTtl);
     }
@@ -229,7 +250,7 @@ public final class RestoreRunner {
         store
             .findSpec(id)
             .orElseThrow(() -> new FileNotFoundException("restore " + id + " has no spec"));
-    return openJobs.computeIfAbsent(id, key -> new OpenRestore(context, spec));
+    return openJobs.computeIfAbsent(id, key -> new OpenRestore(context, spec, readExecutor));
   }
 
   private void closeJob(String id) throws IOException {

@@ -13,7 +13,7 @@ import java.util.List;
 public interface Ownership {
   String getSelf();
 
-  /** Returns the names of the live processes, this one included. */
+  /** Returns the names of the live processes, this one included, in ascending order. */
   List<String> getMembers();
 
   default boolean owns(String key) {

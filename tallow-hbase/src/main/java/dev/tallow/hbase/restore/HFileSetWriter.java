@@ -1,5 +1,6 @@
 package dev.tallow.hbase.restore;
 
+import org.apache.hadoop.hdfs.client.HdfsClientConfigKeys;
 import com.google.common.io.Closer;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.KeyRange;
@@ -33,6 +34,13 @@ import org.jspecify.annotations.Nullable;
  * family are written inline: HBase reads them there and moves them to MOB files as it compacts.
  */
 final class HFileSetWriter implements Closeable {
+  /** Each packet wakes two threads here and two on each DataNode. HDFS's default is 64 KiB. */
+  private static final int PACKET_BYTES = 512 << 10;
+
+  /** Keeps the buffers of one file at HDFS's default of 5 MiB. */
+  private static final int MAX_PACKET_COUNT = 10;
+
+
   private final Configuration configuration;
   private final FileSystem fileSystem;
   private final Path directory;
@@ -49,7 +57,10 @@ final class HFileSetWriter implements Closeable {
       Configuration configuration, Path directory, TableDescriptor table, byte[][] regionStartKeys)
       throws IOException {
     this.configuration = configuration;
-    this.fileSystem = directory.getFileSystem(configuration);
+    Configuration clientConfiguration = new Configuration(configuration);
+    clientConfiguration.setInt(HdfsClientConfigKeys.DFS_CLIENT_WRITE_PACKET_SIZE_KEY, PACKET_BYTES);
+    clientConfiguration.setInt(HdfsClientConfigKeys.Write.MAX_PACKETS_IN_FLIGHT_KEY, MAX_PACKET_COUNT);
+    this.fileSystem = FileSystem.newInstance(directory.toUri(), clientConfiguration);
     this.directory = directory;
     this.table = table;
     Collections.addAll(this.regionStartKeys, regionStartKeys);
@@ -58,8 +69,7 @@ final class HFileSetWriter implements Closeable {
   void append(Cell cell) throws IOException {
     // Consecutive cells mostly share their row and family arrays.
     if (writers.isEmpty() || (cell.row() != currentRow && !region.endsAfter(cell.row()))) {
-      close();
-      byte[] end = regionStartKeys.higher(cell.row());
+      finishFiles(); byte[] end = regionStartKeys.higher(cell.row());
       region = new KeyRange(cell.row(), end == null ? Cell.EMPTY : end);
     }
     StoreFileWriter writer = currentWriter;
@@ -87,8 +97,10 @@ final class HFileSetWriter implements Closeable {
       throw new IOException(
           "table " + table.getTableName() + " has no family " + Bytes.toStringBinary(familyName));
     }
-    Configuration storeConfiguration =
-        StoreUtils.createStoreConfiguration(configuration, table, family);
+    // HBase copies this for each file, and the copy of a CompoundConfiguration parses Hadoop's XML.
+    Configuration storeConfiguration = new Configuration(false);
+    StoreUtils.createStoreConfiguration(configuration, table, family)
+        .forEach(entry -> storeConfiguration.set(entry.getKey(), entry.getValue()));
     HFileContext context =
         new HFileContextBuilder()
             .withTableName(table.getTableName().getName())
@@ -116,6 +128,12 @@ final class HFileSetWriter implements Closeable {
 
   @Override
   public void close() throws IOException {
+    try (fileSystem) {
+      finishFiles();
+    }
+  }
+
+  private void finishFiles() throws IOException {
     try (Closer closer = Closer.create()) {
       writers.values().forEach(writer -> closer.register(() -> finishFile(writer)));
       writers.clear();

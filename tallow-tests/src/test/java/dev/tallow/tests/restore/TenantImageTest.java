@@ -5,6 +5,8 @@ import static dev.tallow.tests.restore.ChainBuilder.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallow.core.work.TaskRunner;
+import java.util.stream.Stream;
 import dev.tallow.core.catalog.Chains;
 import dev.tallow.core.catalog.RestorePlan;
 import dev.tallow.core.catalog.TenantCatalog;
@@ -110,6 +112,34 @@ class TenantImageTest {
   }
 
   @Test
+  void spansOfOverlappingPartsTogetherHoldEachCellOnce() throws IOException {
+    storeFull(0, 0, List.of(), createCell("a", "f", 1, 0));
+    for (int index = 1; index <= 100; index++) {
+      chain.appendCells(
+          "t",
+          List.of(
+              createCell("b", "f", index, index),
+              createCell("m%03d".formatted(index), "f", 1, index),
+              createCell("y", "f", index, index)));
+    }
+    long cut = chain.getLogEnd();
+    TenantCatalog catalog = chain.getCatalog();
+    RestorePlan plan = Chains.planRestore(catalog.getTenant(), catalog.refresh(), cut);
+    List<byte[]> bounds =
+        Stream.of("", "b", "c", "d", "m050", "y", "z", "").map(ChainBuilder::toBytes).toList();
+    try (TaskRunner tasks = new TaskRunner();
+        TenantImage image = TenantImages.open(storage, catalog, plan, tasks.newExecutor("index", 4))) {
+      TenantImage.TableImage table = image.findTable("t").orElseThrow();
+      List<String> actual = new ArrayList<>();
+      for (int index = 1; index < bounds.size(); index++) {
+        KeyRange span = new KeyRange(bounds.get(index - 1), bounds.get(index));
+        addCells(table.read(span, span, cut), actual);
+      }
+      assertThat(actual).hasSize(103).isEqualTo(readLatest());
+    }
+  }
+
+  @Test
   void missingPartIsReportedAndNarrowsTheWindow() throws IOException {
     storeFull(0, 0, List.of(), createCell("a", "f", 1, 0));
     ObjectRef part =
@@ -163,18 +193,17 @@ class TenantImageTest {
     try (TenantImage image = TenantImages.open(storage, catalog, plan)) {
       TenantImage.TableImage table = image.findTable("t").orElseThrow();
       for (KeyRange range : table.divide(rangeBytes)) {
-        try (CellCursor cursor = table.read(range, cut)) {
-          for (Cell cell = cursor.next(); cell != null; cell = cursor.next()) {
-            cells.add(
-                "%s/%c/%d"
-                    .formatted(
-                        new String(cell.row(), StandardCharsets.UTF_8),
-                        cell.family()[0],
-                        cell.timestamp()));
-          }
-        }
+        addCells(table.read(range, cut), cells);
       }
     }
     return cells;
+  }
+
+  private static void addCells(CellCursor cursor, List<String> cells) throws IOException {
+    try (cursor) {
+      for (Cell cell = cursor.next(); cell != null; cell = cursor.next()) {
+        cells.add("%s/%c/%d".formatted(new String(cell.row(), StandardCharsets.UTF_8), cell.family()[0], cell.timestamp()));
+      }
+    }
   }
 }
