@@ -30,6 +30,7 @@ public record ServerContext(
 
   /** Lists the tenants whose background work runs on this server. */
   public List<TenantId> listOwnedTenants() throws IOException {
-    return catalog.listTenants().stream().filter(tenant -> ownership.owns(tenant.name())).toList();
+    List<String> members = ownership.getMembers();
+    return catalog.listTenants().stream().filter(tenant -> Ownership.selectOwner(members, tenant.name()).equals(ownership.getSelf())).toList();
   }
 }

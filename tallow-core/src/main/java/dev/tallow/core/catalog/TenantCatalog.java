@@ -23,6 +23,9 @@ public interface TenantCatalog {
   /** As {@link #getState}, with every commit completed before this call. */
   CatalogState refresh() throws IOException;
 
+  /** Returns the number of commits that this process has seen. */
+  long getVersion() throws IOException;
+
   /** Returns the directory of the tenant's objects; segment parts are named relative to it. */
   String getDirectory();
 

@@ -52,6 +52,11 @@ public final class TenantRepository implements TenantCatalog {
     return extendByIdleRange(idleRanges.refresh(), log.refresh().state());
   }
 
+  @Override
+  public long getVersion() throws IOException {
+    return log.getCached().version();
+  }
+
   private CatalogState extendByIdleRange(IdleRanges ranges, CatalogState state) {
     CatalogUpdate view = new CatalogUpdate(tenant, state, ranges.find(tenant), clock.millis());
     view.appendIdleRange();

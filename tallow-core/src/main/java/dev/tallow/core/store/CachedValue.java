@@ -1,5 +1,7 @@
 package dev.tallow.core.store;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.FutureTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -10,7 +12,8 @@ public final class CachedValue<T> {
   private final InstantSource clock;
   private final long maxAgeMillis;
   private final Loader<T> loader;
-  private volatile @Nullable Loaded<T> loaded;
+  private final AtomicReference<@Nullable FutureTask<T>> runningLoad = new AtomicReference<>();
+private volatile @Nullable Loaded<T> loaded;
 
   /** Reads the value from storage. */
   @FunctionalInterface
@@ -26,11 +29,26 @@ public final class CachedValue<T> {
     this.loader = loader;
   }
 
-  public T get() throws IOException {
+  /** Callers that find the value outdated at the same time share one load, and its failure. */
+public T get() throws IOException {
     Loaded<T> current = loaded;
     return current != null && Math.abs(clock.millis() - current.time()) < maxAgeMillis
         ? current.value()
-        : refresh();
+        : joinOrStartLoad();
+  }
+
+  private T joinOrStartLoad() throws IOException {
+    FutureTask<T> load = new FutureTask<>(this::refresh);
+    FutureTask<T> other = runningLoad.compareAndExchange(null, load);
+    if (other != null) {
+      return IoFutures.getResult(other);
+    }
+    try {
+      load.run();
+    } finally {
+      runningLoad.set(null);
+    }
+    return IoFutures.getResult(load);
   }
 
   public T refresh() throws IOException {

@@ -1,5 +1,6 @@
 package dev.tallow.server.chain;
 
+import dev.tallow.core.catalog.PollLimiter;
 import dev.tallow.core.catalog.ChainScheduler;
 import dev.tallow.core.catalog.Collector;
 import dev.tallow.core.catalog.LogCompactor;
@@ -23,13 +24,14 @@ public final class ChainService {
     ChainScheduler scheduler = new ChainScheduler(repository, context.settings());
     Collector collector = new Collector(repository, context.settings(), context.clock());
     LogCompactor compactor = new LogCompactor(repository, context.settings());
-    TaskRunner tasks = context.tasks();
+    PollLimiter limiter = new PollLimiter(repository, context.clock());
+TaskRunner tasks = context.tasks();
     tasks.repeatForEach(
         "schedule",
         () -> SCHEDULE_INTERVAL,
         THREAD_COUNT,
         context::listOwnedTenants,
-        scheduler::runOnce);
+        tenant -> { if (limiter.tryPoll(tenant)) { scheduler.runOnce(tenant); } });
     tasks.repeatForEach(
         "collection", interval, THREAD_COUNT, context::listOwnedTenants, collector::runOnce);
     int compactionThreadCount = context.settings().get().get(CatalogSettings.COMPACTION_THREADS);

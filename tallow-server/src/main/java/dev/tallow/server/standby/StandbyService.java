@@ -1,5 +1,6 @@
 package dev.tallow.server.standby;
 
+import dev.tallow.core.catalog.PollLimiter;
 import dev.tallow.core.config.StandbySettings;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.standby.StandbyApplier;
@@ -46,6 +47,7 @@ public final class StandbyService implements Closeable {
 
   public static StandbyService start(ServerContext context) {
     StandbyService service = new StandbyService(context);
+PollLimiter limiter = new PollLimiter(context.catalog(), context.clock());
     context
         .tasks()
         .repeatForEach(
@@ -53,7 +55,7 @@ public final class StandbyService implements Closeable {
             () -> INTERVAL,
             context.settings().get().get(StandbySettings.THREADS),
             service::listTenants,
-            service::applyLog);
+            tenant -> { if (limiter.tryPoll(tenant)) { service.applyLog(tenant); } });
     context
         .tasks()
         .repeatForEach(
