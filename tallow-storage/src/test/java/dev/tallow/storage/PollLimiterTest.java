@@ -1,5 +1,7 @@
 package dev.tallow.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tallow.core.catalog.PollLimiter;
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.model.Segment;
@@ -14,7 +16,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class PollLimiterTest {
   @TempDir Path directory;

@@ -1,32 +1,32 @@
 package dev.tallow.core.image;
 
-import dev.tallow.core.store.IoFutures;
 import com.google.common.util.concurrent.Futures;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executor;
 import dev.tallow.core.model.CellCursors;
 import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.model.Segment;
+import dev.tallow.core.store.IoFutures;
 import dev.tallow.core.store.RunFormat;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The block indexes of a log's parts, read once on first use and shared by all tables. */
 final class LogIndex {
- private static final int MAX_PENDING_READS = 32;
+  private static final int MAX_PENDING_READS = 32;
 
   private final RunOpener opener;
   private final String directory;
   private final List<Segment> log;
   private final long cut;
- private final Executor executor;
+  private final Executor executor;
   private @Nullable Map<String, List<Part>> partsByTable;
 
   /** One table's blocks in a part whose valid commit times are {@code (from, to]}. */
@@ -42,7 +42,7 @@ final class LogIndex {
   }
 
   LogIndex(RunOpener opener, String directory, List<Segment> log, long cut, Executor executor) {
- this.executor = executor;
+    this.executor = executor;
     this.opener = opener;
     this.directory = directory;
     this.log = log;
@@ -79,7 +79,10 @@ final class LogIndex {
 
   private List<Part> readIndex(ObjectRef object, long from, long to) throws IOException {
     RunFormat.Reader reader = opener.open(directory, object);
-    return reader.getBlocks().stream().collect(Collectors.groupingBy(RunFormat.Block::table)).values().stream()
+    return reader.getBlocks().stream()
+        .collect(Collectors.groupingBy(RunFormat.Block::table))
+        .values()
+        .stream()
         .map(blocks -> new Part(reader, blocks, from, to))
         .toList();
   }
@@ -87,7 +90,9 @@ final class LogIndex {
   private static void addParts(Future<List<Part>> read, Map<String, List<Part>> partsOfTables)
       throws IOException {
     for (Part part : IoFutures.getResult(read)) {
-      partsOfTables.computeIfAbsent(part.blocks().get(0).table(), key -> new ArrayList<>()).add(part);
+      partsOfTables
+          .computeIfAbsent(part.blocks().get(0).table(), key -> new ArrayList<>())
+          .add(part);
     }
   }
 }

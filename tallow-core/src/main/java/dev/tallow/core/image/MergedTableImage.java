@@ -1,6 +1,5 @@
 package dev.tallow.core.image;
 
-import java.util.HashMap;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellCursors;
@@ -12,6 +11,7 @@ import dev.tallow.core.model.TableSchema;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -112,7 +112,8 @@ final class MergedTableImage implements TenantImage.TableImage {
     return history.resolve(raw, snapshot.schema(), range, ttlTime);
   }
 
-  private CellCursor readRaw(KeyRange range, KeyRange span, Predicate<Cell> logFilter) throws IOException {
+  private CellCursor readRaw(KeyRange range, KeyRange span, Predicate<Cell> logFilter)
+      throws IOException {
     return CellCursors.merge(
         List.of(
             CellCursors.filter(chunks.read(range), cell -> history.getFamilyStartTime(cell) == 0),

@@ -1,7 +1,6 @@
 package dev.tallow.core.image;
 
 import com.google.common.util.concurrent.MoreExecutors;
-import java.util.concurrent.Executor;
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.RestorePlan;
 import dev.tallow.core.catalog.TenantCatalog;
@@ -15,6 +14,7 @@ import dev.tallow.core.store.Storage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /** Opens a tenant's content at a cut. The caller keeps the plan's objects pinned. */
 public final class TenantImages {
@@ -32,7 +32,8 @@ public final class TenantImages {
   }
 
   /** As {@link #open(Storage, TenantCatalog, RestorePlan)}, and opens parts on {@code executor}. */
-  public static TenantImage open(Storage storage, TenantCatalog catalog, RestorePlan plan, Executor executor)
+  public static TenantImage open(
+      Storage storage, TenantCatalog catalog, RestorePlan plan, Executor executor)
       throws IOException {
     return openImage(storage, catalog, plan, true, executor);
   }
@@ -47,7 +48,8 @@ public final class TenantImages {
   }
 
   private static TenantImage openImage(
-      Storage storage, TenantCatalog catalog, RestorePlan plan, boolean exact, Executor executor) throws IOException {
+      Storage storage, TenantCatalog catalog, RestorePlan plan, boolean exact, Executor executor)
+      throws IOException {
     Backup.Full full = plan.anchor().full();
     if (full == null || full.stored() == null) {
       throw new IllegalArgumentException("anchor " + plan.anchor().id() + " is not a stored full");
@@ -67,7 +69,8 @@ public final class TenantImages {
         }
       }
     }
-    LogIndex logIndex = new LogIndex(opener, catalog.getDirectory(), plan.log(), plan.cut(), executor);
+    LogIndex logIndex =
+        new LogIndex(opener, catalog.getDirectory(), plan.log(), plan.cut(), executor);
     var inputs =
         new MergedTableImage.Inputs(opener, fullDirectory, logIndex, new SpillFile(), exact);
     List<TenantImage.TableImage> tables = new ArrayList<>();

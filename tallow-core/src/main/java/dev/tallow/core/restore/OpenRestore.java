@@ -1,6 +1,5 @@
 package dev.tallow.core.restore;
 
-import java.util.concurrent.Executor;
 import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.image.TenantImage;
 import dev.tallow.core.image.TenantImages;
@@ -8,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** A server's view of one active job. The plan and the layout are read on first use. */
@@ -15,13 +15,13 @@ final class OpenRestore implements Closeable {
   private final RestoreContext context;
   private final RestoreSpec spec;
   private final TenantCatalog catalog;
- private final Executor readExecutor;
+  private final Executor readExecutor;
   private @Nullable TenantImage image;
   private @Nullable RestoreLayout layout;
   private long pinTime;
 
   OpenRestore(RestoreContext context, RestoreSpec spec, Executor readExecutor) {
- this.readExecutor = readExecutor;
+    this.readExecutor = readExecutor;
     this.context = context;
     this.spec = spec;
     this.catalog = context.catalog().open(spec.tenant());
@@ -50,7 +50,9 @@ final class OpenRestore implements Closeable {
 
   synchronized TenantImage getImage() throws IOException {
     if (image == null) {
-      image = TenantImages.open(context.storage(), catalog, context.store().readPlan(spec.id()), readExecutor);
+      image =
+          TenantImages.open(
+              context.storage(), catalog, context.store().readPlan(spec.id()), readExecutor);
     }
     return image;
   }

@@ -1,6 +1,5 @@
 package dev.tallow.core.restore;
 
-import java.util.stream.IntStream;
 import dev.tallow.core.image.TenantImage;
 import dev.tallow.core.model.KeyRange;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * How a restore is divided. It is stored once, so that every server numbers the ranges alike.
@@ -26,8 +26,8 @@ public record RestoreLayout(List<List<byte[]>> splitKeys, List<Range> ranges) {
 
   /**
    * Returns the indexes of the ranges that member {@code memberIndex} of {@code memberCount} loads.
-   * Each member gets an equal, consecutive share of each table, so that it merges only that share of
-   * the table's log. The shares rotate with the table, which spreads tables of one range.
+   * Each member gets an equal, consecutive share of each table, so that it merges only that share
+   * of the table's log. The shares rotate with the table, which spreads tables of one range.
    */
   List<Integer> listShare(int memberIndex, int memberCount) {
     List<Integer> share = new ArrayList<>();
@@ -48,9 +48,13 @@ public record RestoreLayout(List<List<byte[]>> splitKeys, List<Range> ranges) {
   /** Returns the rows from the first to the last of {@code share} in the table of {@code range}. */
   KeyRange getSpan(Range range, List<Integer> share) {
     List<Range> sameTable =
-        share.stream().map(ranges::get).filter(other -> other.tableIndex() == range.tableIndex()).toList();
+        share.stream()
+            .map(ranges::get)
+            .filter(other -> other.tableIndex() == range.tableIndex())
+            .toList();
     return sameTable.contains(range)
-        ? new KeyRange(sameTable.get(0).rows().start(), sameTable.get(sameTable.size() - 1).rows().end())
+        ? new KeyRange(
+            sameTable.get(0).rows().start(), sameTable.get(sameTable.size() - 1).rows().end())
         : range.rows();
   }
 

@@ -1,12 +1,11 @@
 package dev.tallow.core.restore;
 
-import java.util.concurrent.Executor;
-import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.config.RestoreSettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.image.CellTtl;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellCursors;
+import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.store.CorruptObjectException;
 import java.io.FileNotFoundException;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 
 /**
@@ -31,7 +31,7 @@ public final class RestoreRunner {
 
   private final RestoreContext context;
   private final RestoreStore store;
- private final Executor readExecutor;
+  private final Executor readExecutor;
   private final Map<String, OpenRestore> openJobs = new ConcurrentHashMap<>();
   private final Map<Step, Failures> failures = new ConcurrentHashMap<>();
 
@@ -47,7 +47,7 @@ public final class RestoreRunner {
 
   /** {@code readExecutor} reads the indexes of a log's parts. */
   public RestoreRunner(RestoreContext context, Executor readExecutor) {
- this.readExecutor = readExecutor;
+    this.readExecutor = readExecutor;
     this.context = context;
     this.store = context.store();
   }
@@ -74,7 +74,8 @@ public final class RestoreRunner {
     for (String id : active) {
       RestoreJob job = store.readJob(id);
       if (job.isIn(RestoreJob.Phase.LOADING)) {
-        listShareOrAll(id, job).stream().filter(index -> !job.loadedRanges().contains(index))
+        listShareOrAll(id, job).stream()
+            .filter(index -> !job.loadedRanges().contains(index))
             .limit(limit)
             .forEach(index -> steps.add(new Step(id, RestoreJob.Phase.LOADING, index)));
       }

@@ -1,10 +1,10 @@
 package dev.tallow.core.store;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.FutureTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** A value that is loaded again once it is older than a limit. */
@@ -13,7 +13,7 @@ public final class CachedValue<T> {
   private final long maxAgeMillis;
   private final Loader<T> loader;
   private final AtomicReference<@Nullable FutureTask<T>> runningLoad = new AtomicReference<>();
-private volatile @Nullable Loaded<T> loaded;
+  private volatile @Nullable Loaded<T> loaded;
 
   /** Reads the value from storage. */
   @FunctionalInterface
@@ -30,7 +30,7 @@ private volatile @Nullable Loaded<T> loaded;
   }
 
   /** Callers that find the value outdated at the same time share one load, and its failure. */
-public T get() throws IOException {
+  public T get() throws IOException {
     Loaded<T> current = loaded;
     return current != null && Math.abs(clock.millis() - current.time()) < maxAgeMillis
         ? current.value()

@@ -1,11 +1,12 @@
 package dev.tallow.core.restore;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tallow.core.model.KeyRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RestoreLayoutTest {
   private static RestoreLayout createLayout(int... rangeCounts) {

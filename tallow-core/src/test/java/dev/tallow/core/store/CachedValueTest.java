@@ -1,5 +1,9 @@
 package dev.tallow.core.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.FileNotFoundException;
 import java.time.Duration;
 import java.time.Instant;
@@ -7,13 +11,9 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.concurrent.FutureTask;
 
 class CachedValueTest {
   private final AtomicInteger loadCount = new AtomicInteger();

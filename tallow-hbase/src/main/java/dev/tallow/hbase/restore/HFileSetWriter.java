@@ -1,6 +1,5 @@
 package dev.tallow.hbase.restore;
 
-import org.apache.hadoop.hdfs.client.HdfsClientConfigKeys;
 import com.google.common.io.Closer;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.KeyRange;
@@ -27,6 +26,7 @@ import org.apache.hadoop.hbase.regionserver.StoreUtils;
 import org.apache.hadoop.hbase.security.EncryptionUtil;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
+import org.apache.hadoop.hdfs.client.HdfsClientConfigKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +39,6 @@ final class HFileSetWriter implements Closeable {
 
   /** Keeps the buffers of one file at HDFS's default of 5 MiB. */
   private static final int MAX_PACKET_COUNT = 10;
-
 
   private final Configuration configuration;
   private final FileSystem fileSystem;
@@ -59,7 +58,8 @@ final class HFileSetWriter implements Closeable {
     this.configuration = configuration;
     Configuration clientConfiguration = new Configuration(configuration);
     clientConfiguration.setInt(HdfsClientConfigKeys.DFS_CLIENT_WRITE_PACKET_SIZE_KEY, PACKET_BYTES);
-    clientConfiguration.setInt(HdfsClientConfigKeys.Write.MAX_PACKETS_IN_FLIGHT_KEY, MAX_PACKET_COUNT);
+    clientConfiguration.setInt(
+        HdfsClientConfigKeys.Write.MAX_PACKETS_IN_FLIGHT_KEY, MAX_PACKET_COUNT);
     this.fileSystem = FileSystem.newInstance(directory.toUri(), clientConfiguration);
     this.directory = directory;
     this.table = table;
@@ -69,7 +69,8 @@ final class HFileSetWriter implements Closeable {
   void append(Cell cell) throws IOException {
     // Consecutive cells mostly share their row and family arrays.
     if (writers.isEmpty() || (cell.row() != currentRow && !region.endsAfter(cell.row()))) {
-      finishFiles(); byte[] end = regionStartKeys.higher(cell.row());
+      finishFiles();
+      byte[] end = regionStartKeys.higher(cell.row());
       region = new KeyRange(cell.row(), end == null ? Cell.EMPTY : end);
     }
     StoreFileWriter writer = currentWriter;

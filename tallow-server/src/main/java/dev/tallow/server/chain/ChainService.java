@@ -1,9 +1,9 @@
 package dev.tallow.server.chain;
 
-import dev.tallow.core.catalog.PollLimiter;
 import dev.tallow.core.catalog.ChainScheduler;
 import dev.tallow.core.catalog.Collector;
 import dev.tallow.core.catalog.LogCompactor;
+import dev.tallow.core.catalog.PollLimiter;
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.config.CatalogSettings;
 import dev.tallow.core.work.TaskRunner;
@@ -25,13 +25,17 @@ public final class ChainService {
     Collector collector = new Collector(repository, context.settings(), context.clock());
     LogCompactor compactor = new LogCompactor(repository, context.settings());
     PollLimiter limiter = new PollLimiter(repository, context.clock());
-TaskRunner tasks = context.tasks();
+    TaskRunner tasks = context.tasks();
     tasks.repeatForEach(
         "schedule",
         () -> SCHEDULE_INTERVAL,
         THREAD_COUNT,
         context::listOwnedTenants,
-        tenant -> { if (limiter.tryPoll(tenant)) { scheduler.runOnce(tenant); } });
+        tenant -> {
+          if (limiter.tryPoll(tenant)) {
+            scheduler.runOnce(tenant);
+          }
+        });
     tasks.repeatForEach(
         "collection", interval, THREAD_COUNT, context::listOwnedTenants, collector::runOnce);
     int compactionThreadCount = context.settings().get().get(CatalogSettings.COMPACTION_THREADS);

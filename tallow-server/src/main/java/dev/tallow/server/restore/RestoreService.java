@@ -30,7 +30,7 @@ public final class RestoreService implements Closeable {
   private static final Duration IDLE_INTERVAL = Duration.ofMillis(250);
   private static final int JOB_THREADS = 16;
   private static final int DDL_THREADS = 32;
- private static final int INDEX_THREADS = 8;
+  private static final int INDEX_THREADS = 8;
 
   private final Restores restores;
   private final Collection<HBaseSite> ownedSites;
@@ -61,7 +61,8 @@ public final class RestoreService implements Closeable {
                         ? context.site()
                         : sites.computeIfAbsent(site, loadSource),
                     ddl));
-    RestoreRunner runner = new RestoreRunner(restoreContext, tasks.newExecutor("restore-index", INDEX_THREADS));
+    RestoreRunner runner =
+        new RestoreRunner(restoreContext, tasks.newExecutor("restore-index", INDEX_THREADS));
     Supplier<Duration> interval = () -> runner.isBusy() ? BUSY_INTERVAL : IDLE_INTERVAL;
     tasks.repeatForEach(
         "restore", interval, JOB_THREADS, runner::listOwnedJobs, runner::advanceJob);

@@ -47,7 +47,7 @@ public final class StandbyService implements Closeable {
 
   public static StandbyService start(ServerContext context) {
     StandbyService service = new StandbyService(context);
-PollLimiter limiter = new PollLimiter(context.catalog(), context.clock());
+    PollLimiter limiter = new PollLimiter(context.catalog(), context.clock());
     context
         .tasks()
         .repeatForEach(
@@ -55,7 +55,11 @@ PollLimiter limiter = new PollLimiter(context.catalog(), context.clock());
             () -> INTERVAL,
             context.settings().get().get(StandbySettings.THREADS),
             service::listTenants,
-            tenant -> { if (limiter.tryPoll(tenant)) { service.applyLog(tenant); } });
+            tenant -> {
+              if (limiter.tryPoll(tenant)) {
+                service.applyLog(tenant);
+              }
+            });
     context
         .tasks()
         .repeatForEach(

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.RateLimiter;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.FullManifest;
@@ -12,6 +13,7 @@ import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.NamespaceSettings;
 import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.restore.RestoreContext;
+import dev.tallow.core.restore.RestoreStatus;
 import dev.tallow.core.store.RunFormat;
 import dev.tallow.core.store.Storage;
 import dev.tallow.core.work.Ownership;
@@ -26,21 +28,19 @@ import dev.tallow.server.ServerContext;
 import dev.tallow.server.restore.RestoreService;
 import dev.tallow.tests.harness.ClusterFixture;
 import dev.tallow.tests.harness.CpuTimes;
-import com.google.common.util.concurrent.RateLimiter;
-import dev.tallow.core.restore.RestoreStatus;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryType;
 import java.time.Duration;
-import java.util.LongSummaryStatistics;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.BufferedMutator;
 import org.apache.hadoop.hbase.client.Put;
@@ -67,7 +67,8 @@ class RestoreBenchmark {
           new ClusterSpec()
               .withoutPlugin()
               .withAgents(0)
-              .withServers(0).withSetting("restore.threads", Integer.toString(THREAD_COUNT))
+              .withServers(0)
+              .withSetting("restore.threads", Integer.toString(THREAD_COUNT))
               .withHeap(Role.REGIONSERVER, "4g"));
 
   private static final TableName RESTORED_TABLE = TableName.valueOf("restored", "replayed");

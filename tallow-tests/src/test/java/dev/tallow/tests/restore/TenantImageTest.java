@@ -5,8 +5,6 @@ import static dev.tallow.tests.restore.ChainBuilder.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tallow.core.work.TaskRunner;
-import java.util.stream.Stream;
 import dev.tallow.core.catalog.Chains;
 import dev.tallow.core.catalog.RestorePlan;
 import dev.tallow.core.catalog.TenantCatalog;
@@ -22,6 +20,7 @@ import dev.tallow.core.model.Operation;
 import dev.tallow.core.model.TableSchema;
 import dev.tallow.core.store.CorruptObjectException;
 import dev.tallow.core.store.Storage;
+import dev.tallow.core.work.TaskRunner;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.storage.Storages;
 import dev.tallow.storage.store.FileObjectStore;
@@ -30,6 +29,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.junit.jupiter.api.BeforeEach;
@@ -128,7 +128,8 @@ class TenantImageTest {
     List<byte[]> bounds =
         Stream.of("", "b", "c", "d", "m050", "y", "z", "").map(ChainBuilder::toBytes).toList();
     try (TaskRunner tasks = new TaskRunner();
-        TenantImage image = TenantImages.open(storage, catalog, plan, tasks.newExecutor("index", 4))) {
+        TenantImage image =
+            TenantImages.open(storage, catalog, plan, tasks.newExecutor("index", 4))) {
       TenantImage.TableImage table = image.findTable("t").orElseThrow();
       List<String> actual = new ArrayList<>();
       for (int index = 1; index < bounds.size(); index++) {
@@ -202,7 +203,12 @@ class TenantImageTest {
   private static void addCells(CellCursor cursor, List<String> cells) throws IOException {
     try (cursor) {
       for (Cell cell = cursor.next(); cell != null; cell = cursor.next()) {
-        cells.add("%s/%c/%d".formatted(new String(cell.row(), StandardCharsets.UTF_8), cell.family()[0], cell.timestamp()));
+        cells.add(
+            "%s/%c/%d"
+                .formatted(
+                    new String(cell.row(), StandardCharsets.UTF_8),
+                    cell.family()[0],
+                    cell.timestamp()));
       }
     }
   }

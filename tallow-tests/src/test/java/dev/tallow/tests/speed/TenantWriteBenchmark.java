@@ -7,8 +7,10 @@ import com.google.common.math.Quantiles;
 import com.google.common.util.concurrent.Futures;
 import dev.tallow.core.work.TaskRunner;
 import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.devcluster.ClusterStatus;
 import dev.tallow.devcluster.Role;
 import dev.tallow.devcluster.Site;
+import dev.tallow.devcluster.client.TallowCli;
 import dev.tallow.tests.harness.ClusterFixture;
 import dev.tallow.tests.harness.CpuTimes;
 import java.io.IOException;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
@@ -29,9 +32,6 @@ import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import dev.tallow.devcluster.ClusterStatus;
-import dev.tallow.devcluster.client.TallowCli;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * T11: tenants' puts of 1 kB rows on one RegionServer, first at a fixed rate and then in a closed
@@ -50,7 +50,7 @@ class TenantWriteBenchmark {
 
   /** A multiple of the seal interval, so that each phase contains the same background work. */
   private static final Duration PHASE_DURATION =
-      Duration.ofSeconds(Long.getLong("benchmark.seconds", 24));
+      Duration.ofSeconds(Long.getLong("benchmark.seconds", 12));
 
   private static final byte[] FAMILY = {'f'};
 
@@ -88,6 +88,7 @@ class TenantWriteBenchmark {
     if (!MODE.equals("colocated")) {
       pinProcesses();
     }
+    measureWrites("cold", 0);
     measureWrites("warm-up", 0);
     measureWrites("fixed rate", WRITER_COUNT * 1_000_000_000L / PUTS_PER_SECOND);
     measureWrites("closed loop", 0);
@@ -146,7 +147,8 @@ class TenantWriteBenchmark {
     }
     double cpuSeconds =
         CpuTimes.getSeconds(FIXTURE.getCluster(), "source-regionserver") - cpuBefore;
-    Map<Integer, Double> quantiles = Quantiles.scale(1000).indexes(500, 990, 999).compute(latencies);
+    Map<Integer, Double> quantiles =
+        Quantiles.scale(1000).indexes(500, 990, 999).compute(latencies);
     System.out.printf(
         "BENCHMARK %s, %s: %d puts/s; p50 %.0f, p99 %.0f, p99.9 %.0f, RegionServer CPU %.0f us%n",
         MODE,
