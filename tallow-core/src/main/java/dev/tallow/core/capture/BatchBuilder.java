@@ -2,6 +2,7 @@ package dev.tallow.core.capture;
 
 import com.google.common.util.concurrent.Futures;
 import dev.tallow.core.model.Gap;
+import dev.tallow.core.model.Operation;
 import dev.tallow.core.store.IoFutures;
 import dev.tallow.core.work.Ownership;
 import java.io.IOException;
@@ -97,8 +98,25 @@ final class BatchBuilder implements AutoCloseable {
   void addLoss(WalSource.Loss loss, long latestTime) {
     for (String tenant : new TreeSet<>(loss.tenants())) {
       long firstTime = base.getProgress(tenant).time() + 1;
-      Slice.LostRange range = new Slice.LostRange(firstTime, latestTime, loss.gap());
-      slices.add(new Slice(allocateId(), tenant, List.of(), List.of(), null, range));
+      String table = loss.table();
+      if (table == null) {
+        Slice.LostRange range = new Slice.LostRange(firstTime, latestTime, loss.gap());
+        slices.add(new Slice(allocateId(), tenant, List.of(), List.of(), null, range));
+      } else {
+        // The table's gap begins at the first marker, and only a full after the second ends it.
+        Operation operation = new Operation.InvalidateTable(table, loss.gap().message());
+        List<Slice.Marker> markers =
+            List.of(
+                new Slice.Marker(table, null, firstTime, 0, operation, null),
+                new Slice.Marker(
+                    table,
+                    null,
+                    Math.max(firstTime, latestTime),
+                    ((base.pass() + 1) << StreamRead.ORDER_BITS) - 1,
+                    operation,
+                    null));
+        slices.add(new Slice(allocateId(), tenant, List.of(), markers, null, null));
+      }
     }
   }
 

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * The cursor, marks, losses and WAL bytes include the earlier rounds of the pass.
  */
 final class StreamRead {
+  /** The low bits of a marker's order, which count the markers of one read. */
+  static final int ORDER_BITS = 28;
+
   private static final long NO_SEQUENCE_ID = Long.MIN_VALUE;
 
   private final ShardState base;
@@ -52,7 +55,7 @@ final class StreamRead {
     this.position = cursor.position();
     this.lookahead = cursor.lookahead();
     this.lastTime = cursor.nextTime();
-    this.order = base.pass() << 28;
+    this.order = base.pass() << ORDER_BITS;
   }
 
   /** Continues {@code previous}, which stays valid if this read is discarded. */

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The source cluster's write-ahead logs. Each server has one or more streams, each a sequence of
@@ -82,6 +83,14 @@ public interface WalSource {
       long walBytes,
       List<Loss> losses) {}
 
-  /** Changes of {@code tenants} that cannot be captured, all made before the loss was reported. */
-  record Loss(String id, Set<String> tenants, Gap gap) {}
+  /**
+   * Changes of {@code tenants} that cannot be captured, all made before the loss was reported.
+   *
+   * @param table the only table that they concern; null for all
+   */
+  record Loss(String id, Set<String> tenants, Gap gap, @Nullable String table) {
+    public Loss(String id, Set<String> tenants, Gap gap) {
+      this(id, tenants, gap, null);
+    }
+  }
 }

@@ -3,6 +3,7 @@ package dev.tallow.core.catalog;
 import dev.tallow.core.model.FullManifest;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * leaves its cut unrestorable.
  *
  * @param parent the backup that an incremental extends
- * @param anchor the full that a restore starts from; a full's own id
+ * @param anchor the full that a restore starts from; a full's own id, except for a table full
  * @param cut null until a full's snapshots are stored
  * @param full set for a full
  */
@@ -42,7 +43,9 @@ public record Backup(
     /** The tenant has no chain that reaches the end of its log. */
     BASELINE,
     SCHEDULED,
-    OPERATOR
+    OPERATOR,
+    /** The live chain has table gaps. The full holds only those tables, and is no anchor. */
+    TABLE_BASELINE
   }
 
   /**
@@ -60,8 +63,31 @@ public record Backup(
    * A full's durable content.
    *
    * @param manifest the name of a {@link FullManifest} document in the full's directory
+   * @param tables the tables that a table full replaces, whether they exist or not; null for all
    */
-  public record Stored(String manifest, long logFrom, long cut) {}
+  public record Stored(String manifest, long logFrom, long cut, @Nullable Set<String> tables) {
+    public Stored(String manifest, long logFrom, long cut) {
+      this(manifest, logFrom, cut, null);
+    }
+
+    public boolean covers(String table) {
+      return tables == null || tables.contains(table);
+    }
+  }
+
+  /** Whether this is a full of only some tables, which extends the chain of its anchor. */
+  public boolean isTableFull() {
+    return full != null && full.reason() == Reason.TABLE_BASELINE;
+  }
+
+  /** Whether this is a table full that completed and whose content is intact. */
+  public boolean isUsableTableFull() {
+    return full != null
+        && isTableFull()
+        && !full.damaged()
+        && !full.collected()
+        && (state == State.COMPLETE || state == State.EXPIRED);
+  }
 
   public boolean isFull() {
     return full != null;

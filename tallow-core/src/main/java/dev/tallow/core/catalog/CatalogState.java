@@ -50,6 +50,13 @@ public record CatalogState(
     return backups.stream().filter(backup -> backup.state() == Backup.State.RUNNING).findAny();
   }
 
+  /** Lists the usable table fulls of a chain. Fulls never overlap, so they are ordered by cut. */
+  public List<Backup> listTableFulls(String anchor) {
+    return backups.stream()
+        .filter(backup -> backup.isUsableTableFull() && backup.anchor().equals(anchor))
+        .toList();
+  }
+
   /** Returns the segments that overlap {@code (from, to]}. */
   public List<Segment> listSegments(long from, long to) {
     return log.stream().filter(segment -> segment.to() > from && segment.from() < to).toList();

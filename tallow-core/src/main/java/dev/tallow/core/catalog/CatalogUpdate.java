@@ -163,6 +163,10 @@ final class CatalogUpdate {
   void settleRunningFull() {
     Backup full = state.findRunningFull().orElse(null);
     Backup.Stored stored = full == null ? null : full.findStored().orElse(null);
+    if (full != null && full.isTableFull() && !canExtendChain(full, stored)) {
+      abort(full, Backup.State.FAILED, "the chain of full " + full.anchor() + " has ended");
+      return;
+    }
     if (full == null || stored == null) {
       return;
     }
@@ -170,7 +174,9 @@ final class CatalogUpdate {
     long reach = findReach(stored);
     if (reach >= stored.cut()) {
       boolean isRebaseline =
-          Chains.findLiveChain(state).isEmpty()
+          Chains.findLiveChain(state)
+                  .filter(chain -> chain.restores(state.logEnd(), table -> true))
+                  .isEmpty()
               && state.backups().stream()
                   .anyMatch(backup -> backup.state() == Backup.State.COMPLETE);
       put(full.withState(Backup.State.COMPLETE, now));
@@ -188,6 +194,17 @@ final class CatalogUpdate {
     }
   }
 
+  /** Whether a running table full can still make its cut restorable. */
+  private boolean canExtendChain(Backup full, Backup.@Nullable Stored stored) {
+    Chains.Chain chain = Chains.findChain(state, full).orElse(null);
+    if (chain == null) {
+      return false;
+    }
+    return stored == null
+        ? chain.window().to() == state.logEnd()
+        : chain.restores(Math.min(stored.cut(), state.logEnd()), table -> !stored.covers(table));
+  }
+
   private long findReach(Backup.Stored stored) {
     return state.logEnd() < stored.logFrom()
         ? state.logEnd()
@@ -202,13 +219,18 @@ final class CatalogUpdate {
 
   /** Fails every completed backup whose own ancestors no longer restore its cut. */
   void failUnrestorableBackups() {
-    Map<String, Long> reaches = new HashMap<>();
-    Chains.listChains(state)
-        .forEach(chain -> reaches.put(chain.anchor().id(), chain.window().to()));
+    Map<String, Chains.Chain> chains = new HashMap<>();
+    Chains.listChains(state).forEach(chain -> chains.put(chain.anchor().id(), chain));
     for (Backup backup : state.backups()) {
+      Chains.Chain chain = chains.get(backup.anchor());
       if (backup.state() == Backup.State.COMPLETE
-          && backup.requireCut() > reaches.getOrDefault(backup.anchor(), Long.MIN_VALUE)) {
+          && (chain == null || !chain.restores(backup.requireCut(), table -> true))) {
         put(backup.withState(Backup.State.FAILED, backup.completed()));
+        if (backup.isTableFull()) {
+          // Later backups may depend on it.
+          failUnrestorableBackups();
+          return;
+        }
       }
     }
   }

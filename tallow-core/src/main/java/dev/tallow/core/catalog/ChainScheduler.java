@@ -80,14 +80,14 @@ public final class ChainScheduler {
     if (state.findRunningFull().isPresent() || update.getTime() < getRetryTime(state, name)) {
       return;
     }
-    if (Chains.findLiveChain(state).isEmpty()) {
-      catalog.addFull(update, Backup.Reason.BASELINE, false);
+    if (catalog.addBaselineIfNeeded(update)) {
       return;
     }
     Duration interval = settings.get().get(PolicySettings.FULL_INTERVAL, name);
     long lastStart =
         state.backups().stream()
-            .filter(backup -> backup.isFull() && backup.state() != Backup.State.FAILED)
+            .filter(backup -> backup.isFull() && !backup.isTableFull())
+            .filter(backup -> backup.state() != Backup.State.FAILED)
             .mapToLong(Backup::started)
             .max()
             .orElse(0);
@@ -135,7 +135,7 @@ public final class ChainScheduler {
   private void maybeAddIncremental(TenantId tenant, CatalogUpdate update) {
     CatalogState state = update.getState();
     Chains.Chain chain = Chains.findLiveChain(state).orElse(null);
-    if (chain == null) {
+    if (chain == null || !chain.listInvalidTables(state.logEnd()).isEmpty()) {
       return;
     }
     long interval =

@@ -1,10 +1,8 @@
 package dev.tallow.core.catalog;
 
-import dev.tallow.core.model.Operation;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.Segment;
 import dev.tallow.core.model.TenantId;
-import dev.tallow.core.model.TimedOperation;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,6 +12,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -27,8 +28,40 @@ public final class Chains {
    * A full whose content is intact and which a completed backup needs.
    *
    * @param window from the oldest completed backup on this anchor to the end of its contiguous log
+   * @param tableGaps the parts of {@code window} in which a table is not restorable, by their start
    */
-  public record Chain(Backup anchor, long logFrom, Window window) {}
+  public record Chain(Backup anchor, long logFrom, Window window, List<TableGap> tableGaps) {
+    /** Lists the tables that are not restorable at {@code cut}. */
+    public Set<String> listInvalidTables(long cut) {
+      return tableGaps.stream()
+          .filter(gap -> gap.contains(cut))
+          .map(TableGap::table)
+          .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Whether the chain restores the tables that {@code selection} accepts at {@code cut}. */
+    public boolean restores(long cut, Predicate<String> selection) {
+      return window.from() <= cut
+          && cut <= window.to()
+          && listInvalidTables(cut).stream().noneMatch(selection);
+    }
+
+    /** Lists the ranges of cuts at which every table is restorable. */
+    private List<Window> listWindows() {
+      List<Window> windows = new ArrayList<>();
+      long from = window.from();
+      for (TableGap gap : tableGaps) {
+        if (from < gap.from()) {
+          windows.add(new Window(from, gap.from() - 1));
+        }
+        from = Math.max(from, gap.to());
+      }
+      if (from <= window.to()) {
+        windows.add(new Window(from, window.to()));
+      }
+      return windows;
+    }
+  }
 
   /** Lists the chains, ordered by their anchors' cuts. */
   public static List<Chain> listChains(CatalogState state) {
@@ -43,9 +76,11 @@ public final class Chains {
       Backup.Full full = backup.full();
       Long oldestCut = oldestCuts.get(backup.id());
       if (full != null && full.stored() != null && !full.damaged() && oldestCut != null) {
-        long reach = findReach(state, full.stored().logFrom());
-        if (reach >= oldestCut) {
-          chains.add(new Chain(backup, full.stored().logFrom(), new Window(oldestCut, reach)));
+        long logFrom = full.stored().logFrom();
+        long end = findContiguousEnd(state, logFrom);
+        if (end >= oldestCut) {
+          List<TableGap> gaps = TableGap.listGaps(state, backup, end);
+          chains.add(new Chain(backup, logFrom, new Window(oldestCut, end), gaps));
         }
       }
     }
@@ -53,12 +88,19 @@ public final class Chains {
     return chains;
   }
 
-  /** Lists the disjoint ranges of restorable cuts, oldest first. */
+  /** Returns the chain that a backup belongs to. */
+  public static Optional<Chain> findChain(CatalogState state, Backup backup) {
+    return listChains(state).stream()
+        .filter(chain -> chain.anchor().id().equals(backup.anchor()))
+        .findAny();
+  }
+
+  /** Lists the disjoint ranges of cuts at which every table is restorable, oldest first. */
   public static List<Window> listWindows(CatalogState state) {
     List<Window> windows = new ArrayList<>();
     for (Window window :
         listChains(state).stream()
-            .map(Chain::window)
+            .flatMap(chain -> chain.listWindows().stream())
             .sorted(Comparator.comparingLong(Window::from))
             .toList()) {
       int last = windows.size() - 1;
@@ -79,7 +121,8 @@ public final class Chains {
   }
 
   /**
-   * Returns the newest chain that reaches the end of the log. Without one, a baseline is needed.
+   * Returns the newest chain that reaches the end of the log. Without one, a baseline is needed. It
+   * may have table gaps there.
    */
   public static Optional<Chain> findLiveChain(CatalogState state) {
     return listChains(state).stream()
@@ -92,32 +135,42 @@ public final class Chains {
    * every change. A result below {@link CatalogState#logEnd} is final.
    */
   public static long findReach(CatalogState state, long from) {
-    long reach = from;
+    long end = findContiguousEnd(state, from);
+    List<TableGap> gaps = TableGap.listGaps(state, from, end, List.of());
+    return gaps.isEmpty() ? end : gaps.get(0).from() - 1;
+  }
+
+  /** As {@link #findReach}, but the log may invalidate tables. */
+  public static long findContiguousEnd(CatalogState state, long from) {
+    long end = from;
     for (Segment segment : state.log()) {
       if (segment.to() <= from) {
         continue;
       }
-      if (segment.from() > reach || segment.gap() != null) {
+      if (segment.from() > end || segment.gap() != null) {
         break;
       }
-      for (TimedOperation timed : segment.operations()) {
-        if (timed.operation() instanceof Operation.InvalidateTable && timed.commitTime() > from) {
-          return timed.commitTime() - 1;
-        }
-      }
-      reach = segment.to();
+      end = segment.to();
     }
-    return reach;
+    return end;
   }
 
   /** Plans a restore of {@code cut} from the newest chain that holds it, or refuses. */
   public static RestorePlan planRestore(TenantId tenant, CatalogState state, long cut) {
+    return planRestore(tenant, state, cut, table -> true);
+  }
+
+  /**
+   * As {@link #planRestore(TenantId, CatalogState, long)}; only the selected tables may be read.
+   */
+  public static RestorePlan planRestore(
+      TenantId tenant, CatalogState state, long cut, Predicate<String> selection) {
     Chain chain =
         listChains(state).stream()
-            .filter(candidate -> candidate.window().from() <= cut && cut <= candidate.window().to())
+            .filter(candidate -> candidate.restores(cut, selection))
             .reduce((older, newer) -> newer)
             .orElseThrow(() -> new RefusedException(describeUnrestorable(tenant, state, cut)));
-    return new RestorePlan(tenant, chain.anchor(), state.listSegments(chain.logFrom(), cut), cut);
+    return RestorePlan.of(tenant, state, chain.anchor(), cut);
   }
 
   /** Plans a restore of a completed backup's cut, or refuses. */
@@ -137,6 +190,23 @@ public final class Chains {
         tenant, state, findNewestWindow(state).map(Window::to).orElse(state.logEnd()));
   }
 
+  /** Plans a restore of the newest cut at which {@code table} is restorable, or refuses. */
+  public static RestorePlan planLatestTable(TenantId tenant, CatalogState state, String table) {
+    long cut =
+        listChains(state).stream()
+            .mapToLong(
+                chain ->
+                    chain.tableGaps().stream()
+                        .filter(
+                            gap -> gap.table().equals(table) && gap.contains(chain.window().to()))
+                        .mapToLong(gap -> gap.from() - 1)
+                        .min()
+                        .orElse(chain.window().to()))
+            .max()
+            .orElse(state.logEnd());
+    return planRestore(tenant, state, cut, table::equals);
+  }
+
   static Backup requireBackup(TenantId tenant, CatalogState state, String backupId) {
     return state
         .findBackup(backupId)
@@ -145,6 +215,18 @@ public final class Chains {
                 new RefusedException(
                     "tenant %s has no backup %s; run 'tallow backup list %1$s'"
                         .formatted(tenant.name(), backupId)));
+  }
+
+  private static Optional<String> describeTableGap(CatalogState state, long cut) {
+    return listChains(state).stream()
+        .filter(chain -> chain.restores(cut, table -> false))
+        .flatMap(chain -> chain.tableGaps().stream())
+        .filter(gap -> gap.contains(cut))
+        .reduce((older, newer) -> newer)
+        .map(
+            gap ->
+                "lies in a gap of table %s (%s); restore another table with --table"
+                    .formatted(gap.table(), gap.cause()));
   }
 
   private static String describeUnrestorable(TenantId tenant, CatalogState state, long cut) {
@@ -159,6 +241,7 @@ public final class Chains {
             .filter(Objects::nonNull)
             .map(gap -> "lies in a gap (" + gap.message() + ")")
             .findAny()
+            .or(() -> describeTableGap(state, cut))
             .orElse(
                 cut > state.logEnd()
                     ? "is after the end of the received log"

@@ -3,6 +3,7 @@ package dev.tallow.core.catalog;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.Segment;
 import dev.tallow.core.model.TenantId;
+import java.util.Set;
 
 /** Creates incrementals: catalog records over log that is already in the repository. */
 final class Incrementals {
@@ -12,15 +13,20 @@ final class Incrementals {
   static void add(CatalogUpdate update, TenantId tenant, String id) {
     update.appendIdleRange();
     CatalogState state = update.getState();
-    String anchor =
+    Chains.Chain chain =
         Chains.findLiveChain(state)
             .orElseThrow(
                 () ->
                     new RefusedException(
                         "tenant %s has no completed full with contiguous log after it; wait for its baseline (see 'tallow status %1$s')"
-                            .formatted(tenant.name())))
-            .anchor()
-            .id();
+                            .formatted(tenant.name())));
+    Set<String> invalidTables = chain.listInvalidTables(state.logEnd());
+    if (!invalidTables.isEmpty()) {
+      throw new RefusedException(
+          "the tables %s of tenant %s need a new baseline; wait for it (see 'tallow backup list %2$s')"
+              .formatted(invalidTables, tenant.name()));
+    }
+    String anchor = chain.anchor().id();
     Backup parent = findNewestBackup(state, anchor);
     long cut = state.logEnd();
     long bytes = estimateBytes(state, parent.requireCut(), cut);

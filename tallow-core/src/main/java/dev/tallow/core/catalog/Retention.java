@@ -129,7 +129,8 @@ final class Retention {
     for (Backup backup : state.backups()) {
       if (needed.contains(backup.id())) {
         attempts.clear();
-      } else if (backup.state() == Backup.State.RUNNING) {
+      } else if (backup.state() == Backup.State.RUNNING
+          || (backup.isUsableTableFull() && needed.contains(backup.anchor()))) {
         needed.add(backup.id());
       } else if (backup.isFull() && backup.state() != Backup.State.EXPIRED) {
         attempts.add(backup);
@@ -137,7 +138,7 @@ final class Retention {
     }
     // An attempt that once completed holds every row, so it is the best basis for a repair.
     attempts.stream()
-        .filter(backup -> backup.findStored().isPresent())
+        .filter(backup -> backup.findStored().isPresent() && !backup.isTableFull())
         .reduce((older, newer) -> newer)
         .ifPresent(backup -> needed.add(backup.id()));
     attempts.stream()

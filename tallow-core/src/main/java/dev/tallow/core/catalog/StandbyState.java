@@ -1,14 +1,16 @@
 package dev.tallow.core.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The standby consumer of one tenant.
  *
  * @param epoch the fencing epoch; it only increases, and only its holder commits progress
- * @param watermark the standby has acknowledged every change up to this time; zero if it has no
- *     usable copy
+ * @param watermark the standby has acknowledged every change up to this time, except those of stale
+ *     tables; zero if it has no usable copy
  * @param target committed before the range {@code (watermark, target]} is applied. While it exceeds
  *     the watermark, the standby may hold any part of that range.
  * @param promotionRequested whether the applier makes the copy writable once it has applied the log
@@ -47,21 +49,39 @@ public record StandbyState(
    * @param tables whether each table is enabled
    * @param repairing whether the pending step may have removed tombstones from the standby
    * @param mark the last time passed to the standby's {@code advanceMark}
+   * @param staleTables the invalidated tables, which get no log until they are loaded again. Each
+   *     has every write up to its time, which is zero once its load has begun.
    */
   public record Replica(
       long fencedEpoch,
       Map<String, Boolean> tables,
       Tombstones tombstones,
       boolean repairing,
-      long mark) {
-    public static final Replica NONE = new Replica(0, Map.of(), Tombstones.NONE, false, 0);
+      long mark,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> staleTables) {
+    public static final Replica NONE =
+        new Replica(0, Map.of(), Tombstones.NONE, false, 0, Map.of());
+
+    /** A stored state may lack {@code staleTables}. */
+    public Replica {
+      staleTables = Objects.requireNonNullElse(staleTables, Map.of());
+    }
+
+    /** Returns the time up to which every table holds every write, given the applied log's end. */
+    public long limitSyncPoint(long appliedTime) {
+      return staleTables.values().stream().reduce(appliedTime, Math::min);
+    }
+
+    public Replica withStaleTables(Map<String, Long> times) {
+      return new Replica(fencedEpoch, tables, tombstones, repairing, mark, times);
+    }
 
     public Replica withFencedEpoch(long epoch) {
-      return new Replica(epoch, tables, tombstones, repairing, mark);
+      return new Replica(epoch, tables, tombstones, repairing, mark, staleTables);
     }
 
     public Replica withRepairing() {
-      return new Replica(fencedEpoch, tables, tombstones, true, mark);
+      return new Replica(fencedEpoch, tables, tombstones, true, mark, staleTables);
     }
   }
 

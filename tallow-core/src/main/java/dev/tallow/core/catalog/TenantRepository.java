@@ -168,6 +168,14 @@ public final class TenantRepository implements TenantCatalog {
                         + tenant
                         + ", so it needs no further backup");
               }
+              update
+                  .getState()
+                  .findRunningFull()
+                  .filter(Backup::isTableFull)
+                  .ifPresent(
+                      full ->
+                          update.abort(
+                              full, Backup.State.CANCELLED, "a full of every table replaces it"));
               if (update.getState().findRunningFull().isEmpty()) {
                 addFull(update, reason, resend);
               }
@@ -180,11 +188,40 @@ public final class TenantRepository implements TenantCatalog {
                     "the full of tenant " + tenant + " ended as it started; try again"));
   }
 
+  /** Starts a full of what the end of the log cannot restore; returns false if that is nothing. */
+  boolean addBaselineIfNeeded(CatalogUpdate update) {
+    Chains.Chain chain = Chains.findLiveChain(update.getState()).orElse(null);
+    if (chain == null) {
+      addFull(update, Backup.Reason.BASELINE, false);
+    } else if (!chain.listInvalidTables(chain.window().to()).isEmpty()) {
+      addFull(update, Backup.Reason.TABLE_BASELINE, false, chain.anchor().id());
+    } else {
+      return false;
+    }
+    return true;
+  }
+
   void addFull(CatalogUpdate update, Backup.Reason reason, boolean resend) {
+    addFull(update, reason, resend, null);
+  }
+
+  /** A null {@code anchor} stands for the full itself. */
+  private void addFull(
+      CatalogUpdate update, Backup.Reason reason, boolean resend, @Nullable String anchor) {
     String id = RepositoryLayout.newBackupId(tenant, 'f', update.getTime());
     Backup.Full full = new Backup.Full(reason, resend, null, false, false);
     update.put(
-        new Backup(id, Backup.State.RUNNING, null, id, null, update.getTime(), null, 0, 0, full));
+        new Backup(
+            id,
+            Backup.State.RUNNING,
+            anchor,
+            anchor == null ? id : anchor,
+            null,
+            update.getTime(),
+            null,
+            0,
+            0,
+            full));
   }
 
   @Override
@@ -207,8 +244,8 @@ public final class TenantRepository implements TenantCatalog {
         new Backup(
                 backupId,
                 running.state(),
-                null,
-                backupId,
+                running.parent(),
+                running.anchor(),
                 stored.cut(),
                 running.started(),
                 null,

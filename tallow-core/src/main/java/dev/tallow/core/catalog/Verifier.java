@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * Checks the objects that a tenant's catalog refers to. Damage is recorded in the catalog, which
@@ -64,13 +65,19 @@ public final class Verifier {
     try {
       for (Chains.Chain chain : Chains.listChains(pinned)) {
         pass.checkFull(chain.anchor());
+        for (Backup tableFull : pinned.listTableFulls(chain.anchor().id())) {
+          pass.checkFull(tableFull);
+        }
       }
       pass.checkSegments(pinned.log());
     } finally {
       catalog.unpin(pinId);
     }
     CatalogState state = catalog.refresh();
-    if (pass.problems.isEmpty() && Chains.findLiveChain(state).isEmpty()) {
+    if (pass.problems.isEmpty()
+        && Chains.findNewestWindow(state)
+            .filter(window -> window.to() == state.logEnd())
+            .isEmpty()) {
       pass.problems.addAll(listUnrepairedDamage(state));
     }
     return new Report(
@@ -85,7 +92,12 @@ public final class Verifier {
   private static List<String> listUnrepairedDamage(CatalogState state) {
     long newestAnchorTime =
         Chains.listChains(state).stream()
-            .mapToLong(chain -> Objects.requireNonNullElse(chain.anchor().completed(), 0L))
+            .flatMap(
+                chain ->
+                    Stream.concat(
+                        Stream.of(chain.anchor()),
+                        state.listTableFulls(chain.anchor().id()).stream()))
+            .mapToLong(full -> Objects.requireNonNullElse(full.completed(), 0L))
             .max()
             .orElse(0);
     return state.events().stream()

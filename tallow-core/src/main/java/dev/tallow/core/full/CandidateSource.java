@@ -4,6 +4,7 @@ import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.Chains;
 import dev.tallow.core.catalog.RestorePlan;
+import dev.tallow.core.catalog.TableGap;
 import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.image.TenantImage;
 import dev.tallow.core.image.TenantImages;
@@ -13,7 +14,6 @@ import dev.tallow.core.model.FullManifest.Chunk;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.model.Operation;
-import dev.tallow.core.model.Segment;
 import dev.tallow.core.store.CorruptObjectException;
 import dev.tallow.core.store.RunFormat;
 import dev.tallow.core.store.Storage;
@@ -76,6 +76,7 @@ final class CandidateSource implements Closeable {
   static Optional<Backup> findAnchor(CatalogState state) {
     return state.backups().stream()
         .filter(backup -> backup.findStored().isPresent() && holdsChunks(backup))
+        .filter(backup -> !backup.isTableFull())
         .reduce((older, newer) -> newer);
   }
 
@@ -84,7 +85,7 @@ final class CandidateSource implements Closeable {
     long anchorStart = findAnchor(state).map(Backup::started).orElse(0L);
     return state.backups().stream()
         .filter(backup -> holdsChunks(backup) && backup.state() != Backup.State.RUNNING)
-        .filter(backup -> backup.started() > anchorStart)
+        .filter(backup -> backup.started() > anchorStart && !backup.isUsableTableFull())
         .toList();
   }
 
@@ -207,20 +208,22 @@ final class CandidateSource implements Closeable {
       return new Basis(null, false, List.of(), attemptId, chunks);
     }
     long logFrom = anchor.findStored().orElseThrow().logFrom();
-    List<Segment> log = pinned.listSegments(logFrom, table.cut());
+    RestorePlan plan = RestorePlan.of(catalog.getTenant(), pinned, anchor, table.cut());
     // DDL in the window makes the snapshot and the image describe different moments.
     boolean exact =
-        Chains.findReach(pinned, logFrom) >= table.cut()
+        Chains.findContiguousEnd(pinned, logFrom) >= table.cut()
+            && TableGap.listGaps(pinned, anchor, table.cut()).stream()
+                .noneMatch(gap -> gap.table().equals(table.getName()) && gap.contains(table.cut()))
             && SnapshotWindows.listOperations(pinned, table.logFrom(), table.cut()).stream()
                 .allMatch(Operation.PurgeTombstones.class::isInstance);
     List<Long> gapTimes =
-        log.stream()
+        plan.log().stream()
             .filter(segment -> segment.gap() != null)
             .map(segment -> segment.from() + (segment.to() - segment.from()) / 2)
             .sorted(Comparator.reverseOrder())
             .limit(MAX_GAP_COUNT)
             .toList();
-    RestorePlan plan = new RestorePlan(catalog.getTenant(), anchor, log, table.cut());
+
     return new Basis(
         TenantImages.openBestEffort(storage, catalog, plan), exact, gapTimes, attemptId, chunks);
   }

@@ -155,7 +155,8 @@ final class FullCoordinator {
       long lastBreak = SnapshotWindows.findLastBreak(catalogState);
       discardSnapshots(state, null, lastBreak, "its log breaks before its cut");
     } else if (catalogState.logEnd() >= plan.cut() && !state.needsSnapshots()) {
-      Set<String> uncovered = SnapshotWindows.listUncoveredTables(state, plan, catalogState);
+      Set<String> uncovered =
+          SnapshotWindows.listUncoveredTables(backup, state, plan, catalogState);
       if (!uncovered.isEmpty()) {
         discardSnapshots(state, uncovered, plan.cut(), "DDL hid the tables " + uncovered);
       } else if (state.tables().stream().allMatch(FullState.Table::isStored)) {
@@ -201,7 +202,7 @@ final class FullCoordinator {
     }
     catalog.storeFull(
         backup.id(),
-        new Backup.Stored(name, plan.logFrom(), plan.cut()),
+        new Backup.Stored(name, plan.logFrom(), plan.cut(), plan.tables()),
         storedBytes + manifest.length,
         state.linkBytes());
   }

@@ -65,7 +65,7 @@ final class FullDispatcher {
           new SnapshotRequest(
               full.id(),
               state.generation(),
-              state.plan() == null ? null : state.missingTables(),
+              full.listRequestedTables(),
               Math.max(state.notBefore(), SnapshotWindows.findLastBreak(full.catalog()))));
     }
   }

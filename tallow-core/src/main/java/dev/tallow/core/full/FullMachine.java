@@ -1,5 +1,6 @@
 package dev.tallow.core.full;
 
+import com.google.common.collect.Sets;
 import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.model.FullManifest.Chunk;
 import dev.tallow.core.store.CommitLog;
@@ -81,14 +82,18 @@ final class FullMachine implements CommitLog.StateMachine<FullState, FullChange>
     }
 
     void addSnapshots(FullRemote.Snapshots added, long time) {
+      Set<String> requested = added.request().tables();
       plan =
           plan == null
-              ? new FullState.Plan(added.logFrom(), added.cut(), added.settings(), time)
+              ? new FullState.Plan(added.logFrom(), added.cut(), added.settings(), time, requested)
               : new FullState.Plan(
                   plan.logFrom(),
                   Math.max(plan.cut(), added.cut()),
                   plan.settings(),
-                  plan.addedAt());
+                  plan.addedAt(),
+                  plan.tables() == null || requested == null
+                      ? null
+                      : new TreeSet<>(Sets.union(plan.tables(), requested)));
       for (TableSnapshot snapshot : added.tables()) {
         List<List<Chunk>> chunks = Collections.nCopies(snapshot.ranges().size(), List.of());
         tables.add(new FullState.Table(snapshot, added.logFrom(), added.cut(), chunks));

@@ -40,8 +40,17 @@ record FullState(
   static final FullState EMPTY =
       new FullState(null, 0, null, List.of(), Set.of(), 0, Map.of(), 0, List.of());
 
-  /** The window of all snapshots, and the server's time when the first ones were added. */
-  record Plan(long logFrom, long cut, NamespaceSettings settings, long addedAt) {}
+  /**
+   * The window of all snapshots, and the server's time when the first ones were added.
+   *
+   * @param tables those that a table full asked for, whether they exist or not; null for all
+   */
+  record Plan(
+      long logFrom,
+      long cut,
+      NamespaceSettings settings,
+      long addedAt,
+      @Nullable Set<String> tables) {}
 
   /** A snapshot, with the chunks stored so far for each of its ranges. */
   record Table(TableSnapshot snapshot, long logFrom, long cut, List<List<Chunk>> chunks) {

@@ -4,6 +4,8 @@ import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.CatalogState;
 import java.util.Comparator;
 import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One unstored full at one moment. */
 record QueuedFull(
@@ -24,7 +26,18 @@ record QueuedFull(
 
   /** Whether the tenant's recovery point waits for this full, whatever started it. */
   boolean isBaseline() {
-    return Objects.requireNonNull(backup.full()).reason() == Backup.Reason.BASELINE;
+    return Objects.requireNonNull(backup.full()).reason() == Backup.Reason.BASELINE
+        || backup.isTableFull();
+  }
+
+  /** Lists the tables that need a snapshot now; null for every table. */
+  @Nullable Set<String> listRequestedTables() {
+    if (state.plan() != null) {
+      return state.missingTables();
+    }
+    return backup.isTableFull()
+        ? SnapshotWindows.listInvalidTables(backup, catalog, catalog.logEnd())
+        : null;
   }
 
   boolean isResend() {

@@ -1,5 +1,7 @@
 package dev.tallow.core.full;
 
+import com.google.common.collect.Sets;
+import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.Chains;
 import dev.tallow.core.model.Operation;
@@ -41,9 +43,11 @@ final class SnapshotWindows {
   /**
    * Lists the tables that exist at the cut, but that neither a snapshot nor the log creates. A
    * listing misses a table that is being truncated. Other DDL needs no new snapshot, because a
-   * restore rebuilds a created, truncated or altered table's new content from the log.
+   * restore rebuilds a created, truncated or altered table's new content from the log. A table full
+   * also lacks the tables that were invalidated after its request.
    */
-  static Set<String> listUncoveredTables(FullState state, FullState.Plan plan, CatalogState log) {
+  static Set<String> listUncoveredTables(
+      Backup backup, FullState state, FullState.Plan plan, CatalogState log) {
     Set<String> covered = new HashSet<>();
     state.tables().forEach(table -> covered.add(table.getName()));
     Set<String> changed = new TreeSet<>();
@@ -61,7 +65,18 @@ final class SnapshotWindows {
       }
     }
     changed.removeAll(covered);
+    if (plan.tables() != null) {
+      changed.retainAll(plan.tables());
+      changed.addAll(Sets.difference(listInvalidTables(backup, log, plan.cut()), plan.tables()));
+    }
     return changed;
+  }
+
+  /** Lists the tables that a table full must hold to make {@code cut} restorable. */
+  static Set<String> listInvalidTables(Backup tableFull, CatalogState catalog, long cut) {
+    return Chains.findChain(catalog, tableFull)
+        .map(chain -> chain.listInvalidTables(cut))
+        .orElse(Set.of());
   }
 
   static List<Operation> listOperations(CatalogState catalog, long from, long to) {

@@ -31,19 +31,18 @@ final class MergedTableImage implements TenantImage.TableImage {
    *
    * @param exact whether reading an invalidated table is refused
    */
-  record Inputs(
-      RunOpener opener, String fullDirectory, LogIndex logIndex, SpillFile spill, boolean exact) {}
+  record Inputs(RunOpener opener, LogIndex logIndex, SpillFile spill, boolean exact) {}
 
   MergedTableImage(TableHistory history, Inputs inputs) {
     this.history = history;
     this.inputs = inputs;
     FullManifest.TableBaseline baseline = history.getBaseline();
     this.cutoffs = baseline == null ? null : new CutoffIndex(baseline);
-    this.chunks = listChunks(baseline, inputs);
+    this.chunks = listChunks(history, inputs);
   }
 
-  private static SortedRun listChunks(
-      FullManifest.@Nullable TableBaseline baseline, Inputs inputs) {
+  private static SortedRun listChunks(TableHistory history, Inputs inputs) {
+    FullManifest.TableBaseline baseline = history.getBaseline();
     List<SortedRun.Piece> pieces = new ArrayList<>();
     if (baseline != null) {
       for (FullManifest.Chunk chunk : baseline.chunks()) {
@@ -52,7 +51,7 @@ final class MergedTableImage implements TenantImage.TableImage {
               range ->
                   inputs
                       .opener()
-                      .open(inputs.fullDirectory(), run)
+                      .open(history.getFullDirectory(), run)
                       .read(baseline.schema().name(), range.intersect(chunk.range()));
           pieces.add(new SortedRun.Piece(chunk.range(), run.rawBytes(), source));
         }

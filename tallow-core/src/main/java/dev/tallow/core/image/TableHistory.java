@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** One table's state after the operations applied so far. Truncation starts a new history. */
 final class TableHistory {
   private final FullManifest.@Nullable TableBaseline baseline;
+  private final String fullDirectory;
   private final long startTime;
   private final List<byte[]> splitKeys;
   private final Map<byte[], Long> familyStartTimes = new TreeMap<>(Arrays::compareUnsigned);
@@ -29,7 +30,8 @@ final class TableHistory {
   /** At {@code time}, a family's retention stopped following {@code schema}. */
   private record RuleChange(long time, TableSchema schema, int purgeCount) {}
 
-  TableHistory(FullManifest.TableBaseline baseline) {
+  TableHistory(FullManifest.TableBaseline baseline, String fullDirectory) {
+    this.fullDirectory = fullDirectory;
     this.baseline = baseline;
     this.startTime = baseline.logFrom() + 1;
     this.schema = baseline.schema();
@@ -40,6 +42,7 @@ final class TableHistory {
   /** An empty table, created or truncated at {@code startTime}. */
   TableHistory(TableSchema schema, List<byte[]> splitKeys, long startTime) {
     this.baseline = null;
+    this.fullDirectory = "";
     this.startTime = startTime;
     this.schema = schema;
     this.splitKeys = splitKeys;
@@ -47,6 +50,11 @@ final class TableHistory {
 
   FullManifest.@Nullable TableBaseline getBaseline() {
     return baseline;
+  }
+
+  /** Returns the directory of the baseline's chunks. */
+  String getFullDirectory() {
+    return fullDirectory;
   }
 
   /** Returns the least commit time of the operations and log cells that concern this history. */

@@ -5,6 +5,7 @@ import dev.tallow.core.model.NamespaceSettings;
 import dev.tallow.core.model.Operation;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -13,10 +14,16 @@ final class TenantHistory {
   private final Map<String, TableHistory> tables = new TreeMap<>();
   private NamespaceSettings settings;
 
-  TenantHistory(FullManifest manifest) {
+  TenantHistory(FullManifest manifest, String fullDirectory) {
     settings = manifest.settings();
+    replaceTables(Set.of(), manifest, fullDirectory);
+  }
+
+  /** Removes {@code names} and adds the manifest's tables, as of its {@code logFrom}. */
+  void replaceTables(Set<String> names, FullManifest manifest, String fullDirectory) {
+    tables.keySet().removeAll(names);
     for (FullManifest.TableBaseline table : manifest.tables()) {
-      tables.put(table.schema().name(), new TableHistory(table));
+      tables.put(table.schema().name(), new TableHistory(table, fullDirectory));
     }
   }
 

@@ -14,6 +14,7 @@ import dev.tallow.core.store.Storage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 
 /** Opens a tenant's content at a cut. The caller keeps the plan's objects pinned. */
@@ -60,22 +61,35 @@ public final class TenantImages {
     if (exact) {
       checkContiguous(plan, manifest);
     }
-    TenantHistory history = new TenantHistory(manifest);
+    TenantHistory history = new TenantHistory(manifest, fullDirectory);
+    long time = manifest.logFrom();
+    for (Backup tableFull : plan.tableFulls()) {
+      Backup.Stored stored = tableFull.findStored().orElseThrow();
+      applyOperations(history, plan, time, stored.logFrom());
+      time = stored.logFrom();
+      String directory = catalog.getFullDirectory(tableFull.id());
+      history.replaceTables(
+          Objects.requireNonNull(stored.tables()),
+          opener.readManifest(directory + "/" + stored.manifest()),
+          directory);
+    }
+    applyOperations(history, plan, time, plan.cut());
+    LogIndex logIndex = new LogIndex(opener, catalog.getDirectory(), plan.log(), plan.cut(), executor);
+    var inputs = new MergedTableImage.Inputs(opener, logIndex, new SpillFile(), exact);
+    List<TenantImage.TableImage> tables = new ArrayList<>();
+    history.getTables().forEach(table -> tables.add(new MergedTableImage(table, inputs)));
+    return new Image(history.getSettings(), List.copyOf(tables), inputs.spill());
+  }
+
+  private static void applyOperations(TenantHistory history, RestorePlan plan, long from, long to) {
     for (Segment segment : plan.log()) {
       for (TimedOperation timed : segment.operations()) {
         long time = timed.commitTime();
-        if (time > Math.max(manifest.logFrom(), segment.from()) && time <= plan.cut()) {
+        if (time > Math.max(from, segment.from()) && time <= to) {
           history.apply(time, timed.operation());
         }
       }
     }
-    LogIndex logIndex =
-        new LogIndex(opener, catalog.getDirectory(), plan.log(), plan.cut(), executor);
-    var inputs =
-        new MergedTableImage.Inputs(opener, fullDirectory, logIndex, new SpillFile(), exact);
-    List<TenantImage.TableImage> tables = new ArrayList<>();
-    history.getTables().forEach(table -> tables.add(new MergedTableImage(table, inputs)));
-    return new Image(history.getSettings(), List.copyOf(tables), inputs.spill());
   }
 
   private static void checkContiguous(RestorePlan plan, FullManifest manifest) {

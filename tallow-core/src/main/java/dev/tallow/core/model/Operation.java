@@ -2,6 +2,7 @@ package dev.tallow.core.model;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,26 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 public sealed interface Operation {
+
+  /** Returns the table that the operation changes; empty for an operation on the namespace. */
+  default Optional<String> findTable() {
+    if (this instanceof CreateTable create) {
+      return Optional.of(create.schema().name());
+    } else if (this instanceof AlterTable alter) {
+      return Optional.of(alter.schema().name());
+    } else if (this instanceof SetTableEnabled set) {
+      return Optional.of(set.table());
+    } else if (this instanceof TruncateTable truncate) {
+      return Optional.of(truncate.table());
+    } else if (this instanceof DropTable drop) {
+      return Optional.of(drop.table());
+    } else if (this instanceof PurgeTombstones purge) {
+      return Optional.of(purge.table());
+    } else if (this instanceof InvalidateTable invalidation) {
+      return Optional.of(invalidation.table());
+    }
+    return Optional.empty();
+  }
 
   /** The namespace was created, or its settings changed. */
   record DefineNamespace(NamespaceSettings settings) implements Operation {}
@@ -69,8 +90,8 @@ public sealed interface Operation {
   }
 
   /**
-   * The table changed in a way that the log cannot reproduce. No later cut is restorable from an
-   * earlier full.
+   * The table changed in a way that the log cannot reproduce. It is not restorable again until a
+   * later full of it, and other tables are unaffected.
    */
   record InvalidateTable(String table, String cause) implements Operation {}
 }

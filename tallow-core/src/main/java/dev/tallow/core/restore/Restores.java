@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The operator's requests. Any server may answer any of them. */
 public final class Restores {
@@ -176,22 +177,33 @@ public final class Restores {
     if (request.backupId() != null) {
       return Chains.planBackup(tenant, state, request.backupId());
     }
+    String table = findTable(request, tenant);
     if (request.time() != null) {
-      return Chains.planRestore(tenant, state, request.time());
+      return Chains.planRestore(
+          tenant, state, request.time(), name -> table == null || table.equals(name));
     }
-    return Chains.planLatest(tenant, state);
+    return table == null
+        ? Chains.planLatest(tenant, state)
+        : Chains.planLatestTable(tenant, state, table);
+  }
+
+  /** Returns the requested table without its namespace; null for all tables. */
+  private static @Nullable String findTable(RestoreRequest request, TenantId tenant) {
+    String name = request.table();
+    String prefix = tenant.name() + ":";
+    return name != null && name.startsWith(prefix) ? name.substring(prefix.length()) : name;
   }
 
   private static List<TenantImage.TableImage> selectTables(
       TenantImage image, RestoreRequest request, RestorePlan plan) {
-    String name = request.table();
+    String name = findTable(request, plan.tenant());
     if (name == null) {
       return image.getTables();
     }
-    String prefix = plan.tenant().name() + ":";
+
     return List.of(
         image
-            .findTable(name.startsWith(prefix) ? name.substring(prefix.length()) : name)
+            .findTable(name)
             .orElseThrow(
                 () ->
                     new RefusedException(

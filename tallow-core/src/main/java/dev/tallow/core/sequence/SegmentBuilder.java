@@ -9,6 +9,7 @@ import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
 import dev.tallow.core.model.ObjectRef;
+import dev.tallow.core.model.Operation;
 import dev.tallow.core.model.Segment;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.model.TimedOperation;
@@ -42,10 +43,6 @@ final class SegmentBuilder {
   static final class LostInputException extends IOException {
     private static final long serialVersionUID = 1L;
 
-    LostInputException(String message) {
-      super(message);
-    }
-
     LostInputException(IOException cause) {
       super("captured changes cannot be read: " + cause.getMessage(), cause);
     }
@@ -75,7 +72,10 @@ final class SegmentBuilder {
           operations.add(new TimedOperation(timeline.getTime(marker), marker.operation()));
         } else if (marker.bulkLoad() != null) {
           writer.setTable(marker.table());
-          addBulkLoad(marker.bulkLoad(), timeline.getTime(marker), writer);
+          long time = timeline.getTime(marker);
+          addBulkLoad(marker.bulkLoad(), time, writer)
+              .map(cause -> new Operation.InvalidateTable(marker.table(), cause))
+              .ifPresent(operation -> operations.add(new TimedOperation(time, operation)));
         }
       }
       parts = writer.finish();
@@ -145,17 +145,20 @@ final class SegmentBuilder {
         });
   }
 
-  private void addBulkLoad(String reference, long time, PartWriter writer) throws IOException {
+  /** Returns why the log cannot reproduce the load, or empty if it does. */
+  private Optional<String> addBulkLoad(String reference, long time, PartWriter writer)
+      throws IOException {
     try (CellCursor cells = source.readBulkLoad(reference)) {
       for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
         // Only a write through the WAL comes with a column reset.
         if (cell.type() == CellType.DELETE_VERSION
             || cell.type() == CellType.DELETE_FAMILY_VERSION) {
-          throw new LostInputException(
+          return Optional.of(
               "a bulk load deletes single versions, and the log lacks the versions that this exposes");
         }
         writer.add(cell.withPosition(time, cell.sequenceId()));
       }
+      return Optional.empty();
     } catch (IOException e) {
       throw SliceReader.isPermanent(e) ? new LostInputException(e) : e;
     }

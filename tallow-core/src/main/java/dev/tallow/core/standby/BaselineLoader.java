@@ -10,13 +10,18 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
-/** Replaces a tenant's copy at the standby with an image from the repository. */
+/**
+ * Replaces a tenant's copy at the standby, or some of its tables, with an image from the
+ * repository.
+ */
 final class BaselineLoader {
   private static final long RANGE_BYTES = 256L << 20;
 
@@ -36,24 +41,43 @@ final class BaselineLoader {
   StandbyState.Replica loadImage(long epoch) throws IOException, InterruptedException {
     replica.recordTarget(new StandbyCluster.Target(image.getCut(), true));
     replica.dropAllTables();
-    Map<String, Boolean> tables = new TreeMap<>();
+    return loadTables(StandbyState.Replica.NONE.withFencedEpoch(epoch), table -> true);
+  }
+
+  /** Returns what the standby holds once it has replaced the stale tables {@code names}. */
+  StandbyState.Replica replaceTables(StandbyState.Replica before, Set<String> names)
+      throws IOException, InterruptedException {
+    replica.recordTarget(new StandbyCluster.Target(image.getCut(), false));
+    for (String name : names) {
+      replica.dropTable(name);
+    }
+    return loadTables(before, names::contains);
+  }
+
+  private StandbyState.Replica loadTables(StandbyState.Replica before, Predicate<String> selection)
+      throws IOException, InterruptedException {
+    Map<String, Boolean> tables = new TreeMap<>(before.tables());
+    Map<String, Long> staleTables = new TreeMap<>(before.staleTables());
+    tables.keySet().removeIf(selection);
+    staleTables.keySet().removeIf(selection);
     for (TenantImage.TableImage table : image.getImage().getTables()) {
       String name = table.getSchema().name();
-      replica.createTable(table.getSchema(), table.getSplitKeys());
-      loadTable(table);
-      replica.setTableEnabled(name, table.isEnabled());
-      tables.put(name, table.isEnabled());
+      if (selection.test(name)) {
+        replica.createTable(table.getSchema(), table.getSplitKeys());
+        loadTable(table);
+        replica.setTableEnabled(name, table.isEnabled());
+        tables.put(name, table.isEnabled());
+      }
     }
     replica.applySettings(image.getImage().getSettings());
     replica.recordTarget(new StandbyCluster.Target(image.getCut(), false));
-    replica.advanceMark(0, image.getCut());
-    return new StandbyState.Replica(
-        epoch,
-        tables,
+    replica.advanceMark(before.mark(), image.getCut());
+    StandbyState.Tombstones tombstones =
         new StandbyState.Tombstones(
-            maxTombstoneTimestamp.get(), StandbyState.Tombstones.NONE.maxStaleTimestamp()),
-        false,
-        image.getCut());
+            Math.max(before.tombstones().maxTimestamp(), maxTombstoneTimestamp.get()),
+            before.tombstones().maxStaleTimestamp());
+    return new StandbyState.Replica(
+        before.fencedEpoch(), tables, tombstones, false, image.getCut(), staleTables);
   }
 
   /** Queues only a few ranges at a time, so that a large table does not delay other baselines. */

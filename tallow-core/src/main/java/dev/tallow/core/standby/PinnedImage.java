@@ -10,6 +10,7 @@ import dev.tallow.core.model.RefusedException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A tenant's image whose objects stay pinned while it is open and {@link #renewPin} is called. */
@@ -32,8 +33,9 @@ final class PinnedImage implements Closeable {
     }
   }
 
-  /** Opens the image at {@code cut}, or at the recovery point if that is null. */
-  PinnedImage(StandbyContext context, long epoch, @Nullable Long cut) throws IOException {
+  /** Opens the selected tables at {@code cut}, or all at the recovery point if that is null. */
+  PinnedImage(StandbyContext context, long epoch, @Nullable Long cut, Predicate<String> selection)
+      throws IOException {
     this.context = context;
     this.pinId = "standby-" + epoch;
     this.renewalTime = context.clock().millis();
@@ -43,7 +45,7 @@ final class PinnedImage implements Closeable {
       RestorePlan plan =
           cut == null
               ? Chains.planLatest(catalog.getTenant(), state)
-              : Chains.planRestore(catalog.getTenant(), state, cut);
+              : Chains.planRestore(catalog.getTenant(), state, cut, selection);
       this.image = TenantImages.open(context.storage(), catalog, plan);
       this.cut = plan.cut();
     } catch (RefusedException e) {

@@ -1,6 +1,7 @@
 package dev.tallow.core.standby;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Sets;
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.Chains;
 import dev.tallow.core.catalog.StandbyState;
@@ -14,7 +15,11 @@ import dev.tallow.core.model.TenantId;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -114,10 +119,10 @@ public final class StandbyApplier implements Closeable {
       return followLog(state);
     }
     Optional<Window> window = Chains.findNewestWindow(state);
+    long syncPoint = standby.replica().limitSyncPoint(standby.watermark());
     if (standby.promotionRequested()
-        && standby.watermark() > 0
-        && (window.isEmpty()
-            || (!standby.hasPendingStep() && window.get().to() <= standby.watermark()))) {
+        && syncPoint > 0
+        && (window.isEmpty() || (!standby.hasPendingStep() && window.get().to() <= syncPoint))) {
       promoteCopy(standby.watermark());
       return false;
     }
@@ -130,14 +135,22 @@ public final class StandbyApplier implements Closeable {
 
   private boolean followLog(CatalogState state) throws IOException, InterruptedException {
     StandbyState standby = state.standby();
-    long reach = Chains.findReach(state, standby.watermark());
+    Set<String> loadableTables = listLoadableTables(state);
+    if (!loadableTables.isEmpty()) {
+      return runClaimed(() -> loadStaleTables(state, loadableTables));
+    }
+    long reach = Chains.findContiguousEnd(state, standby.watermark());
     Optional<Step> step = reach < standby.target() ? Optional.empty() : Step.plan(state, reach);
     if (step.isPresent()) {
-      return applyStep(state, step.get());
+      return runClaimed(() -> applyStep(state, step.get()));
     }
     if (reach < state.logEnd()) {
       requireBaseline(
           state, "the log cannot reproduce the changes after " + Instant.ofEpochMilli(reach));
+      return true;
+    }
+    if (standby.promotionRequested() && standby.replica().limitSyncPoint(reach) == 0) {
+      requireBaseline(state, "a table is partly loaded, and its full is no longer restorable");
       return true;
     }
     if (standby.promotionRequested()) {
@@ -146,30 +159,73 @@ public final class StandbyApplier implements Closeable {
     return false;
   }
 
-  private boolean applyStep(CatalogState state, Step step)
+  /** Lists the stale tables that are restorable at the time that the other tables have reached. */
+  private static Set<String> listLoadableTables(CatalogState state) {
+    Set<String> tables = new TreeSet<>(state.standby().replica().staleTables().keySet());
+    if (tables.isEmpty() || state.standby().hasPendingStep()) {
+      return Set.of();
+    }
+    long cut = StandbyStatus.computeAppliedTime(state);
+    Chains.listChains(state).stream()
+        .filter(chain -> chain.restores(cut, table -> false))
+        .reduce((older, newer) -> newer)
+        .ifPresentOrElse(chain -> tables.removeAll(chain.listInvalidTables(cut)), tables::clear);
+    return tables;
+  }
+
+  private void loadStaleTables(CatalogState state, Set<String> tables)
       throws IOException, InterruptedException {
+    long cut = StandbyStatus.computeAppliedTime(state);
+    StandbyState.Replica before = state.standby().replica().withFencedEpoch(epoch);
+    Map<String, Long> staleTables = new TreeMap<>(before.staleTables());
+    // A table that the copy lacks is only ahead of the sync point while it is loaded.
+    Sets.intersection(tables, before.tables().keySet())
+        .forEach(table -> staleTables.put(table, 0L));
+    try (PinnedImage image = new PinnedImage(context, epoch, cut, tables::contains)) {
+      commitProgress(Phase.FOLLOWING, cut, cut, before.withStaleTables(staleTables));
+      commitProgress(
+          Phase.FOLLOWING,
+          cut,
+          cut,
+          new BaselineLoader(context, claimCopy(), image).replaceTables(before, tables));
+      LOG.info(
+          "the standby of {} has the tables {} at {}", tenant, tables, Instant.ofEpochMilli(cut));
+    }
+  }
+
+  /** Work that needs the current epoch. */
+  private interface ClaimedWork {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private boolean runClaimed(ClaimedWork work) throws IOException, InterruptedException {
     if (replica == null) {
-      // The step is planned again, from the state that the new epoch protects.
+      // The work is planned again, from the state that the new epoch protects.
       claimCopy();
       CatalogState claimed = catalog.refresh();
       return claimed.standby().epoch() == epoch && advance(claimed);
     }
+    work.run();
+    return true;
+  }
+
+  private void applyStep(CatalogState state, Step step) throws IOException, InterruptedException {
     StandbyState.Replica before = state.standby().replica().withFencedEpoch(epoch);
     commitProgress(Phase.FOLLOWING, step.from(), step.to(), before);
     replica.recordTarget(new StandbyCluster.Target(step.to(), false));
     StepApplier.RepairListener listener =
         () -> commitProgress(Phase.FOLLOWING, step.from(), step.to(), before.withRepairing());
-    try (StepApplier applier = new StepApplier(context, replica, epoch, state, step, listener)) {
+    try (StepApplier applier =
+        new StepApplier(context, claimCopy(), epoch, state, step, listener)) {
       commitProgress(Phase.FOLLOWING, step.to(), step.to(), applier.applyStep());
     } catch (PinnedImage.UnavailableException e) {
       requireBaseline(catalog.refresh(), String.valueOf(e.getMessage()));
     }
-    return true;
   }
 
   private void loadBaseline() throws IOException, InterruptedException {
     StandbyReplica claimed = claimCopy();
-    try (PinnedImage image = new PinnedImage(context, epoch, null)) {
+    try (PinnedImage image = new PinnedImage(context, epoch, null, table -> true)) {
       long cut = image.getCut();
       commitProgress(Phase.BASELINING, 0, cut, StandbyState.Replica.NONE);
       commitProgress(
@@ -188,7 +244,7 @@ public final class StandbyApplier implements Closeable {
       return;
     }
     NamespaceSettings settings = null;
-    try (PinnedImage image = new PinnedImage(context, epoch, cut)) {
+    try (PinnedImage image = new PinnedImage(context, epoch, cut, table -> false)) {
       settings = image.getImage().getSettings();
     } catch (PinnedImage.UnavailableException e) {
       LOG.warn("tenant {} is promoted without its quotas: {}", tenant, e.getMessage());
@@ -200,7 +256,16 @@ public final class StandbyApplier implements Closeable {
 
   private void completePromotion() throws IOException {
     close();
-    long cut = catalog.updateStandby(state -> state.withPhase(Phase.PROMOTED)).watermark();
+    long cut =
+        catalog
+            .updateStandby(
+                state -> {
+                  long syncPoint = state.replica().limitSyncPoint(state.watermark());
+                  return state
+                      .withPhase(Phase.PROMOTED)
+                      .withProgress(syncPoint, syncPoint, state.replica());
+                })
+            .watermark();
     StandbyControl.recordEvent(
         catalog,
         context.clock().millis(),
@@ -259,7 +324,13 @@ public final class StandbyApplier implements Closeable {
             && owner.mark() >= standby.replica().mark()
             && !owner.target().baselining()
             && (standby.hasPendingStep()
-                || owner.tables().equals(standby.replica().tables().keySet()));
+                || standby
+                    .replica()
+                    .staleTables()
+                    .keySet()
+                    .containsAll(
+                        Sets.symmetricDifference(
+                            owner.tables(), standby.replica().tables().keySet())));
     if (standby.watermark() > 0 && !intact) {
       if (catalog.refresh().standby().equals(standby)) {
         discardCopy(standby);

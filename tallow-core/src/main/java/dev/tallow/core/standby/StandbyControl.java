@@ -74,7 +74,7 @@ public final class StandbyControl {
           "namespace %s was dropped, so it has no standby; use 'tallow restore' instead"
               .formatted(tenant.name()));
     }
-    if (state.standby().watermark() == 0 && Chains.findNewestWindow(state).isEmpty()) {
+    if (StandbyStatus.compute(state).syncPoint() == 0 && Chains.findNewestWindow(state).isEmpty()) {
       throw new RefusedException(
           "tenant %s has no standby copy and no complete full; run 'tallow backup list %1$s'"
               .formatted(tenant.name()));
@@ -90,14 +90,14 @@ public final class StandbyControl {
   /** Releases the log and revokes the epoch, unless the epoch or phase has changed meanwhile. */
   static void stopFollowing(TenantCatalog catalog, CatalogState state, StandbyState.Phase phase)
       throws IOException {
-    long syncPoint = StandbyStatus.computeSyncPoint(state);
+    long appliedTime = StandbyStatus.computeAppliedTime(state);
     catalog.updateStandby(
         current -> {
           if (current.epoch() != state.standby().epoch()
               || current.phase() != state.standby().phase()) {
             return current;
           }
-          long watermark = Math.max(current.watermark(), syncPoint);
+          long watermark = Math.max(current.watermark(), appliedTime);
           return current
               .withPhase(phase)
               .withEpoch(current.epoch() + 1)

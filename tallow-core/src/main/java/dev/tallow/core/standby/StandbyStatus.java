@@ -13,23 +13,23 @@ import dev.tallow.core.model.Segment;
 public record StandbyStatus(long syncPoint, long retainedBytes) {
   public static StandbyStatus compute(CatalogState catalog) {
     return new StandbyStatus(
-        computeSyncPoint(catalog),
+        catalog.standby().replica().limitSyncPoint(computeAppliedTime(catalog)),
         catalog.listSegments(catalog.standby().getRetainedFrom(), Long.MAX_VALUE).stream()
             .mapToLong(Segment::getStoredBytes)
             .sum());
   }
 
   /** Returns the watermark extended over the idle log that follows it, or zero. */
-  static long computeSyncPoint(CatalogState catalog) {
-    long syncPoint = catalog.standby().watermark();
+  static long computeAppliedTime(CatalogState catalog) {
+    long time = catalog.standby().watermark();
     if (catalog.standby().phase() == StandbyState.Phase.FOLLOWING) {
-      for (Segment segment : catalog.listSegments(syncPoint, Long.MAX_VALUE)) {
-        if (segment.from() > syncPoint || !segment.isIdle()) {
+      for (Segment segment : catalog.listSegments(time, Long.MAX_VALUE)) {
+        if (segment.from() > time || !segment.isIdle()) {
           break;
         }
-        syncPoint = segment.to();
+        time = segment.to();
       }
     }
-    return syncPoint;
+    return time;
   }
 }

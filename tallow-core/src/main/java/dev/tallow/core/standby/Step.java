@@ -23,7 +23,7 @@ record Step(long from, long to, List<Operation> operations) {
   static Optional<Step> plan(CatalogState state, long reach) {
     StandbyState standby = state.standby();
     long from =
-        standby.hasPendingStep() ? standby.watermark() : StandbyStatus.computeSyncPoint(state);
+        standby.hasPendingStep() ? standby.watermark() : StandbyStatus.computeAppliedTime(state);
     long to = standby.hasPendingStep() ? standby.target() : findEnd(state, from, reach);
     if (to <= from) {
       return Optional.empty();

@@ -24,6 +24,7 @@ final class StepApplier implements Closeable {
   private final long epoch;
   private final RepairListener repairListener;
   private final Map<String, Boolean> tables;
+  private final Map<String, Long> staleTables;
   private StandbyState.Tombstones tombstones;
   private @Nullable PinnedImage image;
 
@@ -48,18 +49,23 @@ final class StepApplier implements Closeable {
     this.state = state;
     this.step = step;
     this.tables = new TreeMap<>(state.standby().replica().tables());
+    this.staleTables = new TreeMap<>(state.standby().replica().staleTables());
     this.tombstones = state.standby().replica().tombstones();
   }
 
   /** Returns what the standby holds once it has acknowledged the whole step. */
   StandbyState.Replica applyStep() throws IOException {
     for (Operation operation : step.operations()) {
-      applyOperation(operation);
+      if (operation instanceof Operation.InvalidateTable invalidation) {
+        staleTables.putIfAbsent(invalidation.table(), step.from());
+      } else if (operation.findTable().filter(staleTables::containsKey).isEmpty()) {
+        applyOperation(operation);
+      }
     }
     try (LogRange log =
         new LogRange(context.storage(), context.catalog(), state, step.from(), step.to())) {
       for (String table : tables.keySet()) {
-        if (log.getRawBytes(table) > 0) {
+        if (!staleTables.containsKey(table) && log.getRawBytes(table) > 0) {
           applyCells(table, log);
         }
       }
@@ -69,7 +75,7 @@ final class StepApplier implements Closeable {
       tombstones = new StandbyState.Tombstones(maxTimestamp, maxTimestamp);
     }
     replica.advanceMark(state.standby().replica().mark(), step.to());
-    return new StandbyState.Replica(epoch, tables, tombstones, false, step.to());
+    return new StandbyState.Replica(epoch, tables, tombstones, false, step.to(), staleTables);
   }
 
   private void applyOperation(Operation operation) throws IOException {
@@ -129,7 +135,7 @@ final class StepApplier implements Closeable {
   private TenantImage.TableImage openImage(String table) throws IOException {
     if (image == null) {
       repairListener.recordRepair();
-      image = new PinnedImage(context, epoch, step.to());
+      image = new PinnedImage(context, epoch, step.to(), name -> !staleTables.containsKey(name));
     }
     image.renewPin();
     return image

@@ -149,6 +149,7 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
       long fullBytes =
           state.backups().stream()
               .filter(backup -> backup.isFull() && backup.state() == Backup.State.COMPLETE)
+              .filter(backup -> !backup.isTableFull())
               .mapToLong(Backup::storedBytes)
               .reduce(0, (older, newer) -> newer);
       return new RemoteTenant.Usage(rawBytes / seconds, storedBytes / seconds, fullBytes);

@@ -7,6 +7,7 @@ import com.google.common.io.Closeables;
 import dev.tallow.core.capture.WalPosition;
 import dev.tallow.core.capture.WalSource;
 import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.Gap;
 import dev.tallow.core.model.NamespaceSettings;
 import dev.tallow.core.spool.CapBudget;
 import dev.tallow.hbase.HBaseSite;
@@ -201,13 +202,17 @@ public final class HBaseWalSource implements WalSource, Closeable {
       if (cluster.loads().findMissingFile(load).isEmpty()
           || cluster.control().findLoss(intent.fileName()).isPresent()) {
         String message = server + " stopped during a bulk load into " + intent.table();
-        Set<String> tenant = Set.of(intent.table().getNamespaceAsString());
-        losses.add(SourceCluster.createLoss(intent.fileName(), tenant, message));
+        losses.add(SourceCluster.createTableLoss(intent.fileName(), intent.table(), message));
       }
     }
-    for (String tenant : records.listPurgingTenants()) {
+    for (ServerRecords.PurgeIntent intent : records.listPurgeIntents()) {
       String message = server + " stopped while it committed a major compaction";
-      losses.add(SourceCluster.createLoss(server + "/purge/" + tenant, Set.of(tenant), message));
+      losses.add(
+          new Loss(
+              server + "/purge/" + intent.formatName(),
+              Set.of(intent.tenant()),
+              new Gap(Gap.Cause.CAPTURE_LOSS, message),
+              intent.table()));
     }
     Map<String, WalPosition> ends = new TreeMap<>();
     for (WalFileName file : new TreeSet<>(records.listWalFiles())) {
@@ -236,7 +241,12 @@ public final class HBaseWalSource implements WalSource, Closeable {
     for (LossRecord loss : records) {
       Set<String> tenants =
           loss.tenants().isEmpty() ? listTenantsOn(loss.server()) : loss.tenants();
-      losses.add(SourceCluster.createLoss(loss.id(), tenants, loss.message()));
+      losses.add(
+          new Loss(
+              loss.id(),
+              tenants,
+              new Gap(Gap.Cause.CAPTURE_LOSS, loss.message()),
+              loss.findTable().orElse(null)));
     }
     return losses;
   }

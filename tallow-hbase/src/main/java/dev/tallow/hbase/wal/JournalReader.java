@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.exceptions.DeserializationException;
 import org.apache.hadoop.hbase.util.Bytes;
@@ -62,7 +63,11 @@ final class JournalReader {
       number++;
       long sequenceId = number << RECORD_INDEX_BITS;
       for (JournalRecord record : files.findFile(number).orElse(createMissingRecord(number))) {
-        if (record.kind() == JournalRecord.Kind.LOSS) {
+        if (record.kind() == JournalRecord.Kind.LOSS && !record.table().isEmpty()) {
+          TableName table = TableName.valueOf(record.tenant(), record.table());
+          losses.add(
+              SourceCluster.createTableLoss("journal-" + sequenceId++, table, getCause(record)));
+        } else if (record.kind() == JournalRecord.Kind.LOSS) {
           Set<String> tenants =
               record.tenant().isEmpty() ? cluster.listTenants() : Set.of(record.tenant());
           losses.add(

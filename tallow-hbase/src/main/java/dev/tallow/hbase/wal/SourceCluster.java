@@ -15,6 +15,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 
 /** The source cluster's files that capture reads. */
@@ -36,6 +37,14 @@ record SourceCluster(
 
   static Loss createLoss(String id, Set<String> tenants, String message) {
     return new Loss(id, tenants, new Gap(Gap.Cause.CAPTURE_LOSS, message));
+  }
+
+  static Loss createTableLoss(String id, TableName table, String message) {
+    return new Loss(
+        id,
+        Set.of(table.getNamespaceAsString()),
+        new Gap(Gap.Cause.CAPTURE_LOSS, message),
+        table.getQualifierAsString());
   }
 
   /** Lists directories, which unlike table hbase:namespace need no RegionServer. */

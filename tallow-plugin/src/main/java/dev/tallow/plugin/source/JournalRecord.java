@@ -9,6 +9,7 @@ import java.util.List;
  * One operation in the master's journal.
  *
  * @param tenant empty in a {@link Kind#LOSS} of every tenant
+ * @param table empty in an operation on the namespace, and in a {@link Kind#LOSS} of every table
  * @param generation positive if the operation follows the table's regions with smaller region ids
  *     and precedes the others; otherwise zero
  * @param arguments as {@link Kind} describes

@@ -152,7 +152,9 @@ final class MasterJournal {
               heldTenants.add(tenant);
             } else {
               if (intent.lossUnlessCompleted()) {
-                appendLoss(files, tenant, "an operation on " + intent.table() + " rolled back");
+                byte[] cause = Bytes.toBytes("an operation on " + intent.table() + " rolled back");
+                appendFile(
+                    files, List.of(createRecord(Kind.LOSS, intent.table(), 0, List.of(cause))));
               }
               removeIntent(files, intent);
             }

@@ -78,8 +78,8 @@ final class PurgeRecorder extends NonReversedNonLazyKeyValueScanner implements I
     if (!hasMore && !intentWritten && outputCellCount != countInputCells()) {
       intentWritten = true;
       Hook.runGuarded(
-          () -> recorder.beginPurge(getTenant(), getStoreName()),
-          cause -> recorder.recordLoss(getTenant(), cause));
+          () -> recorder.beginPurge(getIntent()),
+          cause -> recorder.recordLoss(store.getTableName(), cause));
     }
     return hasMore;
   }
@@ -112,7 +112,7 @@ final class PurgeRecorder extends NonReversedNonLazyKeyValueScanner implements I
   private void endPurgeAfterCommit() {
     if (store.getStoreEngine().requireWritingToTmpDirFirst()
         || !store.getStorefiles().containsAll(request.getFiles())) {
-      recorder.endPurge(getTenant(), getStoreName());
+      recorder.endPurge(getIntent());
     } else if (!store.getHRegion().isClosed()) {
       CompletableFuture.delayedExecutor(COMMIT_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS)
           .execute(this::endPurgeAfterCommit);
@@ -149,12 +149,10 @@ final class PurgeRecorder extends NonReversedNonLazyKeyValueScanner implements I
         .sum();
   }
 
-  private String getTenant() {
-    return store.getTableName().getNamespaceAsString();
-  }
-
-  private String getStoreName() {
-    return store.getRegionInfo().getEncodedName() + "." + store.getColumnFamilyName().hashCode();
+  private ServerRecords.PurgeIntent getIntent() {
+    String name =
+        store.getRegionInfo().getEncodedName() + "." + store.getColumnFamilyName().hashCode();
+    return ServerRecords.PurgeIntent.of(store.getTableName(), name);
   }
 
   /** The MOB compactor releases the blocks that it has read only through a KeyValueScanner. */

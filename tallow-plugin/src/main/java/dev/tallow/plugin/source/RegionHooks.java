@@ -47,7 +47,7 @@ import org.apache.hadoop.hbase.wal.WALEdit;
 import org.apache.hadoop.hbase.wal.WALKey;
 import org.jspecify.annotations.Nullable;
 
-/** The hooks of one protected region. A hook's failure is recorded as the tenant's loss. */
+/** The hooks of one protected region. A hook's failure is recorded as the table's loss. */
 final class RegionHooks implements RegionObserver {
   private static final long LOCK_TIMEOUT_SECONDS = 30;
 
@@ -338,7 +338,7 @@ final class RegionHooks implements RegionObserver {
   }
 
   private void recordLoss(String cause) {
-    getRecorder().recordLoss(region.getRegionInfo().getTable().getNamespaceAsString(), cause);
+    getRecorder().recordLoss(region.getRegionInfo().getTable(), cause);
   }
 
   private ServerRecorder getRecorder() {

@@ -1,6 +1,7 @@
 package dev.tallow.plugin.source;
 
 import dev.tallow.plugin.source.ServerRecords.LoadIntent;
+import dev.tallow.plugin.source.ServerRecords.PurgeIntent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.Region;
@@ -42,7 +44,7 @@ final class ServerRecorder {
   private final List<LossRecord> losses = new ArrayList<>();
 
   /** Keys of the losses that no sample has returned. Guarded by {@link #losses}. */
-  private final Set<Set<String>> unreportedLosses = new HashSet<>();
+  private final Set<String> unreportedLosses = new HashSet<>();
 
   private static final class ClosedWalException extends IOException {
     private static final long serialVersionUID = 1L;
@@ -57,7 +59,8 @@ final class ServerRecorder {
     this.server = services.getServerName().getServerName();
     try {
       this.writer =
-          new RecordWriter(services.getConfiguration(), server, cause -> addLoss(Set.of(), cause));
+          new RecordWriter(
+              services.getConfiguration(), server, cause -> addLoss(Set.of(), "", cause));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -151,22 +154,32 @@ final class ServerRecorder {
     intents.forEach(loadIntents::remove);
   }
 
-  void beginPurge(String tenant, String store) {
-    writer.write(control -> control.getServer(server).addPurgeIntent(tenant, store));
+  void beginPurge(PurgeIntent intent) {
+    writer.write(control -> control.getServer(server).addPurgeIntent(intent));
   }
 
-  void endPurge(String tenant, String store) {
-    writer.write(control -> control.getServer(server).removePurgeIntent(tenant, store));
+  void endPurge(PurgeIntent intent) {
+    writer.write(control -> control.getServer(server).removePurgeIntent(intent));
   }
 
   /** Records that a change of {@code tenant} is in no WAL. */
   void recordLoss(String tenant, String cause) {
+    recordLoss(tenant, "", cause);
+  }
+
+  /** Records that the log cannot reproduce a change of {@code table}. */
+  void recordLoss(TableName table, String cause) {
+    String idSuffix = LossRecord.fitsInName(table) ? "@" + table.getQualifierAsString() : "";
+    recordLoss(table.getNamespaceAsString(), idSuffix, cause);
+  }
+
+  private void recordLoss(String tenant, String idSuffix, String cause) {
     synchronized (losses) {
-      if (!unreportedLosses.add(Set.of(tenant))) {
+      if (!unreportedLosses.add(tenant + idSuffix)) {
         return;
       }
     }
-    writer.write(addLoss(Set.of(tenant), cause));
+    writer.write(addLoss(Set.of(tenant), idSuffix, cause));
   }
 
   ServerSample takeSample() throws IOException {
@@ -202,9 +215,9 @@ final class ServerRecorder {
         });
   }
 
-  private RecordWriter.Write addLoss(Set<String> tenants, String cause) {
+  private RecordWriter.Write addLoss(Set<String> tenants, String idSuffix, String cause) {
     long now = System.currentTimeMillis();
-    String id = server + "." + recordCounter.incrementAndGet();
+    String id = server + "." + recordCounter.incrementAndGet() + idSuffix;
     LossRecord loss;
     synchronized (losses) {
       // One loss of all tenants replaces a full list.
@@ -232,7 +245,7 @@ final class ServerRecorder {
           public void preLogRoll(Path oldPath, Path newPath) {
             Hook.runGuarded(
                 () -> recordWalFile(WalFileName.parse(newPath.getName())),
-                cause -> writer.write(addLoss(Set.of(), cause)));
+                cause -> writer.write(addLoss(Set.of(), "", cause)));
           }
         });
     recordWalFile(getSyncedOffset(fileWal).file());

@@ -34,13 +34,15 @@ public record BackupView(
   /** The kinds of backup. */
   public enum Type {
     FULL,
-    INCREMENTAL
+    INCREMENTAL,
+    /** A full of the tables that the log cannot reproduce. Only a server starts one. */
+    TABLE
   }
 
   /** The body of a request for a backup; {@code resend} applies to a full. */
   public record Request(Type type, boolean resend) {
     public Request {
-      if (type == null || (resend && type != Type.FULL)) {
+      if (type == null || type == Type.TABLE || (resend && type != Type.FULL)) {
         throw new ConfigException(
             "expected the type full or incremental, and resend only with full");
       }
@@ -54,7 +56,7 @@ public record BackupView(
   public static BackupView of(TenantId tenant, Backup backup, @Nullable FullProgress progress) {
     return new BackupView(
         backup.id(),
-        backup.isFull() ? Type.FULL : Type.INCREMENTAL,
+        backup.isTableFull() ? Type.TABLE : backup.isFull() ? Type.FULL : Type.INCREMENTAL,
         backup.state(),
         backup.parent(),
         Times.toInstant(backup.cut()),

@@ -85,11 +85,16 @@ final class RepositoryFixture {
   }
 
   void storeFull(String id, long logFrom, long cut) throws IOException {
-    FullManifest manifest = new FullManifest(logFrom, cut, NamespaceSettings.DEFAULT, List.of());
+    storeFull(id, new Backup.Stored("manifest", logFrom, cut));
+  }
+
+  void storeFull(String id, Backup.Stored stored) throws IOException {
+    FullManifest manifest =
+        new FullManifest(stored.logFrom(), stored.cut(), NamespaceSettings.DEFAULT, List.of());
     storage
         .objects()
         .create(catalog.getFullDirectory(id) + "/manifest", storage.documents().encode(manifest));
-    catalog.storeFull(id, new Backup.Stored("manifest", logFrom, cut), 1, 1);
+    catalog.storeFull(id, stored, 1, 1);
   }
 
   Backup completeFull() throws IOException {

@@ -5,11 +5,14 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.Catalog;
+import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.Chains;
 import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.Event;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.restore.RestoreRequest;
 import dev.tallow.core.standby.StandbyStatus;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.restore.TableLoader;
@@ -132,11 +135,59 @@ final class ComparedTenant {
     Map<String, List<String>> tables = recordCut().tables();
     long time = waitUntilCurrent();
     assertRestores(new Cut(time, tables));
+    waitUntilSynced(time);
+    assertThat(scanTables(client.getSite(), name)).as("standby of %s", name).isEqualTo(tables);
+  }
+
+  void waitUntilSynced(long time) throws IOException {
     TenantCatalog catalog = openCatalog();
     await()
         .atMost(RestoreClient.TIMEOUT)
         .until(() -> StandbyStatus.compute(catalog.refresh()).syncPoint() >= time);
-    assertThat(scanTables(client.getSite(), name)).as("standby of %s", name).isEqualTo(tables);
+  }
+
+  List<String> scanStandby(String table) throws IOException {
+    return RestoreClient.scanCells(client.getSite().getConnection(), getTable(table), new Scan());
+  }
+
+  /** Returns a number that changes when the standby creates the table again. */
+  long getStandbyRegionId(String table) throws IOException {
+    try (Admin admin = client.getSite().getConnection().getAdmin()) {
+      return admin.getRegions(getTable(table)).get(0).getRegionId();
+    }
+  }
+
+  void assertRestoresTable(Cut cut, String table) throws IOException {
+    String target = "restored" + RESTORE_COUNTER.incrementAndGet();
+    client.restore(
+        new RestoreRequest(
+            name,
+            null,
+            cut.time(),
+            target,
+            table,
+            null,
+            KeyRange.ALL,
+            false,
+            RestoreRequest.Site.REMOTE));
+    assertThat(scanTables(client.getSite(), target))
+        .isEqualTo(Map.of(table, cut.tables().get(table)));
+  }
+
+  /** Asserts that only table fulls of {@code tables} followed the first baseline. */
+  void assertRebaselinedTables(String... tables) throws IOException {
+    CatalogState state = openCatalog().refresh();
+    List<Backup> fulls = state.backups().stream().filter(Backup::isFull).skip(1).toList();
+    assertThat(fulls)
+        .as("fulls of %s, whose events are %s", name, state.events())
+        .allMatch(full -> full.isTableFull() && full.state() == Backup.State.COMPLETE);
+    assertThat(
+            fulls.stream()
+                .flatMap(full -> full.findStored().orElseThrow().tables().stream())
+                .distinct())
+        .containsExactlyInAnyOrder(tables);
+    assertThat(listEventTypes())
+        .doesNotContain("standby_rebaseline", "standby_data_loss", "chain_mismatch");
   }
 
   void assertRestores(Cut cut) throws IOException {

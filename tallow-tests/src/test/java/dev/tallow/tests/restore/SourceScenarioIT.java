@@ -296,7 +296,7 @@ class SourceScenarioIT {
     ComparedTenant tenant = TENANTS.get("window");
     ServerName server = moveToSecondServer(tenant.getTable("t"));
     // The window between a compaction's commit and its marker is too short to hit with a kill.
-    fileSystem.createNewFile(getControlPath("servers/" + server + "/purges/secured.store"));
+    fileSystem.createNewFile(getControlPath("servers/" + server + "/purges/secured.region.family"));
     runDuring(
         index -> tenant.loadRows("t", "crash" + index + "-", 3, "a", "b"),
         () -> {

@@ -1,0 +1,130 @@
+package dev.tallow.tests.restore;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.RegionInfo;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.coprocessor.MasterCoprocessor;
+import org.apache.hadoop.hbase.coprocessor.MasterCoprocessorEnvironment;
+import org.apache.hadoop.hbase.coprocessor.MasterObserver;
+import org.apache.hadoop.hbase.coprocessor.ObserverContext;
+import org.apache.hadoop.hbase.coprocessor.RegionCoprocessor;
+import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
+import org.apache.hadoop.hbase.coprocessor.RegionObserver;
+import org.apache.hadoop.hbase.regionserver.FlushLifeCycleTracker;
+import org.apache.hadoop.hbase.regionserver.InternalScanner;
+import org.apache.hadoop.hbase.regionserver.Store;
+import org.apache.hadoop.hbase.regionserver.StoreFile;
+import org.apache.hadoop.hbase.regionserver.compactions.CompactionLifeCycleTracker;
+import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequest;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+
+/**
+ * Another party's coprocessor at the source. While a hook's file exists, it refuses that table
+ * procedure after Tallow's hook, or blocks that step of a region before Tallow's hook.
+ */
+public final class InterferingObserver
+    implements MasterCoprocessor, MasterObserver, RegionCoprocessor, RegionObserver {
+  /** The points of interference. */
+  enum Hook {
+    PROCEDURE,
+    FLUSH,
+    LOAD_COMMIT,
+    COMPACTION_COMMIT;
+
+    Path getFile(Configuration configuration, TableName table) throws IOException {
+      String name = table.getNameAsString().replace(':', '.') + "." + this;
+      return new Path(CommonFSUtils.getRootDir(configuration), ".interference/" + name);
+    }
+
+    /** Returns the file that appears once the hook blocks. */
+    Path getBlockedFile(Configuration configuration, TableName table) throws IOException {
+      return getFile(configuration, table).suffix(".blocked");
+    }
+  }
+
+  @Override
+  public Optional<MasterObserver> getMasterObserver() {
+    return Optional.of(this);
+  }
+
+  @Override
+  public Optional<RegionObserver> getRegionObserver() {
+    return Optional.of(this);
+  }
+
+  @Override
+  public void preCreateTableAction(
+      ObserverContext<MasterCoprocessorEnvironment> context,
+      TableDescriptor table,
+      RegionInfo[] regions)
+      throws IOException {
+    preDeleteTableAction(context, table.getTableName());
+  }
+
+  @Override
+  public void preTruncateTableAction(
+      ObserverContext<MasterCoprocessorEnvironment> context, TableName table) throws IOException {
+    preDeleteTableAction(context, table);
+  }
+
+  @Override
+  public void preDeleteTableAction(
+      ObserverContext<MasterCoprocessorEnvironment> context, TableName table) throws IOException {
+    Configuration configuration = context.getEnvironment().getConfiguration();
+    if (CommonFSUtils.getRootDirFileSystem(configuration)
+        .exists(Hook.PROCEDURE.getFile(configuration, table))) {
+      throw new DoNotRetryIOException("the test refuses procedures on " + table);
+    }
+  }
+
+  @Override
+  public InternalScanner preFlush(
+      ObserverContext<RegionCoprocessorEnvironment> context,
+      Store store,
+      InternalScanner scanner,
+      FlushLifeCycleTracker tracker)
+      throws IOException {
+    blockHook(context, Hook.FLUSH);
+    return scanner;
+  }
+
+  @Override
+  public void postCommitStoreFile(
+      ObserverContext<RegionCoprocessorEnvironment> context,
+      byte[] family,
+      Path source,
+      Path target)
+      throws IOException {
+    blockHook(context, Hook.LOAD_COMMIT);
+  }
+
+  @Override
+  public void postCompact(
+      ObserverContext<RegionCoprocessorEnvironment> context,
+      Store store,
+      StoreFile output,
+      CompactionLifeCycleTracker tracker,
+      CompactionRequest request)
+      throws IOException {
+    blockHook(context, Hook.COMPACTION_COMMIT);
+  }
+
+  private static void blockHook(ObserverContext<RegionCoprocessorEnvironment> context, Hook hook)
+      throws IOException {
+    Configuration configuration = context.getEnvironment().getConfiguration();
+    TableName table = context.getEnvironment().getRegionInfo().getTable();
+    FileSystem fileSystem = CommonFSUtils.getRootDirFileSystem(configuration);
+    while (fileSystem.exists(hook.getFile(configuration, table))) {
+      fileSystem.mkdirs(hook.getBlockedFile(configuration, table));
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+    }
+  }
+}
