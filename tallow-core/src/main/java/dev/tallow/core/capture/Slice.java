@@ -61,7 +61,7 @@ public record Slice(
 
     /** Whether this is an operation of the master, whose order among its kind is preserved. */
     public boolean isJournaled() {
-      return operation != null && (epoch == null || epoch.openSequenceId() == 0);
+      return operation != null && (epoch == null || epoch.openSequenceId() <= 0);
     }
 
     /** Whether entries of other servers may have to precede this one. */

@@ -94,4 +94,10 @@ public sealed interface Operation {
    * later full of it, and other tables are unaffected.
    */
   record InvalidateTable(String table, String cause) implements Operation {}
+
+  /**
+   * The procedure that began {@code generation} rolled back. The sequencer omits that generation's
+   * operations and this one, so it is never in a segment.
+   */
+  record RollBack(String table, long generation) implements Operation {}
 }

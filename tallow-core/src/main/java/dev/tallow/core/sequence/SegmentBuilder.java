@@ -68,7 +68,7 @@ final class SegmentBuilder {
     try {
       addSlices(timeline, from, to, writer);
       for (Slice.Marker marker : timeline.listMarkers(from, to)) {
-        if (marker.operation() != null) {
+        if (marker.operation() != null && !timeline.isRolledBack(marker)) {
           operations.add(new TimedOperation(timeline.getTime(marker), marker.operation()));
         } else if (marker.bulkLoad() != null) {
           writer.setTable(marker.table());

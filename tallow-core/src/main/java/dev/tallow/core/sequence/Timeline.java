@@ -87,14 +87,16 @@ final class Timeline {
       for (Slice.Marker marker : markers) {
         if (marker.isJournaled()) {
           RegionEpoch epoch = marker.epoch();
+          boolean followsOnly = epoch != null && epoch.openSequenceId() == RegionEpoch.FOLLOWS_ONLY;
           // Earlier epochs go on writing after a schema change, and lack its new families.
-          if (epoch != null && !(marker.operation() instanceof Operation.AlterTable)) {
+          if (epoch != null
+              && (followsOnly || !(marker.operation() instanceof Operation.AlterTable))) {
             orderEpochsBefore(marker.table(), epoch);
             floor = Math.max(floor, computeFloor(marker.table(), epoch));
           }
           long time = raise(marker.time(), floor);
           journalTimes.put(marker, time);
-          if (epoch != null) {
+          if (epoch != null && !followsOnly) {
             getOrdered(marker.table()).add(new Node(marker.getEpochKey(), epoch, time));
           }
           floor = time + 1;
@@ -157,6 +159,19 @@ final class Timeline {
         .filter(marker -> getTime(marker) > from && getTime(marker) <= to)
         .sorted(Comparator.comparingLong(this::getTime))
         .toList();
+  }
+
+  /**
+   * Whether the marker's procedure rolled back. A procedure holds its tenant's resolved time until
+   * its outcome is captured, so the answer is final for every marker that can be sealed.
+   */
+  boolean isRolledBack(Slice.Marker marker) {
+    RegionEpoch epoch = marker.epoch();
+    if (epoch == null || !marker.isJournaled()) {
+      return marker.operation() instanceof Operation.RollBack;
+    }
+    Operation rollback = new Operation.RollBack(marker.table(), epoch.regionId());
+    return markers.stream().anyMatch(other -> rollback.equals(other.operation()));
   }
 
   /** Returns the first time in {@code (from, to]} at which the namespace is dropped. */

@@ -205,14 +205,9 @@ public final class HBaseWalSource implements WalSource, Closeable {
         losses.add(SourceCluster.createTableLoss(intent.fileName(), intent.table(), message));
       }
     }
-    for (ServerRecords.PurgeIntent intent : records.listPurgeIntents()) {
+    for (String tenant : records.listPurgingTenants()) {
       String message = server + " stopped while it committed a major compaction";
-      losses.add(
-          new Loss(
-              server + "/purge/" + intent.formatName(),
-              Set.of(intent.tenant()),
-              new Gap(Gap.Cause.CAPTURE_LOSS, message),
-              intent.table()));
+      losses.add(SourceCluster.createLoss(server + "/purge/" + tenant, Set.of(tenant), message));
     }
     Map<String, WalPosition> ends = new TreeMap<>();
     for (WalFileName file : new TreeSet<>(records.listWalFiles())) {

@@ -22,6 +22,7 @@ import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.exceptions.DeserializationException;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the master's journal as a stream. A position's offset is the last file that was read. */
 final class JournalReader {
@@ -63,29 +64,48 @@ final class JournalReader {
       number++;
       long sequenceId = number << RECORD_INDEX_BITS;
       for (JournalRecord record : files.findFile(number).orElse(createMissingRecord(number))) {
-        if (record.kind() == JournalRecord.Kind.LOSS && !record.table().isEmpty()) {
-          TableName table = TableName.valueOf(record.tenant(), record.table());
-          losses.add(
-              SourceCluster.createTableLoss("journal-" + sequenceId++, table, getCause(record)));
-        } else if (record.kind() == JournalRecord.Kind.LOSS) {
-          Set<String> tenants =
-              record.tenant().isEmpty() ? cluster.listTenants() : Set.of(record.tenant());
-          losses.add(
-              SourceCluster.createLoss("journal-" + sequenceId++, tenants, getCause(record)));
+        if (record.kind() == JournalRecord.Kind.LOSS && record.arguments().size() == 1) {
+          losses.add(convertLoss("journal-" + sequenceId++, record));
         }
-        RegionEpoch epoch =
-            record.generation() == 0
-                ? null
-                : new RegionEpoch(STREAM + number, record.generation(), 0, KeyRange.ALL);
-        for (Operation operation : convertRecord(record)) {
-          WalEntry.Change change = new WalEntry.Change(operation);
-          entries.add(
-              new WalEntry(
-                  record.tenant(), record.table(), epoch, sequenceId++, record.time(), change));
+        for (RegionEpoch epoch : listEpochs(STREAM + number, record)) {
+          for (Operation operation : convertRecord(record)) {
+            WalEntry.Change change = new WalEntry.Change(operation);
+            entries.add(
+                new WalEntry(
+                    record.tenant(), record.table(), epoch, sequenceId++, record.time(), change));
+          }
         }
       }
     }
     return new Read(entries, new WalPosition(STREAM, number), number >= end.offset(), 0, losses);
+  }
+
+  private Loss convertLoss(String id, JournalRecord record) throws IOException {
+    if (!record.table().isEmpty()) {
+      return SourceCluster.createTableLoss(
+          id, TableName.valueOf(record.tenant(), record.table()), getCause(record));
+    }
+    Set<String> tenants =
+        record.tenant().isEmpty() ? cluster.listTenants() : Set.of(record.tenant());
+    return SourceCluster.createLoss(id, tenants, getCause(record));
+  }
+
+  /** Lists the epochs in which the record's operations appear, once in each. */
+  private static List<@Nullable RegionEpoch> listEpochs(String name, JournalRecord record) {
+    List<@Nullable RegionEpoch> epochs = new ArrayList<>();
+    List<byte[]> arguments = record.arguments();
+    boolean isAlter = record.kind() == JournalRecord.Kind.ALTER_TABLE;
+    if (arguments.size() > 1 && (isAlter || record.kind() == JournalRecord.Kind.INVALIDATE_TABLE)) {
+      KeyRange range = isAlter ? KeyRange.ALL : new KeyRange(arguments.get(2), arguments.get(3));
+      epochs.add(
+          new RegionEpoch(name, Bytes.toLong(arguments.get(1)), RegionEpoch.FOLLOWS_ONLY, range));
+    }
+    if (record.generation() > 0) {
+      epochs.add(new RegionEpoch(name, record.generation(), 0, KeyRange.ALL));
+    } else if (epochs.isEmpty()) {
+      epochs.add(null);
+    }
+    return epochs;
   }
 
   private static List<JournalRecord> createMissingRecord(long number) {
@@ -106,7 +126,11 @@ final class JournalReader {
       case TRUNCATE_TABLE -> List.of(new Operation.TruncateTable(table), convertCreation(record));
       case DROP_TABLE -> List.of(new Operation.DropTable(table));
       case INVALIDATE_TABLE -> List.of(new Operation.InvalidateTable(table, getCause(record)));
-      case LOSS -> List.of();
+      case LOSS ->
+          record.arguments().stream()
+              .skip(1)
+              .<Operation>map(generation -> new Operation.RollBack(table, Bytes.toLong(generation)))
+              .toList();
     };
   }
 

@@ -24,7 +24,9 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.regionserver.StoreFileInfo;
 import org.apache.hadoop.hbase.shaded.protobuf.generated.WALProtos.BulkLoadDescriptor;
 import org.apache.hadoop.hbase.shaded.protobuf.generated.WALProtos.RegionEventDescriptor;
 import org.apache.hadoop.hbase.shaded.protobuf.generated.WALProtos.StoreDescriptor;
@@ -254,7 +256,8 @@ final class StreamReader implements Closeable {
     if (missing.isPresent()) {
       batch.addLoss(
           cluster.describeMissingFile(missing.get(), Set.of(table.getNamespaceAsString())));
-    } else if (descriptor.getBulkloadSeqNum() < 0) {
+    } else if (!load.listFileNames().stream()
+        .allMatch(name -> StoreFileInfo.hasBulkloadSeqId(new Path(name)))) {
       String cause = "a bulk load has no sequence id, so its order among writes is unknown";
       Operation operation = new Operation.InvalidateTable(table.getQualifierAsString(), cause);
       addEntry(batch, key, epoch -> new WalEntry.Change(operation));

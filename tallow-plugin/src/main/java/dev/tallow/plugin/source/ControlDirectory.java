@@ -37,6 +37,10 @@ public final class ControlDirectory {
     return new ServerRecords(records, server);
   }
 
+  PendingChanges getPendingChanges(String encodedRegion) {
+    return new PendingChanges(records, encodedRegion);
+  }
+
   public JournalFiles getJournal() {
     return new JournalFiles(records);
   }
@@ -135,7 +139,8 @@ public final class ControlDirectory {
    */
   public void deleteRecordsBefore(long time) throws IOException {
     Set<String> servers = listServers();
-    for (String directory : List.of("losses", "retired", "loads", "tmp")) {
+    for (String directory :
+        List.of("losses", "retired", "loads", PendingChanges.DIRECTORY, "tmp")) {
       for (String name : records.listNames(directory)) {
         String path = directory + "/" + name;
         if (servers.stream().noneMatch(name::startsWith)

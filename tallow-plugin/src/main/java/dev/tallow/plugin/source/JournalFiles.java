@@ -8,6 +8,9 @@ import org.apache.hadoop.hbase.TableName;
 
 /** The master's records in the control directory: the journal, intents and table generations. */
 public final class JournalFiles {
+  private static final String GENERATIONS = "generations/";
+  private static final String FAMILY_DROPS = "family-drops/";
+
   private final RecordDirectory records;
 
   JournalFiles(RecordDirectory records) {
@@ -59,11 +62,20 @@ public final class JournalFiles {
 
   /** Returns zero for a table that has none. */
   long readGeneration(TableName table) throws IOException {
-    return records.readNumber(getGenerationDirectory(table));
+    return records.readNumber(getTableDirectory(GENERATIONS, table));
   }
 
   void writeGeneration(TableName table, long generation) throws IOException {
-    records.writeNumber(getGenerationDirectory(table), generation);
+    records.writeNumber(getTableDirectory(GENERATIONS, table), generation);
+  }
+
+  /** Returns the generation of the table's last drop of a family, or zero. */
+  long readFamilyDrop(TableName table) throws IOException {
+    return records.readNumber(getTableDirectory(FAMILY_DROPS, table));
+  }
+
+  void writeFamilyDrop(TableName table, long generation) throws IOException {
+    records.writeNumber(getTableDirectory(FAMILY_DROPS, table), generation);
   }
 
   /** Lists the namespaces that the journal defined and has not dropped. */
@@ -80,12 +92,13 @@ public final class JournalFiles {
   }
 
   void removeNamespace(String namespace) throws IOException {
-    records.delete("generations/" + namespace);
+    records.delete(GENERATIONS + namespace);
+    records.delete(FAMILY_DROPS + namespace);
     records.delete("namespaces/" + namespace);
   }
 
-  private static String getGenerationDirectory(TableName table) {
-    return "generations/" + table.getNamespaceAsString() + "/" + table.getQualifierAsString();
+  private static String getTableDirectory(String root, TableName table) {
+    return root + table.getNamespaceAsString() + "/" + table.getQualifierAsString();
   }
 
   private static String getName(long number) {

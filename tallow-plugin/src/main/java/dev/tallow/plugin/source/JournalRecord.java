@@ -24,16 +24,24 @@ public record JournalRecord(
     DROP_NAMESPACE,
     /** Arguments: the table descriptor, then the split keys. */
     CREATE_TABLE,
-    /** Argument: the table descriptor. */
+    /**
+     * Arguments: the table descriptor; if it adds a family, optionally the generation of the
+     * table's last drop of a family. The regions below that generation have closed.
+     */
     ALTER_TABLE,
     ENABLE_TABLE,
     DISABLE_TABLE,
     /** Arguments: as for {@link #CREATE_TABLE}. */
     TRUNCATE_TABLE,
     DROP_TABLE,
-    /** Argument: the cause. */
+    /**
+     * Arguments: the cause; optionally a generation below which a range's regions have closed, and
+     * the range.
+     */
     INVALIDATE_TABLE,
-    /** Argument: the cause. */
+    /**
+     * Arguments: the cause; optionally the generations that rolled back, which are then no loss.
+     */
     LOSS
   }
 

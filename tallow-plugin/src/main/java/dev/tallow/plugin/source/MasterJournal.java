@@ -3,6 +3,7 @@ package dev.tallow.plugin.source;
 import dev.tallow.plugin.source.JournalRecord.Kind;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.master.MasterServices;
 import org.apache.hadoop.hbase.master.procedure.RestoreSnapshotProcedure;
 import org.apache.hadoop.hbase.procedure2.Procedure;
@@ -29,6 +31,10 @@ final class MasterJournal {
   private final RecordWriter writer;
   private final Set<DdlIntent> intents = new HashSet<>();
   private final Map<TableName, Long> submissionDeadlines = new ConcurrentHashMap<>();
+
+  /** The generations of each intent that this master began; a recovered intent's are not known. */
+  private final Map<DdlIntent, List<Long>> generations = new HashMap<>();
+
   private long lastNumber;
 
   MasterJournal(MasterServices master) throws IOException {
@@ -61,8 +67,64 @@ final class MasterJournal {
         });
   }
 
-  /** Records an operation that replaces regions. Regions that open later get greater region ids. */
+  /** Records an operation that follows the table's regions and precedes those that open later. */
   void beginGeneration(DdlIntent intent, Kind kind, List<byte[]> arguments) {
+    beginGeneration(
+        intent, (files, generation) -> createRecord(kind, intent.table(), generation, arguments));
+  }
+
+  /** Records an invalidation of a table whose regions may stay open, so it follows none of them. */
+  void beginInvalidation(DdlIntent intent, String cause) {
+    beginGeneration(
+        intent,
+        (files, generation) ->
+            createRecord(Kind.INVALIDATE_TABLE, intent.table(), 0, List.of(Bytes.toBytes(cause))));
+  }
+
+  /** Repeats an invalidation after the last writes that {@code region} took before it. */
+  void repeatInvalidation(DdlIntent intent, String cause, RegionInfo region) {
+    writer.write(
+        control -> {
+          for (long generation : generations.getOrDefault(intent, List.of())) {
+            List<byte[]> arguments =
+                List.of(
+                    Bytes.toBytes(cause),
+                    Bytes.toBytes(generation),
+                    region.getStartKey(),
+                    region.getEndKey());
+            appendFile(
+                control.getJournal(),
+                List.of(createRecord(Kind.INVALIDATE_TABLE, intent.table(), 0, arguments)));
+          }
+        });
+  }
+
+  /**
+   * Records a change of the set of families. It precedes the regions that reopen, and an addition
+   * follows the regions that still had a dropped family, whose cells would otherwise return.
+   */
+  void beginFamilyChange(
+      DdlIntent intent, byte[] descriptor, boolean addsFamily, boolean dropsFamily) {
+    TableName table = intent.table();
+    beginGeneration(
+        intent,
+        (files, generation) -> {
+          long lastDrop = addsFamily ? files.readFamilyDrop(table) : 0;
+          if (dropsFamily) {
+            files.writeFamilyDrop(table, generation);
+          }
+          List<byte[]> arguments =
+              lastDrop == 0 ? List.of(descriptor) : List.of(descriptor, Bytes.toBytes(lastDrop));
+          return createRecord(Kind.ALTER_TABLE, table, generation, arguments);
+        });
+  }
+
+  private interface RecordFactory {
+    JournalRecord createRecord(JournalFiles files, long generation) throws IOException;
+  }
+
+  /** Regions that open later get region ids above the new generation. */
+  private void beginGeneration(DdlIntent intent, RecordFactory factory) {
     TableName table = intent.table();
     long now = System.currentTimeMillis();
     long minimum =
@@ -76,12 +138,14 @@ final class MasterJournal {
         writer.write(
             control -> {
               JournalFiles files = control.getJournal();
+              if (!intents.contains(intent)) {
+                generations.put(intent, new ArrayList<>());
+              }
               addIntent(files, intent);
               long generation = Math.max(minimum, files.readGeneration(table) + 2);
               files.writeGeneration(table, generation);
-              // Other regions keep their generation when one is truncated.
-              long ordering = kind == Kind.INVALIDATE_TABLE ? 0 : generation;
-              appendFile(files, List.of(createRecord(kind, table, ordering, arguments)));
+              generations.getOrDefault(intent, new ArrayList<>()).add(generation);
+              appendFile(files, List.of(factory.createRecord(files, generation)));
             });
     if (!durable) {
       recordLoss(table.getNamespaceAsString(), table + " changed before the journal recorded it");
@@ -152,9 +216,7 @@ final class MasterJournal {
               heldTenants.add(tenant);
             } else {
               if (intent.lossUnlessCompleted()) {
-                byte[] cause = Bytes.toBytes("an operation on " + intent.table() + " rolled back");
-                appendFile(
-                    files, List.of(createRecord(Kind.LOSS, intent.table(), 0, List.of(cause))));
+                appendRollback(files, intent);
               }
               removeIntent(files, intent);
             }
@@ -163,6 +225,22 @@ final class MasterJournal {
           return new ServerSample(
               server, List.of(), lastNumber, heldTenants, List.of(), HeldFiles.listFaults());
         });
+  }
+
+  /**
+   * Cancels the intent's records if the procedure is known to have failed; otherwise it is a loss.
+   */
+  private void appendRollback(JournalFiles files, DdlIntent intent) throws IOException {
+    List<byte[]> arguments = new ArrayList<>();
+    arguments.add(Bytes.toBytes("an operation on " + intent.table() + " rolled back"));
+    Procedure<?> result =
+        master.getMasterProcedureExecutor().getResultOrProcedure(intent.procedureId());
+    if (result != null && result.isFailed()) {
+      generations
+          .getOrDefault(intent, List.of())
+          .forEach(generation -> arguments.add(Bytes.toBytes(generation)));
+    }
+    appendFile(files, List.of(createRecord(Kind.LOSS, intent.table(), 0, arguments)));
   }
 
   private boolean isRunning(DdlIntent intent) {
@@ -200,6 +278,7 @@ final class MasterJournal {
   private void removeIntent(JournalFiles files, DdlIntent intent) throws IOException {
     files.removeIntent(intent.formatName());
     intents.remove(intent);
+    generations.remove(intent);
   }
 
   private RecordWriter.Write createLossWrite(String tenant, String cause) {

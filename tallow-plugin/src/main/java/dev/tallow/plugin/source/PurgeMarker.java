@@ -1,5 +1,7 @@
 package dev.tallow.plugin.source;
 
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.Optional;
 import org.apache.hadoop.hbase.Cell;
@@ -24,29 +26,26 @@ public record PurgeMarker(
     if (!CellUtil.matchingQualifier(cell, QUALIFIER)) {
       return Optional.empty();
     }
-    return Optional.of(
-        RecordCodec.decode(
-            CellUtil.cloneValue(cell),
-            input ->
-                new PurgeMarker(
-                    RecordCodec.readBytes(input),
-                    input.readLong(),
-                    input.readLong(),
-                    input.readLong())));
+    return Optional.of(RecordCodec.decode(CellUtil.cloneValue(cell), PurgeMarker::read));
+  }
+
+  static PurgeMarker read(DataInputStream input) throws IOException {
+    return new PurgeMarker(
+        RecordCodec.readBytes(input), input.readLong(), input.readLong(), input.readLong());
+  }
+
+  void write(DataOutputStream output) throws IOException {
+    RecordCodec.writeBytes(output, family);
+    output.writeLong(maxSequenceId);
+    output.writeLong(retainedSequenceId);
+    output.writeLong(retainedTimestamp);
   }
 
   /** Appends the marker to the region's WAL and syncs it. HBase's recovery skips it. */
   void appendTo(HRegion region) throws IOException {
     RegionInfo info = region.getRegionInfo();
     long now = System.currentTimeMillis();
-    byte[] value =
-        RecordCodec.encode(
-            output -> {
-              RecordCodec.writeBytes(output, family);
-              output.writeLong(maxSequenceId);
-              output.writeLong(retainedSequenceId);
-              output.writeLong(retainedTimestamp);
-            });
+    byte[] value = RecordCodec.encode(this::write);
     WALEdit edit = new WALEdit();
     edit.add(
         new KeyValue(WALEdit.getRowForRegion(info), WALEdit.METAFAMILY, QUALIFIER, now, value),

@@ -1,10 +1,13 @@
 package dev.tallow.plugin.source;
 
+import dev.tallow.plugin.source.PendingChanges.PurgeIntent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.HConstants;
@@ -20,6 +23,7 @@ import org.apache.hadoop.hbase.regionserver.Shipper;
 import org.apache.hadoop.hbase.regionserver.StoreFile;
 import org.apache.hadoop.hbase.regionserver.StripeStoreEngine;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Observes the output of a compaction of all of a store's files, and logs which tombstones it
@@ -32,15 +36,21 @@ final class PurgeRecorder extends NonReversedNonLazyKeyValueScanner implements I
   private final CompactionRequest request;
   private final InternalScanner input;
   private final ServerRecorder recorder;
+  private final long purgeLimit;
   private final long smallestReadPoint;
   private final long youngTimestamp;
   private long outputCellCount;
   private long retainedSequenceId = Long.MAX_VALUE;
   private long retainedTimestamp = Long.MAX_VALUE;
-  private boolean intentWritten;
+  private @Nullable PurgeIntent intent;
 
   PurgeRecorder(
-      HStore store, CompactionRequest request, InternalScanner input, ServerRecorder recorder) {
+      HStore store,
+      CompactionRequest request,
+      InternalScanner input,
+      ServerRecorder recorder,
+      long purgeLimit) {
+    this.purgeLimit = purgeLimit;
     this.store = store;
     this.request = request;
     this.input = input;
@@ -75,11 +85,8 @@ final class PurgeRecorder extends NonReversedNonLazyKeyValueScanner implements I
       }
     }
     // A compaction that wrote as many cells as it read dropped no tombstone.
-    if (!hasMore && !intentWritten && outputCellCount != countInputCells()) {
-      intentWritten = true;
-      Hook.runGuarded(
-          () -> recorder.beginPurge(getIntent()),
-          cause -> recorder.recordLoss(store.getTableName(), cause));
+    if (!hasMore && intent == null && outputCellCount != countInputCells()) {
+      Hook.runGuarded(this::beginPurge, this::recordLoss);
     }
     return hasMore;
   }
@@ -94,36 +101,74 @@ final class PurgeRecorder extends NonReversedNonLazyKeyValueScanner implements I
     }
   }
 
-  boolean observes(CompactionRequest other) {
-    return request == other;
+  private void beginPurge() {
+    byte[] family = store.getColumnFamilyDescriptor().getName();
+    PurgeIntent begun =
+        new PurgeIntent(
+            new PurgeMarker(family, purgeLimit, retainedSequenceId, retainedTimestamp),
+            request.getFiles().stream()
+                .map(file -> file.getPath().getName())
+                .collect(Collectors.toSet()));
+    intent = begun;
+    recorder.beginPurge(store.getRegionInfo(), begun);
+  }
+
+  /** Deletes the intent of a compaction that has committed and is logged, or has failed. */
+  void endPurge() {
+    if (intent != null) {
+      recorder.endPurge(store.getRegionInfo(), intent);
+    }
+  }
+
+  /** Whether {@code other} took over an input file, so that this compaction has failed. */
+  boolean isSupersededBy(CompactionRequest other) {
+    return !Collections.disjoint(request.getFiles(), other.getFiles());
   }
 
   /** Logs the purge. The output is complete and has not yet replaced the input files. */
-  void logPurge() throws IOException {
-    if (intentWritten) {
-      byte[] family = store.getColumnFamilyDescriptor().getName();
-      new PurgeMarker(family, getPurgeLimit(), retainedSequenceId, retainedTimestamp)
-          .appendTo(store.getHRegion());
-      endPurgeAfterCommit();
+  void logPurge() {
+    if (intent == null) {
+      return;
+    }
+    try {
+      intent.marker().appendTo(store.getHRegion());
+    } catch (IOException e) {
+      // Without a WAL, the store keeps its input files until the next opening, which logs the
+      // purge.
+      runAfterCommit(
+          () -> {
+            recordLoss("a major compaction could not be logged: " + e);
+            endPurge();
+          });
+      return;
+    }
+    // Renaming the output into the store already commits it.
+    if (store.getStoreEngine().requireWritingToTmpDirFirst()) {
+      endPurge();
+    } else {
+      runAfterCommit(this::endPurge);
     }
   }
 
-  /** HBase has no hook after the commit. Renaming the output into the store already commits it. */
-  private void endPurgeAfterCommit() {
-    if (store.getStoreEngine().requireWritingToTmpDirFirst()
-        || !store.getStorefiles().containsAll(request.getFiles())) {
-      recorder.endPurge(getIntent());
+  /** HBase has no hook after the commit. */
+  private void runAfterCommit(Runnable action) {
+    if (request.getFiles().stream().anyMatch(file -> ((HStoreFile) file).isCompactedAway())) {
+      action.run();
     } else if (!store.getHRegion().isClosed()) {
       CompletableFuture.delayedExecutor(COMMIT_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS)
-          .execute(this::endPurgeAfterCommit);
+          .execute(() -> runAfterCommit(action));
     }
+  }
+
+  private void recordLoss(String cause) {
+    recorder.recordLoss(store.getTableName(), cause);
   }
 
   /**
    * Returns a sequence id that covers the compaction's input and nothing else in the store. Loaded
    * cells are logged under their marker's id, which exceeds the id of their file.
    */
-  private long getPurgeLimit() {
+  static long computePurgeLimit(HStore store, CompactionRequest request) {
     HRegion region = store.getHRegion();
     long inputLimit =
         request.getFiles().stream().mapToLong(StoreFile::getMaxSequenceId).max().orElse(0);
@@ -147,12 +192,6 @@ final class PurgeRecorder extends NonReversedNonLazyKeyValueScanner implements I
     return request.getFiles().stream()
         .mapToLong(file -> ((HStoreFile) file).getReader().getEntries())
         .sum();
-  }
-
-  private ServerRecords.PurgeIntent getIntent() {
-    String name =
-        store.getRegionInfo().getEncodedName() + "." + store.getColumnFamilyName().hashCode();
-    return ServerRecords.PurgeIntent.of(store.getTableName(), name);
   }
 
   /** The MOB compactor releases the blocks that it has read only through a KeyValueScanner. */

@@ -1,13 +1,9 @@
 package dev.tallow.plugin.source;
 
 import dev.tallow.plugin.CompactionOptions;
-import dev.tallow.plugin.source.ServerRecords.LoadIntent;
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
@@ -24,7 +20,6 @@ import org.apache.hadoop.hbase.client.Durability;
 import org.apache.hadoop.hbase.client.Increment;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Put;
-import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.coprocessor.ObserverContext;
@@ -41,7 +36,6 @@ import org.apache.hadoop.hbase.regionserver.Store;
 import org.apache.hadoop.hbase.regionserver.StoreFile;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionLifeCycleTracker;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequest;
-import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.Pair;
 import org.apache.hadoop.hbase.wal.WALEdit;
 import org.apache.hadoop.hbase.wal.WALKey;
@@ -61,20 +55,36 @@ final class RegionHooks implements RegionObserver {
    */
   private final ReentrantReadWriteLock batchLock = new ReentrantReadWriteLock();
 
-  private final Map<Thread, RunningLoad> runningLoads = new ConcurrentHashMap<>();
-  private final Map<Store, PurgeRecorder> runningPurges = new ConcurrentHashMap<>();
+  private final StoreFileChanges fileChanges;
   private final OrderedColumns orderedColumns;
 
   RegionHooks(HRegion region, RegionServerServices services) {
     this.region = region;
     this.services = services;
     this.orderedColumns = new OrderedColumns(region);
+    this.fileChanges = new StoreFileChanges(region, services, this::getRecorder);
   }
 
   @Override
   public void postOpen(ObserverContext<RegionCoprocessorEnvironment> context) {
-    Hook.runGuarded(() -> getRecorder().recordOpening(region), this::recordLoss);
+    Hook.runGuarded(
+        () -> getRecorder().recordOpening(region).ifPresent(fileChanges::beginRecovery),
+        this::recordLoss);
     Hook.runGuarded(orderedColumns::trackStoreFiles, this::recordLoss);
+  }
+
+  @Override
+  public void preClose(ObserverContext<RegionCoprocessorEnvironment> context, boolean abort) {
+    if (!abort) {
+      fileChanges.completeRecovery();
+    }
+  }
+
+  @Override
+  public void postClose(ObserverContext<RegionCoprocessorEnvironment> context, boolean abort) {
+    if (!abort) {
+      Hook.runGuarded(fileChanges::endFailedPurges, this::recordLoss);
+    }
   }
 
   @Override
@@ -108,6 +118,7 @@ final class RegionHooks implements RegionObserver {
       MiniBatchOperationInProgress<Mutation> batch)
       throws DoNotRetryIOException {
     checkFence();
+    fileChanges.completeRecovery();
     runIfEnabled(
         () -> {
           // The shared lock keeps a concurrent delete from changing the decision.
@@ -138,7 +149,7 @@ final class RegionHooks implements RegionObserver {
               resets.attachTo(key);
             }
             orderedColumns.trackEdit(edit);
-            runningLoads.values().forEach(load -> load.trackEdit(edit));
+            fileChanges.trackEdit(edit);
           } catch (NotServingRegionException e) {
             refusal.set(e);
           }
@@ -167,7 +178,7 @@ final class RegionHooks implements RegionObserver {
       CompactionRequest request) {
     runIfEnabled(
         () -> {
-          if (PurgeRecorder.mustKeepTombstones((HStore) store)) {
+          if (!fileChanges.beginCompaction((HStore) store, request)) {
             CompactionOptions.keepTombstones(options);
           }
         });
@@ -184,11 +195,8 @@ final class RegionHooks implements RegionObserver {
     AtomicReference<InternalScanner> result = new AtomicReference<>(scanner);
     runIfEnabled(
         () -> {
-          if (request != null && PurgeRecorder.isNeeded((HStore) store, request)) {
-            PurgeRecorder purge =
-                new PurgeRecorder((HStore) store, request, scanner, getRecorder());
-            runningPurges.put(store, purge);
-            result.set(purge);
+          if (request != null) {
+            result.set(fileChanges.observeCompaction((HStore) store, request, scanner));
           }
         });
     return Objects.requireNonNull(result.get());
@@ -202,26 +210,8 @@ final class RegionHooks implements RegionObserver {
       StoreFile output,
       CompactionLifeCycleTracker tracker,
       @Nullable CompactionRequest request) {
-    runIfEnabled(
-        () -> {
-          PurgeRecorder purge = runningPurges.get(store);
-          if (purge != null && request != null && purge.observes(request)) {
-            runningPurges.remove(store, purge);
-            logPurge(purge);
-          }
-        });
-  }
-
-  /**
-   * On a server that is aborting, the purge's intent remains and reports the loss with its cause.
-   */
-  private void logPurge(PurgeRecorder purge) throws IOException {
-    try {
-      purge.logPurge();
-    } catch (IOException e) {
-      if (!services.isAborted()) {
-        throw e;
-      }
+    if (request != null) {
+      Hook.runGuarded(() -> fileChanges.logPurge(request), this::recordLoss);
     }
   }
 
@@ -230,7 +220,7 @@ final class RegionHooks implements RegionObserver {
       ObserverContext<RegionCoprocessorEnvironment> context, List<Pair<byte[], String>> files)
       throws DoNotRetryIOException {
     checkFence();
-    runIfEnabled(() -> runningLoads.put(Thread.currentThread(), new RunningLoad(region)));
+    runIfEnabled(fileChanges::beginLoad);
   }
 
   private void checkFence() throws DoNotRetryIOException {
@@ -248,22 +238,7 @@ final class RegionHooks implements RegionObserver {
       ObserverContext<RegionCoprocessorEnvironment> context,
       byte[] family,
       List<Pair<Path, Path>> files) {
-    runIfEnabled(
-        () -> {
-          RegionInfo info = region.getRegionInfo();
-          List<LoadIntent> intents = new ArrayList<>();
-          for (Pair<Path, Path> file : files) {
-            String name = file.getSecond().getName();
-            intents.add(
-                new LoadIntent(
-                    info.getTable(), info.getEncodedName(), Bytes.toString(family), name));
-          }
-          runningLoads
-              .computeIfAbsent(Thread.currentThread(), thread -> new RunningLoad(region))
-              .getIntents()
-              .addAll(intents);
-          getRecorder().beginLoad(intents);
-        });
+    runIfEnabled(() -> fileChanges.addLoadedFiles(family, files));
   }
 
   @Override
@@ -271,21 +246,8 @@ final class RegionHooks implements RegionObserver {
       ObserverContext<RegionCoprocessorEnvironment> context,
       List<Pair<byte[], String>> stagedFiles,
       @Nullable Map<byte[], List<Path>> loadedFiles) {
-    RunningLoad load = runningLoads.remove(Thread.currentThread());
-    if (load == null || load.getIntents().isEmpty()) {
-      return;
-    }
-    Hook.runGuarded(
-        () -> {
-          orderedColumns.trackStoreFiles();
-          if (loadedFiles == null) {
-            recordLoss("a bulk load failed after its files may have become visible");
-          } else {
-            load.findConflict().ifPresent(this::recordLoss);
-          }
-        },
-        this::recordLoss);
-    Hook.runGuarded(() -> getRecorder().endLoad(load.getIntents()), this::recordLoss);
+    Hook.runGuarded(orderedColumns::trackStoreFiles, this::recordLoss);
+    Hook.runGuarded(() -> fileChanges.endLoad(loadedFiles != null), this::recordLoss);
   }
 
   /** Must precede {@link #preBatchMutate}, by which time HBase has chosen not to sync. */

@@ -8,20 +8,25 @@ import java.util.Optional;
 import java.util.TreeSet;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellComparator;
 import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.KeyValue;
+import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.io.HFileLink;
 import org.apache.hadoop.hbase.io.TimeRange;
 import org.apache.hadoop.hbase.io.hfile.CacheConfig;
 import org.apache.hadoop.hbase.io.hfile.HFile;
 import org.apache.hadoop.hbase.io.hfile.HFileScanner;
+import org.apache.hadoop.hbase.regionserver.BloomType;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.HStoreFile;
+import org.apache.hadoop.hbase.regionserver.StoreFileInfo;
 import org.apache.hadoop.hbase.regionserver.TimeRangeTracker;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.Pair;
 import org.apache.hadoop.hbase.wal.WALEdit;
 
 /**
@@ -35,6 +40,8 @@ final class RunningLoad {
   private final List<LoadIntent> intents = new ArrayList<>();
   private final TreeSet<Cell> writtenKeys = new TreeSet<>(CellComparator.getInstance());
   private long keyBytes;
+  private boolean hasUnsequencedFile;
+  private boolean overlapsOtherLoad;
 
   /** The least timestamp of the written cells beyond {@link #MAX_KEY_BYTES}. */
   private long minUntrackedTimestamp = Long.MAX_VALUE;
@@ -46,6 +53,59 @@ final class RunningLoad {
   /** Returns the modifiable list of the load's files. Only the loading thread may use it. */
   List<LoadIntent> getIntents() {
     return intents;
+  }
+
+  /** Returns the sequence id in a loaded file's name, or -1. */
+  static long parseSequenceId(String fileName) {
+    return StoreFileInfo.getBulkloadSeqId(new Path(fileName)).orElse(-1);
+  }
+
+  synchronized void markOverlap() {
+    overlapsOtherLoad = true;
+  }
+
+  /**
+   * Prepares a file that is about to be committed. HBase gives a load that meets a running flush no
+   * sequence id, so that every other cell with an equal key wins. If there is no such cell, the
+   * file is named after sequence id zero, which has the same effect and makes it an ordinary load.
+   *
+   * @param file the staged path and the path in the store, which this method may change
+   */
+  void addFile(byte[] family, Pair<Path, Path> file) throws IOException {
+    if (parseSequenceId(file.getSecond().getName()) < 0
+        && isOrderIrrelevant(region.getStore(family), file.getFirst())) {
+      file.setSecond(file.getSecond().suffix(StoreFileInfo.formatBulkloadSeqId(0)));
+      hasUnsequencedFile = true;
+    }
+    RegionInfo info = region.getRegionInfo();
+    intents.add(
+        new LoadIntent(
+            info.getTable(),
+            info.getEncodedName(),
+            Bytes.toString(family),
+            file.getSecond().getName()));
+  }
+
+  private boolean isOrderIrrelevant(HStore store, Path path) throws IOException {
+    // Writes that began before this load are not tracked, so they must be in the memstore.
+    region.getMVCC().await();
+    HStoreFile file =
+        new HStoreFile(
+            StoreFileInfo.createStoreFileInfoForHFile(
+                store.getReadOnlyConfiguration(), region.getFilesystem(), path, true),
+            BloomType.NONE,
+            CacheConfig.DISABLED);
+    try {
+      file.initReader();
+      List<HStoreFile> storeFiles = List.copyOf(store.getStorefiles());
+      return file.getMaxSequenceId() <= 0
+          && file.getMaxMemStoreTS() <= 0
+          && !LoadedKeys.mayConflict(file, store, storeFiles)
+          // A flush may have moved cells from the memstore to a file that was not compared.
+          && storeFiles.containsAll(store.getStorefiles());
+    } finally {
+      file.closeStoreFile(false);
+    }
   }
 
   synchronized void trackEdit(WALEdit edit) {
@@ -67,6 +127,9 @@ final class RunningLoad {
 
   /** Returns why the log may not reproduce the finished load, or empty if it does. */
   synchronized Optional<String> findConflict() throws IOException {
+    if (hasUnsequencedFile && overlapsOtherLoad) {
+      return Optional.of("a bulk load without a sequence id overlapped another load of its region");
+    }
     for (LoadIntent intent : intents) {
       HStore store = region.getStore(Bytes.toBytes(intent.family()));
       if (store.getColumnFamilyDescriptor().isNewVersionBehavior() && hasOtherCells(store)) {

@@ -1,18 +1,20 @@
 package dev.tallow.plugin.source;
 
+import dev.tallow.plugin.source.PendingChanges.PurgeIntent;
 import dev.tallow.plugin.source.ServerRecords.LoadIntent;
-import dev.tallow.plugin.source.ServerRecords.PurgeIntent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.TableName;
@@ -26,6 +28,7 @@ import org.apache.hadoop.hbase.security.visibility.VisibilityController;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.wal.WAL;
 import org.apache.hadoop.hbase.wal.WALSplitUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Records a RegionServer's WAL files, regions, bulk loads and losses, and answers samples. */
 final class ServerRecorder {
@@ -86,8 +89,11 @@ final class ServerRecorder {
     return writer.isDisabled();
   }
 
-  /** Records a region that has recovered its edits and has not yet written its open marker. */
-  void recordOpening(HRegion region) throws IOException {
+  /**
+   * Records a region that has recovered its edits and has not yet written its open marker. Returns
+   * the changes that its earlier openings left pending, if there are any.
+   */
+  Optional<PendingChanges.Content> recordOpening(HRegion region) throws IOException {
     RegionInfo info = region.getRegionInfo();
     String tenant = info.getTable().getNamespaceAsString();
     WalOffset start;
@@ -96,7 +102,7 @@ final class ServerRecorder {
     } catch (ClosedWalException e) {
       if (services.isStopped() || services.isAborted()) {
         // The region can log nothing, so it can acknowledge nothing.
-        return;
+        return Optional.empty();
       }
       throw e;
     }
@@ -109,6 +115,7 @@ final class ServerRecorder {
                 () -> CommonFSUtils.getWALFileSystem(configuration))
             + 1;
     long number = recordCounter.incrementAndGet();
+    AtomicReference<PendingChanges.@Nullable Content> pending = new AtomicReference<>();
     RecordWriter.Write write =
         control -> {
           // A generation that the master has yet to write would order this region's entries before
@@ -126,11 +133,23 @@ final class ServerRecorder {
                   openSequenceId,
                   start);
           control.getServer(server).addPresence(tenant, number, presence);
+          pending.set(control.getPendingChanges(info.getEncodedName()).read(control));
         };
     if (!writer.write(write)) {
       // A late write may read a generation that is newer than the opening.
       recordLoss(tenant, "region " + info.getEncodedName() + " opened before it was recorded");
+      clearPendingChanges(info);
+      return Optional.empty();
     }
+    return Optional.ofNullable(pending.get()).filter(content -> !content.isEmpty());
+  }
+
+  void clearPendingChanges(RegionInfo region) {
+    writer.write(control -> control.getPendingChanges(region.getEncodedName()).clear());
+  }
+
+  void releaseLoadedFile(LoadIntent intent) {
+    writer.write(control -> control.releaseLoadedFile(intent.fileName()));
   }
 
   void beginLoad(List<LoadIntent> intents) {
@@ -138,8 +157,8 @@ final class ServerRecorder {
     writer.write(
         control -> {
           for (LoadIntent intent : intents) {
-            control.getServer(server).addLoadIntent(intent);
             control.holdLoadedFile(intent.fileName(), intent.table().getNamespaceAsString());
+            control.getPendingChanges(intent.encodedRegion()).addLoad(intent);
           }
         });
   }
@@ -148,18 +167,18 @@ final class ServerRecorder {
     writer.write(
         control -> {
           for (LoadIntent intent : intents) {
-            control.getServer(server).removeLoadIntent(intent);
+            control.getPendingChanges(intent.encodedRegion()).removeLoad(intent);
           }
         });
     intents.forEach(loadIntents::remove);
   }
 
-  void beginPurge(PurgeIntent intent) {
-    writer.write(control -> control.getServer(server).addPurgeIntent(intent));
+  void beginPurge(RegionInfo region, PurgeIntent intent) {
+    writer.write(control -> control.getPendingChanges(region.getEncodedName()).addPurge(intent));
   }
 
-  void endPurge(PurgeIntent intent) {
-    writer.write(control -> control.getServer(server).removePurgeIntent(intent));
+  void endPurge(RegionInfo region, PurgeIntent intent) {
+    writer.write(control -> control.getPendingChanges(region.getEncodedName()).removePurge(intent));
   }
 
   /** Records that a change of {@code tenant} is in no WAL. */

@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.apache.hadoop.hbase.TableName;
-import org.jspecify.annotations.Nullable;
 
 /** The records of one RegionServer process in the control directory. */
 public final class ServerRecords {
@@ -30,31 +29,6 @@ public final class ServerRecords {
     static LoadIntent read(DataInputStream input) throws IOException {
       return new LoadIntent(
           TableName.valueOf(input.readUTF()), input.readUTF(), input.readUTF(), input.readUTF());
-    }
-  }
-
-  /**
-   * A compaction whose commit and purge marker may disagree.
-   *
-   * @param store contains one dot
-   * @param table null if the marker's name has no room for it, or predates this field
-   */
-  public record PurgeIntent(String tenant, String store, @Nullable String table) {
-    static PurgeIntent of(TableName table, String store) {
-      return new PurgeIntent(
-          table.getNamespaceAsString(),
-          store,
-          LossRecord.fitsInName(table) ? table.getQualifierAsString() : null);
-    }
-
-    static PurgeIntent parse(String name) {
-      String[] fields = name.split("\\.", 4);
-      return new PurgeIntent(
-          fields[0], fields[1] + "." + fields[2], fields.length > 3 ? fields[3] : null);
-    }
-
-    public String formatName() {
-      return tenant + "." + store + (table == null ? "" : "." + table);
     }
   }
 
@@ -106,19 +80,16 @@ public final class ServerRecords {
 
   /** Lists the namespaces with a presence record. */
   public Set<String> listTenants() throws IOException {
-    return listPresenceNames().stream()
+    return parseTenants(listPresenceNames());
+  }
+
+  private static Set<String> parseTenants(Set<String> names) {
+    return names.stream()
         .map(name -> name.substring(0, name.indexOf('.')))
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  void addLoadIntent(LoadIntent intent) throws IOException {
-    records.createRecord(directory + "intents/" + intent.fileName(), intent::write);
-  }
-
-  void removeLoadIntent(LoadIntent intent) throws IOException {
-    records.delete(directory + "intents/" + intent.fileName());
-  }
-
+  /** Lists the interrupted loads of a version 0.1.0 plugin, which has no {@link PendingChanges}. */
   public List<LoadIntent> listLoadIntents() throws IOException {
     List<LoadIntent> intents = new ArrayList<>();
     for (String name : records.listNames(directory + "intents")) {
@@ -127,16 +98,9 @@ public final class ServerRecords {
     return intents;
   }
 
-  void addPurgeIntent(PurgeIntent intent) throws IOException {
-    records.createMarker(directory + "purges/" + intent.formatName());
-  }
-
-  void removePurgeIntent(PurgeIntent intent) throws IOException {
-    records.delete(directory + "purges/" + intent.formatName());
-  }
-
-  public List<PurgeIntent> listPurgeIntents() throws IOException {
-    return records.listNames(directory + "purges").stream().map(PurgeIntent::parse).toList();
+  /** Lists the namespaces in which a version 0.1.0 plugin left a compaction without its marker. */
+  public Set<String> listPurgingTenants() throws IOException {
+    return parseTenants(records.listNames(directory + "purges"));
   }
 
   /** Deletes the records. A marker remains, so that the server's WALs are not claimed again. */

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.CoprocessorEnvironment;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
@@ -19,6 +21,7 @@ import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.SnapshotDescription;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.client.TableState;
 import org.apache.hadoop.hbase.coprocessor.CoreCoprocessor;
 import org.apache.hadoop.hbase.coprocessor.HasMasterServices;
 import org.apache.hadoop.hbase.coprocessor.MasterCoprocessor;
@@ -36,6 +39,8 @@ import org.apache.hadoop.hbase.master.procedure.TruncateRegionProcedure;
 import org.apache.hadoop.hbase.master.procedure.TruncateTableProcedure;
 import org.apache.hadoop.hbase.procedure2.Procedure;
 import org.apache.hadoop.hbase.quotas.GlobalQuotaSettings;
+import org.apache.hadoop.hbase.quotas.QuotaUtil;
+import org.apache.hadoop.hbase.security.access.AccessChecker;
 import org.apache.hadoop.hbase.security.access.NamespacePermission;
 import org.apache.hadoop.hbase.security.access.TablePermission;
 import org.apache.hadoop.hbase.security.access.UserPermission;
@@ -199,6 +204,7 @@ public final class SourceMasterObserver implements MasterCoprocessor, MasterObse
       TableDescriptor descriptor,
       RegionInfo[] regions) {
     completeIntent(CreateTableProcedure.class, descriptor.getTableName());
+    redefineGrants(descriptor.getTableName());
   }
 
   @Override
@@ -239,6 +245,7 @@ public final class SourceMasterObserver implements MasterCoprocessor, MasterObse
   public void postCompletedDeleteTableAction(
       ObserverContext<MasterCoprocessorEnvironment> context, TableName table) {
     completeIntent(DeleteTableProcedure.class, table);
+    redefineGrants(table);
   }
 
   @Override
@@ -292,13 +299,14 @@ public final class SourceMasterObserver implements MasterCoprocessor, MasterObse
                 .begin(getModifyIntent(table), Kind.INVALIDATE_TABLE, Bytes.toBytes(cause.get()));
           }
           byte[] descriptor = TableDescriptorBuilder.toByteArray(current);
-          if (previous.getColumnFamilyNames().containsAll(current.getColumnFamilyNames())) {
+          boolean adds =
+              !previous.getColumnFamilyNames().containsAll(current.getColumnFamilyNames());
+          boolean drops =
+              !current.getColumnFamilyNames().containsAll(previous.getColumnFamilyNames());
+          if (!adds && !drops) {
             getJournal().append(Kind.ALTER_TABLE, table, descriptor);
           } else {
-            // The generation orders the new family's cells after the change, whatever the clocks
-            // say.
-            getJournal()
-                .beginGeneration(getModifyIntent(table), Kind.ALTER_TABLE, List.of(descriptor));
+            getJournal().beginFamilyChange(getModifyIntent(table), descriptor, adds, drops);
           }
         });
   }
@@ -306,13 +314,26 @@ public final class SourceMasterObserver implements MasterCoprocessor, MasterObse
   @Override
   public void preTruncateRegionAction(
       ObserverContext<MasterCoprocessorEnvironment> context, RegionInfo region) {
+    runTruncateRegionHook(region, (intent, cause) -> getJournal().beginInvalidation(intent, cause));
+  }
+
+  @Override
+  public void postTruncateRegionAction(
+      ObserverContext<MasterCoprocessorEnvironment> context, RegionInfo region) {
+    runTruncateRegionHook(
+        region, (intent, cause) -> getJournal().repeatInvalidation(intent, cause, region));
+  }
+
+  private void runTruncateRegionHook(RegionInfo region, BiConsumer<DdlIntent, String> action) {
     TableName table = region.getTable();
     runHook(
         table,
         () -> {
           String cause = "region " + region.getEncodedName() + " was truncated";
           for (Procedure<?> procedure : listProcedures(TruncateRegionProcedure.class, table)) {
-            invalidateRegions(table, procedure.getProcId(), cause);
+            if (((TruncateRegionProcedure) procedure).getRegion().equals(region)) {
+              action.accept(new DdlIntent(table, procedure.getProcId(), false), cause);
+            }
           }
         });
   }
@@ -324,7 +345,16 @@ public final class SourceMasterObserver implements MasterCoprocessor, MasterObse
       TableDescriptor descriptor) {
     TableName table = descriptor.getTableName();
     String cause = "snapshot " + snapshot.getName() + " was restored";
-    runHook(table, () -> invalidateRegions(table, DdlIntent.SNAPSHOT_RESTORE, cause));
+    runHook(
+        table,
+        () -> {
+          if (getMaster().getTableStateManager().isTableState(table, TableState.State.DISABLED)) {
+            invalidateRegions(table, DdlIntent.SNAPSHOT_RESTORE, cause);
+          } else {
+            getJournal()
+                .beginInvalidation(new DdlIntent(table, DdlIntent.SNAPSHOT_RESTORE, false), cause);
+          }
+        });
   }
 
   @Override
@@ -336,6 +366,7 @@ public final class SourceMasterObserver implements MasterCoprocessor, MasterObse
     runHook(table, () -> getJournal().markRestoreSubmitted(table));
   }
 
+  /** Records an invalidation of a table that has no open region. */
   private void invalidateRegions(TableName table, long procedureId, String cause) {
     getJournal()
         .beginGeneration(
@@ -360,6 +391,15 @@ public final class SourceMasterObserver implements MasterCoprocessor, MasterObse
         () ->
             findProcedure(procedureType, table)
                 .ifPresent(id -> getJournal().complete(new DdlIntent(table, id, true))));
+  }
+
+  /** HBase grants a new table to its creator, and deletes a dropped one's grants and quotas. */
+  private void redefineGrants(TableName table) {
+    Configuration configuration = getMaster().getConfiguration();
+    if (AccessChecker.isAuthorizationSupported(configuration)
+        || QuotaUtil.isQuotaEnabled(configuration)) {
+      redefineNamespace(table.getNamespaceAsString());
+    }
   }
 
   private void redefineNamespace(String namespace) {

@@ -162,7 +162,7 @@ class WalSourceIT {
     assertThat(rig.probe.listOperations("epochs"))
         .filteredOn(Operation.InvalidateTable.class::isInstance)
         .extracting(operation -> ((Operation.InvalidateTable) operation).table())
-        .containsExactly("t", "t", "t", "clone");
+        .containsExactly("t", "t", "t", "t", "clone");
     assertThat(rig.probe.listGaps("epochs")).isEmpty();
   }
 

@@ -139,6 +139,14 @@ final class ComparedTenant {
     assertThat(scanTables(client.getSite(), name)).as("standby of %s", name).isEqualTo(tables);
   }
 
+  /** As {@link #recordCut}, but waits until the cut is restorable and at the standby. */
+  Cut recordSyncedCut() throws IOException {
+    Cut cut = recordCut();
+    waitUntilCurrent();
+    waitUntilSynced(cut.time());
+    return cut;
+  }
+
   void waitUntilSynced(long time) throws IOException {
     TenantCatalog catalog = openCatalog();
     await()
@@ -190,12 +198,14 @@ final class ComparedTenant {
         .doesNotContain("standby_rebaseline", "standby_data_loss", "chain_mismatch");
   }
 
-  void assertRestores(Cut cut) throws IOException {
+  /** Returns the namespace of the restored tables. */
+  String assertRestores(Cut cut) throws IOException {
     String target = "restored" + RESTORE_COUNTER.incrementAndGet();
     client.restore(RestoreClient.createRequest(name, cut.time(), target));
     assertThat(scanTables(client.getSite(), target))
         .as("restore of %s at %d", name, cut.time())
         .isEqualTo(cut.tables());
+    return target;
   }
 
   void assertNoRebaseline() throws IOException {

@@ -47,6 +47,7 @@ import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.ResultScanner;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.security.access.AccessController;
 import org.apache.hadoop.hbase.security.access.GetUserPermissionsRequest;
 import org.apache.hadoop.hbase.security.access.Permission;
@@ -236,6 +237,20 @@ class SourceScenarioIT {
     tenant.assertCopiesEqualSource();
     tenant.assertNoRebaseline();
     assertThat(listGrants("secured")).contains(kept).doesNotContain(revoked);
+    String restored = tenant.assertRestores(tenant.recordSyncedCut());
+    assertThat(listGrants(restored))
+        .extracting(UserPermission::getUser)
+        .contains("bob")
+        .doesNotContain("ann");
+
+    TableDescriptor descriptor = admin.getDescriptor(table);
+    admin.disableTable(table);
+    admin.deleteTable(table);
+    admin.createTable(descriptor);
+    tenant.putCell("t", "recreated", "a", 1);
+    restored = tenant.assertRestores(tenant.recordSyncedCut());
+    assertThat(listGrants(restored)).extracting(UserPermission::getUser).doesNotContain("bob");
+    assertThat(listGrants("secured")).doesNotContain(kept);
   }
 
   @Test
@@ -295,12 +310,12 @@ class SourceScenarioIT {
   void h5LoadsAndAPurgeAreRestoredAfterTheirServerCrashes() throws Exception {
     ComparedTenant tenant = TENANTS.get("window");
     ServerName server = moveToSecondServer(tenant.getTable("t"));
-    // The window between a compaction's commit and its marker is too short to hit with a kill.
+    // A version 0.1.0 plugin leaves this marker if it dies before it has logged a purge.
     fileSystem.createNewFile(getControlPath("servers/" + server + "/purges/secured.region.family"));
     runDuring(
         index -> tenant.loadRows("t", "crash" + index + "-", 3, "a", "b"),
         () -> {
-          Path intents = getControlPath("servers/" + server + "/intents/*");
+          Path intents = getControlPath("pending/*.load.*");
           await()
               .atMost(RestoreClient.TIMEOUT)
               .pollInterval(Duration.ofMillis(1))

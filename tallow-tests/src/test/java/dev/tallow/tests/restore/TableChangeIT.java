@@ -7,11 +7,13 @@ import static org.awaitility.Awaitility.await;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SiteSettings;
 import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.standby.StandbyControl;
 import dev.tallow.core.standby.StandbyStatus;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.wal.PluginMonitor;
 import dev.tallow.plugin.PluginSettings;
 import dev.tallow.storage.config.SettingsFile;
 import dev.tallow.tests.harness.ClusterFixture;
@@ -19,15 +21,42 @@ import dev.tallow.tests.restore.InterferingObserver.Hook;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URL;
-import java.nio.file.Path;
+import java.nio.file.Paths;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.ArrayBackedTag;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.KeyValue;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.PrivateCellUtil;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.Tag;
+import org.apache.hadoop.hbase.TagType;
 import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.CompactionState;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.ConnectionFactory;
+import org.apache.hadoop.hbase.client.Delete;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Result;
+import org.apache.hadoop.hbase.client.ResultScanner;
+import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.codec.KeyValueCodecWithTags;
+import org.apache.hadoop.hbase.quotas.QuotaFilter;
+import org.apache.hadoop.hbase.quotas.QuotaSettingsFactory;
+import org.apache.hadoop.hbase.quotas.ThrottleType;
+import org.apache.hadoop.hbase.security.visibility.VisibilityController;
+import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,6 +68,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  * the standby. The source has compressed WALs and multiwal.
  */
 class TableChangeIT {
+  private static final byte TAG_TYPE = 70;
   private static final String SERVER = "source-regionserver-1";
 
   @RegisterExtension static final ClusterFixture FIXTURE = new ClusterFixture(createSpec());
@@ -58,13 +88,15 @@ class TableChangeIT {
             .withSetting("capture.interval", "300ms")
             .withSetting("full.snapshot-pause", "1s")
             .withSiteProperty(Site.SOURCE, "hbase.regionserver.wal.enablecompression", "true")
-            .withSiteProperty(Site.SOURCE, "hbase.wal.provider", "multiwal");
+            .withSiteProperty(Site.SOURCE, "hbase.wal.provider", "multiwal")
+            .withSiteProperty(Site.SOURCE, "hbase.quota.enabled", "true")
+            .withSiteProperty(Site.REMOTE, "hbase.quota.enabled", "true");
     Map<String, String> plugin = PluginSettings.getSourceProperties("");
     String observer = InterferingObserver.class.getName();
     String master = "hbase.coprocessor.master.classes";
     String region = "hbase.coprocessor.region.classes";
     URL classes = InterferingObserver.class.getProtectionDomain().getCodeSource().getLocation();
-    return spec.withHBaseJar(Path.of(URI.create(classes.toString())))
+    return spec.withHBaseJar(Paths.get(URI.create(classes.toString())))
         .withSiteProperty(Site.SOURCE, master, plugin.get(master) + "," + observer)
         .withSiteProperty(Site.SOURCE, region, observer + "," + plugin.get(region));
   }
@@ -78,7 +110,8 @@ class TableChangeIT {
     admin = source.getConnection().getAdmin();
     fileSystem = CommonFSUtils.getRootDirFileSystem(source.getConfiguration());
     TENANTS.put("snapshots", new ComparedTenant(source, client, "snapshots", "t", "other"));
-    for (String name : List.of("altered", "refused", "loaded", "purged")) {
+    for (String name :
+        List.of("altered", "refused", "loaded", "crashed", "purged", "configured", "labelled")) {
       TENANTS.put(name, new ComparedTenant(source, client, name, "t"));
     }
     for (ComparedTenant tenant : TENANTS.values()) {
@@ -142,7 +175,7 @@ class TableChangeIT {
   }
 
   @Test
-  void raisedVersionsAndATruncatedRegionRebaselineOnlyTheTable() throws Exception {
+  void raisedVersionsOrTtlAndATruncatedRegionRebaselineOnlyTheTable() throws Exception {
     ComparedTenant tenant = TENANTS.get("altered");
     TableName table = tenant.getTable("t");
     for (int timestamp = 1; timestamp <= 3; timestamp++) {
@@ -151,8 +184,13 @@ class TableChangeIT {
         admin.flush(table);
       }
     }
+    tenant.putCell("t", "expired", "b", 1);
+    admin.flush(table);
+    admin.modifyColumnFamily(table, RandomHistory.createFamily("b", 1).setTimeToLive(60).build());
+    admin.modifyColumnFamily(table, RandomHistory.createFamily("b", 1).build());
     admin.modifyColumnFamily(table, RandomHistory.createFamily("a", 3).build());
-    assertThat(tenant.recordCut().tables().get("t")).hasSize(2);
+    // The first flush discarded version 1, and nothing discarded the expired cell.
+    assertThat(tenant.recordCut().tables().get("t")).hasSize(3);
     tenant.assertCopiesEqualSource();
 
     admin.truncateRegion(admin.getRegions(table).get(0).getRegionName());
@@ -181,16 +219,181 @@ class TableChangeIT {
     admin.enableTable(table);
 
     tenant.assertCopiesEqualSource();
-    tenant.assertRebaselinedTables("t", "uncreated");
+    tenant.assertNoRebaseline();
   }
 
   @Test
   void loadsDuringAFlushAreRestored() throws Exception {
     ComparedTenant tenant = TENANTS.get("loaded");
-    tenant.putCell("t", "flushed0", "a", ComparedTenant.LOAD_TIMESTAMP);
-    loadDuringFlush(tenant, "flushed");
+    tenant.putCell("t", "distinct0", "a", ComparedTenant.LOAD_TIMESTAMP - 1);
+    tenant.putCell("t", "distinct9", "a", ComparedTenant.LOAD_TIMESTAMP);
+    loadDuringFlush(tenant, "distinct");
+    assertThat(fileSystem.globStatus(getRootPath("{archive/data,data}/loaded/t/*/a/*_SeqId_0_")))
+        .hasSize(1);
+    tenant.assertCopiesEqualSource();
+    tenant.assertNoRebaseline();
+
+    // HBase prefers this put to the later load.
+    tenant.putCell("t", "equal0", "a", ComparedTenant.LOAD_TIMESTAMP);
+    loadDuringFlush(tenant, "equal");
     tenant.assertCopiesEqualSource();
     tenant.assertRebaselinedTables("t");
+  }
+
+  @Test
+  void aCompactionAfterALoadExposesNoLoadedCellThatATombstoneMasked() throws Exception {
+    ComparedTenant tenant = TENANTS.get("purged");
+    TableName table = tenant.getTable("t");
+    deleteRow(table, "masked0");
+    // The unflushed put lies between the load's flush and its marker.
+    FutureTask<Void> load =
+        startBlocked(Hook.LOAD_COMMIT, table, () -> tenant.loadRows("t", "masked", 2, "a"));
+    tenant.putCell("t", "unflushed", "a", 1);
+    endInterference(Hook.LOAD_COMMIT, table);
+    load.get();
+    startBlocked(Hook.COMPACTION_COMMIT, table, () -> admin.majorCompact(table, Bytes.toBytes("a")))
+        .get();
+    endInterference(Hook.COMPACTION_COMMIT, table);
+    await()
+        .atMost(RestoreClient.TIMEOUT)
+        .until(() -> admin.getCompactionState(table) == CompactionState.NONE);
+
+    assertThat(tenant.recordCut().tables().get("t")).noneMatch(cell -> cell.startsWith("masked0"));
+    tenant.assertCopiesEqualSource();
+    tenant.assertNoRebaseline();
+  }
+
+  @Test
+  void h5ALoadAndAPurgeThatCommitWithoutTheirMarkersAreLoggedAfterTheCrash() throws Exception {
+    ComparedTenant tenant = TENANTS.get("crashed");
+    TableName table = tenant.getTable("t");
+    tenant.putCell("t", "backdated", "a", 1);
+    admin.flush(table);
+    deleteRow(table, "backdated");
+    admin.flush(table);
+    startBlocked(
+        Hook.COMPACTION_COMMIT, table, () -> admin.majorCompact(table, Bytes.toBytes("a")));
+    FutureTask<Void> load =
+        startBlocked(Hook.LOAD_COMMIT, table, () -> tenant.loadRows("t", "loaded", 3, "b"));
+    cluster.killNode(SERVER);
+    // A retry would load the rows again.
+    load.cancel(true);
+    endInterference(Hook.COMPACTION_COMMIT, table);
+    endInterference(Hook.LOAD_COMMIT, table);
+    cluster.startNode(SERVER);
+
+    tenant.putCell("t", "backdated", "a", 2);
+    assertThat(tenant.recordCut().tables().get("t")).hasSize(4);
+    assertThat(fileSystem.globStatus(getRootPath("data/crashed/t/*/b/*_SeqId_*"))).hasSize(1);
+    tenant.assertCopiesEqualSource();
+    tenant.assertNoRebaseline();
+  }
+
+  @Test
+  void tagsCellTtlsPropertiesAndQuotasReachRestoresAndTheStandby() throws Exception {
+    ComparedTenant tenant = TENANTS.get("configured");
+    TableName table = tenant.getTable("t");
+    admin.modifyNamespace(
+        NamespaceDescriptor.create("configured").addConfiguration("owner", "ann").build());
+    admin.setQuota(
+        QuotaSettingsFactory.throttleNamespace(
+            "configured", ThrottleType.REQUEST_NUMBER, 100_000, TimeUnit.SECONDS));
+    long now = System.currentTimeMillis();
+    try (Connection connection = connectWithTags(source);
+        Table writer = connection.getTable(table)) {
+      for (String family : List.of("a", "m")) {
+        byte[] row = Bytes.toBytes("tagged");
+        Tag[] tags = {new ArrayBackedTag(TAG_TYPE, "custom")};
+        writer.put(new Put(row).add(new KeyValue(row, Bytes.toBytes(family), row, now, row, tags)));
+      }
+      writer.put(createPut("expired", now - 60_000).setTTL(1_000));
+      writer.put(createPut("live", now).setTTL(3_600_000));
+    }
+    ComparedTenant.Cut cut = tenant.recordSyncedCut();
+    assertThat(cut.tables().get("t")).hasSize(3);
+    assertThat(tenant.scanStandby("t")).isEqualTo(cut.tables().get("t"));
+    String restored = tenant.assertRestores(cut);
+    tenant.assertNoRebaseline();
+    assertThat(listTagTypes("configured"))
+        .containsExactly(TagType.TTL_TAG_TYPE, TAG_TYPE, TAG_TYPE);
+    assertThat(listTagTypes(restored)).containsExactly(TAG_TYPE, TAG_TYPE);
+
+    // A quota would throttle the applier, so the standby gets it at promotion.
+    StandbyControl.requestPromotion(tenant.openCatalog());
+    try (Admin remote = client.getSite().getConnection().getAdmin()) {
+      for (String namespace : List.of(restored, "configured")) {
+        assertThat(remote.getNamespaceDescriptor(namespace).getConfiguration())
+            .containsEntry("owner", "ann");
+        await()
+            .atMost(RestoreClient.TIMEOUT)
+            .untilAsserted(
+                () ->
+                    assertThat(remote.getQuota(new QuotaFilter().setNamespaceFilter(namespace)))
+                        .singleElement()
+                        .asString()
+                        .contains("100000req/sec"));
+      }
+    }
+  }
+
+  @Test
+  void visibilityLabelsStallOnlyTheirTenantAndAreReported() throws Exception {
+    ComparedTenant tenant = TENANTS.get("labelled");
+    TableName table = tenant.getTable("t");
+    TableDescriptor plain = admin.getDescriptor(table);
+    admin.modifyTable(
+        TableDescriptorBuilder.newBuilder(plain)
+            .setCoprocessor(VisibilityController.class.getName())
+            .build());
+    long time = System.currentTimeMillis();
+    TENANTS.get("refused").waitUntilCurrent();
+
+    assertThat(
+            new PluginMonitor(source.getConfiguration(), cluster.getSpoolUri())
+                .checkCoverage()
+                .toString())
+        .contains("cannot restore visibility labels");
+    assertThat(tenant.openCatalog().refresh().logEnd()).isLessThan(time);
+    admin.modifyTable(plain);
+    tenant.waitUntilCurrent();
+  }
+
+  private static Put createPut(String row, long timestamp) {
+    return new Put(Bytes.toBytes(row))
+        .addColumn(Bytes.toBytes("a"), Bytes.toBytes("q"), timestamp, Bytes.toBytes(row));
+  }
+
+  private static void deleteRow(TableName table, String row) throws IOException {
+    try (Table writer = source.getConnection().getTable(table)) {
+      writer.delete(new Delete(Bytes.toBytes(row), ComparedTenant.LOAD_TIMESTAMP));
+    }
+  }
+
+  private static Connection connectWithTags(HBaseSite site) throws IOException {
+    Configuration configuration = new Configuration(site.getConfiguration());
+    configuration.set(HConstants.RPC_CODEC_CONF_KEY, KeyValueCodecWithTags.class.getName());
+    return ConnectionFactory.createConnection(configuration);
+  }
+
+  /** Lists the types of the tags in a remote namespace's table "t". */
+  private static List<Byte> listTagTypes(String namespace) throws IOException {
+    List<Byte> types = new ArrayList<>();
+    try (Connection connection = connectWithTags(client.getSite());
+        ResultScanner scanner =
+            connection.getTable(TableName.valueOf(namespace, "t")).getScanner(new Scan())) {
+      for (Result result : scanner) {
+        result
+            .listCells()
+            .forEach(
+                cell -> PrivateCellUtil.getTags(cell).forEach(tag -> types.add(tag.getType())));
+      }
+    }
+    types.removeAll(List.of(TagType.MOB_REFERENCE_TAG_TYPE, TagType.MOB_TABLE_NAME_TAG_TYPE));
+    return types;
+  }
+
+  private static Path getRootPath(String name) throws IOException {
+    return new Path(CommonFSUtils.getRootDir(source.getConfiguration()), name);
   }
 
   private static void loadDuringFlush(ComparedTenant tenant, String prefix) throws Exception {
@@ -202,10 +405,7 @@ class TableChangeIT {
         .atMost(RestoreClient.TIMEOUT)
         .until(
             () ->
-                fileSystem.globStatus(
-                            new org.apache.hadoop.fs.Path(
-                                CommonFSUtils.getRootDir(source.getConfiguration()),
-                                "staging/*" + table.getNamespaceAsString() + "*"))
+                fileSystem.globStatus(getRootPath("staging/*" + table.getNamespaceAsString() + "*"))
                         .length
                     > 0);
     endInterference(Hook.FLUSH, table);

@@ -1,0 +1,104 @@
+package dev.tallow.plugin.source;
+
+import dev.tallow.plugin.source.ServerRecords.LoadIntent;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The changes of one region's store files that may have committed without their WAL marker. The
+ * region's next opening logs those that did; see {@link RegionRecovery}.
+ */
+final class PendingChanges {
+  static final String DIRECTORY = "pending";
+  private static final String LOAD = ".load.";
+  private static final String PURGE = ".purge.";
+
+  private final RecordDirectory records;
+  private final String region;
+
+  /** A compaction that purges tombstones once its output replaces {@code inputFiles}. */
+  record PurgeIntent(PurgeMarker marker, Set<String> inputFiles) {
+    void write(DataOutputStream output) throws IOException {
+      marker.write(output);
+      RecordCodec.writeStrings(output, inputFiles);
+    }
+
+    static PurgeIntent read(DataInputStream input) throws IOException {
+      return new PurgeIntent(PurgeMarker.read(input), RecordCodec.readStrings(input));
+    }
+  }
+
+  /**
+   * The records of the region.
+   *
+   * @param releasedFiles the loaded files that the cleaner released at the cap
+   */
+  record Content(List<LoadIntent> loads, Set<String> releasedFiles, List<PurgeIntent> purges) {
+    boolean isEmpty() {
+      return loads.isEmpty() && purges.isEmpty();
+    }
+  }
+
+  PendingChanges(RecordDirectory records, String encodedRegion) {
+    this.records = records;
+    this.region = encodedRegion;
+  }
+
+  void addLoad(LoadIntent intent) throws IOException {
+    records.createRecord(getName(LOAD, intent.fileName()), intent::write);
+  }
+
+  void removeLoad(LoadIntent intent) throws IOException {
+    records.delete(getName(LOAD, intent.fileName()));
+  }
+
+  void addPurge(PurgeIntent intent) throws IOException {
+    records.createRecord(getName(intent), intent::write);
+  }
+
+  void removePurge(PurgeIntent intent) throws IOException {
+    records.delete(getName(intent));
+  }
+
+  Content read(ControlDirectory control) throws IOException {
+    Content content = new Content(new ArrayList<>(), new TreeSet<>(), new ArrayList<>());
+    for (String name : records.listNames(DIRECTORY)) {
+      if (name.startsWith(region + LOAD)) {
+        records
+            .findRecord(DIRECTORY + "/" + name, LoadIntent::read)
+            .ifPresent(content.loads()::add);
+      } else if (name.startsWith(region + PURGE)) {
+        records
+            .findRecord(DIRECTORY + "/" + name, PurgeIntent::read)
+            .ifPresent(content.purges()::add);
+      }
+    }
+    for (LoadIntent load : content.loads()) {
+      control.findLoss(load.fileName()).ifPresent(loss -> content.releasedFiles().add(loss.id()));
+    }
+    return content;
+  }
+
+  void clear() throws IOException {
+    for (String name : records.listNames(DIRECTORY)) {
+      if (name.startsWith(region + ".")) {
+        records.delete(DIRECTORY + "/" + name);
+      }
+    }
+  }
+
+  private String getName(PurgeIntent intent) {
+    return getName(
+        PURGE, Arrays.hashCode(intent.marker().family()) + "." + intent.inputFiles().hashCode());
+  }
+
+  private String getName(String kind, String id) {
+    return DIRECTORY + "/" + region + kind + id;
+  }
+}

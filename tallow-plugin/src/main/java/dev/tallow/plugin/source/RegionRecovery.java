@@ -1,0 +1,140 @@
+package dev.tallow.plugin.source;
+
+import dev.tallow.plugin.source.PendingChanges.PurgeIntent;
+import dev.tallow.plugin.source.ServerRecords.LoadIntent;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.client.RegionInfo;
+import org.apache.hadoop.hbase.io.HFileLink;
+import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.regionserver.HStore;
+import org.apache.hadoop.hbase.regionserver.HStoreFile;
+import org.apache.hadoop.hbase.regionserver.wal.WALUtil;
+import org.apache.hadoop.hbase.shaded.protobuf.ProtobufUtil;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hbase.thirdparty.com.google.protobuf.ByteString;
+
+/**
+ * Logs the bulk loads and purges that committed without a WAL marker before a region's server died.
+ * They are logged in the new epoch before its first write. Logging one twice is harmless.
+ */
+final class RegionRecovery {
+  private final HRegion region;
+  private final ServerRecorder recorder;
+  private final List<LoadIntent> loads = new ArrayList<>();
+  private final List<PurgeMarker> purges = new ArrayList<>();
+
+  RegionRecovery(HRegion region, ServerRecorder recorder) {
+    this.region = region;
+    this.recorder = recorder;
+  }
+
+  /** Compares the records with the store files, which must not have changed since the opening. */
+  void findCommitted(PendingChanges.Content pending) throws IOException {
+    for (LoadIntent intent : pending.loads()) {
+      if (isCommitted(intent, pending.releasedFiles().contains(intent.fileName()))) {
+        loads.add(intent);
+      } else {
+        recorder.releaseLoadedFile(intent);
+      }
+    }
+    RunningLoad load = new RunningLoad(region);
+    load.getIntents().addAll(loads);
+    load.findConflict().ifPresent(this::recordLoss);
+    for (PurgeIntent intent : pending.purges()) {
+      HStore store = region.getStore(intent.marker().family());
+      if (store == null) {
+        continue;
+      }
+      boolean replaced =
+          intent.inputFiles().stream().allMatch(name -> findFile(store, name).isEmpty());
+      if (replaced && hasOutput(store, intent.marker())) {
+        purges.add(intent.marker());
+      } else if (replaced || !store.getStoreEngine().requireWritingToTmpDirFirst()) {
+        // With a file-based tracker, the marker precedes the commit.
+        recordLoss(
+            "a server stopped during a major compaction whose outcome the log may not match");
+      }
+    }
+  }
+
+  private boolean isCommitted(LoadIntent intent, boolean released) throws IOException {
+    HStore store = region.getStore(Bytes.toBytes(intent.family()));
+    if (store == null) {
+      return false;
+    }
+    HStoreFile file = findFile(store, intent.fileName()).orElse(null);
+    if (file == null) {
+      HFileLink link =
+          HFileLink.build(
+              store.getReadOnlyConfiguration(),
+              intent.table(),
+              intent.encodedRegion(),
+              intent.family(),
+              intent.fileName());
+      if (released || region.getFilesystem().exists(link.getArchivePath())) {
+        recordLoss("a bulk load was compacted before its server stopped");
+      }
+      return false;
+    }
+    List<HStoreFile> laterFiles =
+        store.getStorefiles().stream()
+            .filter(
+                other -> !other.equals(file) && other.getMaxSequenceId() > file.getMaxSequenceId())
+            .toList();
+    if (LoadedKeys.mayConflict(file, store, laterFiles)) {
+      recordLoss("a write replaced a cell of a bulk load before its server stopped");
+    }
+    return true;
+  }
+
+  private static boolean hasOutput(HStore store, PurgeMarker purge) {
+    return store.getStorefiles().stream()
+        .anyMatch(
+            file ->
+                file.isMajorCompactionResult() && file.getMaxSequenceId() <= purge.maxSequenceId());
+  }
+
+  private static Optional<HStoreFile> findFile(HStore store, String name) {
+    return store.getStorefiles().stream()
+        .filter(file -> file.getPath().getName().equals(name))
+        .findAny();
+  }
+
+  /** Appends the markers, which must follow the region's open marker, and deletes the records. */
+  void logCommitted() throws IOException {
+    RegionInfo info = region.getRegionInfo();
+    for (PurgeMarker purge : purges) {
+      // The new epoch may reuse the sequence ids of the last markers.
+      long limit = Math.min(purge.maxSequenceId(), region.getOpenSeqNum() - 1);
+      new PurgeMarker(purge.family(), limit, purge.retainedSequenceId(), purge.retainedTimestamp())
+          .appendTo(region);
+    }
+    for (LoadIntent load : loads) {
+      Map<byte[], List<Path>> files =
+          Map.of(Bytes.toBytes(load.family()), List.of(new Path(load.fileName())));
+      WALUtil.writeBulkLoadMarkerAndSync(
+          region.getWAL(),
+          null,
+          info,
+          ProtobufUtil.toBulkLoadDescriptor(
+              info.getTable(),
+              ByteString.copyFrom(info.getEncodedNameAsBytes()),
+              files,
+              Map.of(load.fileName(), 0L),
+              RunningLoad.parseSequenceId(load.fileName()),
+              null,
+              /* replicate= */ false),
+          region.getMVCC());
+    }
+    recorder.clearPendingChanges(info);
+  }
+
+  private void recordLoss(String cause) {
+    recorder.recordLoss(region.getRegionInfo().getTable(), cause);
+  }
+}

@@ -1,0 +1,184 @@
+package dev.tallow.plugin.source;
+
+import dev.tallow.plugin.source.ServerRecords.LoadIntent;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.regionserver.HStore;
+import org.apache.hadoop.hbase.regionserver.InternalScanner;
+import org.apache.hadoop.hbase.regionserver.RegionServerServices;
+import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequest;
+import org.apache.hadoop.hbase.util.Pair;
+import org.apache.hadoop.hbase.wal.WALEdit;
+import org.jspecify.annotations.Nullable;
+
+/** One region's bulk loads and purging compactions, which commit apart from their WAL markers. */
+final class StoreFileChanges {
+  private static final long ONLINE_POLL_INTERVAL_MS = 20;
+
+  private final HRegion region;
+  private final RegionServerServices services;
+  private final Supplier<ServerRecorder> recorder;
+  private final Map<Thread, RunningLoad> loads = new ConcurrentHashMap<>();
+
+  /** From a compaction's first hook to its second. Requests are compared by identity. */
+  private final Map<CompactionRequest, Long> purgeLimits =
+      Collections.synchronizedMap(new IdentityHashMap<>());
+
+  private final Map<CompactionRequest, PurgeRecorder> purges =
+      Collections.synchronizedMap(new IdentityHashMap<>());
+
+  /** At least the sequence id of every finished load's marker in this epoch. */
+  private volatile long loadSequenceId;
+
+  private volatile @Nullable RegionRecovery recovery;
+
+  StoreFileChanges(
+      HRegion region, RegionServerServices services, Supplier<ServerRecorder> recorder) {
+    this.region = region;
+    this.services = services;
+    this.recorder = recorder;
+  }
+
+  /** Examines what earlier openings left pending, and logs it once the region is online. */
+  void beginRecovery(PendingChanges.Content pending) {
+    RegionRecovery begun = new RegionRecovery(region, recorder.get());
+    Hook.runGuarded(() -> begun.findCommitted(pending), this::recordLoss);
+    recovery = begun;
+    completeRecoveryWhenOnline();
+  }
+
+  /** HBase has no hook after the open marker. */
+  private void completeRecoveryWhenOnline() {
+    if (region.equals(services.getRegion(region.getRegionInfo().getEncodedName()))) {
+      completeRecovery();
+    } else if (recovery != null && !region.isClosing() && !services.isStopped()) {
+      CompletableFuture.delayedExecutor(ONLINE_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS)
+          .execute(this::completeRecoveryWhenOnline);
+    }
+  }
+
+  /** Must precede every change of the open region. */
+  void completeRecovery() {
+    if (recovery == null || region.getOpenSeqNum() == HConstants.NO_SEQNUM) {
+      return;
+    }
+    synchronized (this) {
+      RegionRecovery current = recovery;
+      if (current != null) {
+        Hook.runGuarded(current::logCommitted, this::recordLoss);
+        loadSequenceId = region.getMVCC().getWritePoint();
+        recovery = null;
+      }
+    }
+  }
+
+  void beginLoad() {
+    completeRecovery();
+    loads.put(Thread.currentThread(), new RunningLoad(region));
+    if (loads.size() > 1) {
+      loads.values().forEach(RunningLoad::markOverlap);
+    }
+  }
+
+  void trackEdit(WALEdit edit) {
+    loads.values().forEach(load -> load.trackEdit(edit));
+  }
+
+  /** Records the files that the calling thread's load is about to commit. */
+  void addLoadedFiles(byte[] family, List<Pair<Path, Path>> files) throws IOException {
+    RunningLoad load =
+        loads.computeIfAbsent(Thread.currentThread(), thread -> new RunningLoad(region));
+    List<LoadIntent> intents = load.getIntents();
+    int start = intents.size();
+    for (Pair<Path, Path> file : files) {
+      load.addFile(family, file);
+    }
+    recorder.get().beginLoad(List.copyOf(intents.subList(start, intents.size())));
+  }
+
+  void endLoad(boolean succeeded) {
+    synchronized (this) {
+      loadSequenceId = region.getMVCC().getWritePoint();
+    }
+    RunningLoad load = loads.remove(Thread.currentThread());
+    // The next opening logs the files of a load that its server's abort interrupted.
+    if (load == null || load.getIntents().isEmpty() || (!succeeded && services.isAborted())) {
+      return;
+    }
+    if (succeeded) {
+      Hook.runGuarded(() -> load.findConflict().ifPresent(this::recordLoss), this::recordLoss);
+    } else {
+      recordLoss("a bulk load failed after its files may have become visible");
+    }
+    recorder.get().endLoad(load.getIntents());
+  }
+
+  /**
+   * Returns whether the compaction may drop tombstones. It may not while a load's marker lies above
+   * the purge's limit: the log would then show the loaded cells that those tombstones mask.
+   */
+  boolean beginCompaction(HStore store, @Nullable CompactionRequest request) {
+    completeRecovery();
+    if (request == null) {
+      return !PurgeRecorder.mustKeepTombstones(store);
+    }
+    endPurges(purge -> purge.isSupersededBy(request));
+    if (!PurgeRecorder.isNeeded(store, request)) {
+      return !PurgeRecorder.mustKeepTombstones(store);
+    }
+    long limit = PurgeRecorder.computePurgeLimit(store, request);
+    if (!loads.isEmpty() || limit < Math.max(loadSequenceId, region.getOpenSeqNum())) {
+      return false;
+    }
+    purgeLimits.put(request, limit);
+    return true;
+  }
+
+  /** Returns the scanner that the compaction must read. */
+  InternalScanner observeCompaction(
+      HStore store, CompactionRequest request, InternalScanner scanner) {
+    Long limit = purgeLimits.remove(request);
+    if (limit == null) {
+      return scanner;
+    }
+    PurgeRecorder purge = new PurgeRecorder(store, request, scanner, recorder.get(), limit);
+    purges.put(request, purge);
+    return purge;
+  }
+
+  void logPurge(CompactionRequest request) {
+    PurgeRecorder purge = purges.remove(request);
+    if (purge != null) {
+      purge.logPurge();
+    }
+  }
+
+  /** Deletes the intents of the closed region's compactions that never reached their commit. */
+  void endFailedPurges() {
+    endPurges(purge -> true);
+  }
+
+  private void endPurges(Predicate<PurgeRecorder> failed) {
+    List<PurgeRecorder> ended;
+    synchronized (purges) {
+      ended = purges.values().stream().filter(failed).toList();
+      purges.values().removeIf(ended::contains);
+    }
+    ended.forEach(PurgeRecorder::endPurge);
+  }
+
+  private void recordLoss(String cause) {
+    recorder.get().recordLoss(region.getRegionInfo().getTable(), cause);
+  }
+}
