@@ -212,7 +212,7 @@ public final class StandbyApplier implements Closeable {
   private void applyStep(CatalogState state, Step step) throws IOException, InterruptedException {
     StandbyState.Replica before = state.standby().replica().withFencedEpoch(epoch);
     commitProgress(Phase.FOLLOWING, step.from(), step.to(), before);
-    replica.recordTarget(new StandbyCluster.Target(step.to(), false));
+    claimCopy().recordTarget(new StandbyCluster.Target(step.to(), false));
     StepApplier.RepairListener listener =
         () -> commitProgress(Phase.FOLLOWING, step.from(), step.to(), before.withRepairing());
     try (StepApplier applier =

@@ -297,7 +297,8 @@ record TenantView(
     if (standby.phase() != StandbyState.Phase.FOLLOWING) {
       return new Diagnosis(State.PAUSED, null, null);
     }
-    if (logEnd - watermark.time() <= maxLagMillis) {
+    // A table that awaits its full holds the sync point too.
+    if (logEnd - watermark.time() <= maxLagMillis || backup.state() == State.BASELINING) {
       return backup;
     }
     return now - watermark.advancedAt() <= maxLagMillis

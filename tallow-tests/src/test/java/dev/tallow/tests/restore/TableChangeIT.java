@@ -304,7 +304,10 @@ class TableChangeIT {
       for (String family : List.of("a", "m")) {
         byte[] row = Bytes.toBytes("tagged");
         Tag[] tags = {new ArrayBackedTag(TAG_TYPE, "custom")};
-        writer.put(new Put(row).add(new KeyValue(row, Bytes.toBytes(family), row, now, row, tags)));
+        // Only a batch is sent with the codec.
+        writer.put(
+            List.of(
+                new Put(row).add(new KeyValue(row, Bytes.toBytes(family), row, now, row, tags))));
       }
       writer.put(createPut("expired", now - 60_000).setTTL(1_000));
       writer.put(createPut("live", now).setTTL(3_600_000));
