@@ -12,6 +12,7 @@ public final class Bottleneck {
   private static final int MIN_CHUNK_BYTES = 1460;
 
   private final AtomicLong deliveredBytes = new AtomicLong();
+  private volatile double connectionBytesPerNano = Double.POSITIVE_INFINITY;
   private boolean up;
   private double bytesPerNano = 1;
   private long delayNanos;
@@ -22,6 +23,18 @@ public final class Bottleneck {
     bytesPerNano = mbps / 8000;
     delayNanos = TimeUnit.MILLISECONDS.toNanos(rttMs) / 2;
     notifyAll();
+  }
+
+  /** Limits each connection, as TCP's window does over a long round trip. */
+  public void setConnectionMbps(double mbps) {
+    connectionBytesPerNano = mbps / 8000;
+  }
+
+  /** Blocks until a connection may send, and returns when it may send after {@code byteCount}. */
+  long paceConnection(int byteCount, long readyNanos) throws InterruptedException {
+    sleepUntil(readyNanos);
+    return Math.max(readyNanos, System.nanoTime() - CHUNK_NANOS)
+        + (long) (byteCount / connectionBytesPerNano);
   }
 
   synchronized void waitUntilUp() throws InterruptedException {

@@ -53,7 +53,10 @@ public final class LinkProxy implements Closeable {
     this.targetAddress = targetAddress;
     this.forward = forward;
     this.backward = backward;
-    listener.setReceiveBufferSize(SOCKET_BUFFER_BYTES);
+    // Between hosts, a fixed buffer would limit each connection to its size per round trip.
+    if (address.getAddress().isLoopbackAddress()) {
+      listener.setReceiveBufferSize(SOCKET_BUFFER_BYTES);
+    }
     listener.bind(address);
     submit(
         () -> {
@@ -73,7 +76,9 @@ public final class LinkProxy implements Closeable {
         Socket target = new Socket()) {
       forward.waitUntilUp();
       backward.waitUntilUp();
-      target.setReceiveBufferSize(SOCKET_BUFFER_BYTES);
+      if (targetAddress.getAddress().isLoopbackAddress()) {
+        target.setReceiveBufferSize(SOCKET_BUFFER_BYTES);
+      }
       target.connect(targetAddress);
       client.setTcpNoDelay(true);
       target.setTcpNoDelay(true);
@@ -106,8 +111,10 @@ public final class LinkProxy implements Closeable {
     try {
       InputStream input = from.getInputStream();
       int length;
+      long readyNanos = System.nanoTime();
       while ((length = input.read(buffer, 0, link.getChunkBytes())) > 0) {
-        inFlight.add(new Chunk(Arrays.copyOf(buffer, length), link.enqueue(length)));
+        readyNanos = link.paceConnection(length, readyNanos);
+ inFlight.add(new Chunk(Arrays.copyOf(buffer, length), link.enqueue(length)));
         while (inFlight.size() > link.getWindowChunks()) {
           Thread.sleep(1);
         }

@@ -14,8 +14,15 @@ public interface LinkClient {
    * @throws IOException if the outcome is unknown, so requests must be idempotent
    * @throws RefusedException if the handler threw it
    */
-  <Q, R> R call(
+  default <Q, R> R call(
       RpcMethod<Q, R> method, String tenant, TrafficClass trafficClass, Q request, byte[] payload)
+      throws IOException, InterruptedException {
+    return call(method, tenant, tenant, trafficClass, request, payload);
+  }
+
+  /** Sends a request that any server can handle to the owner of {@code routingKey}. */
+  <Q, R> R call(
+      RpcMethod<Q, R> method, String tenant, String routingKey, TrafficClass trafficClass, Q request, byte[] payload)
       throws IOException, InterruptedException;
 
   /** Sends a small request to every reachable server, and returns the responses that arrive. */

@@ -1,5 +1,8 @@
 package dev.tallow.core.link;
 
+import com.google.common.primitives.Longs;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -11,7 +14,8 @@ import java.util.Map;
 
 /**
  * One agent's unsent transfers. Spends credit on them in order of rank, and within a tenant in
- * order of arrival. Not thread-safe.
+ * order of arrival, except that a transfer overtakes those whose connections are backed up. Not
+ * thread-safe.
  */
 public final class SendQueue {
   /** Later demands are reported as one, which keeps a report small. */
@@ -19,6 +23,15 @@ public final class SendQueue {
 
   /** Adjacent ranks that differ by less than one part in this many are reported as one. */
   private static final int RANK_RESOLUTION = 1 << 4;
+
+  /** With less than this unacknowledged, a connection is not limited by its socket buffers. */
+  private static final long UNLIMITED_BACKLOG_BYTES = 1 << 20;
+
+  private static final int MAX_SLICE_BYTES = 256 << 10;
+
+  private static final Comparator<Transfer> LEAST_BACKED_UP =
+      Comparator.comparingLong(
+          transfer -> Math.max(UNLIMITED_BACKLOG_BYTES, transfer.getConnectionBacklogBytes()));
 
   private static final Duration RATE_DECAY = Duration.ofSeconds(10);
 
@@ -37,6 +50,11 @@ public final class SendQueue {
 
     /** Returns the unsent bytes, or zero while the destination cannot take any. */
     long getSendableBytes();
+
+    /** Returns the unacknowledged bytes of all transfers on this one's connection. */
+    default long getConnectionBacklogBytes() {
+      return 0;
+    }
 
     void sendSlice(int byteCount);
 
@@ -58,21 +76,34 @@ public final class SendQueue {
   /** Sends up to {@code creditBytes}. Credit that nothing waits for is given up. */
   public void spendCredit(Lane lane, long creditBytes) {
     long remainingBytes = creditBytes;
+    Map<String, List<Transfer>> groups = new LinkedHashMap<>();
     for (Ranked ranked : listSendable(lane)) {
-      Transfer transfer = ranked.transfer();
-      int byteCount = (int) Math.min(remainingBytes, transfer.getSendableBytes());
-      if (byteCount > 0) {
-        transfer.sendSlice(byteCount);
-        remainingBytes -= byteCount;
-        TrafficClass trafficClass = transfer.getTrafficClass();
-        if (trafficClass != TrafficClass.CONTROL) {
-          priorities.recordSent(transfer.getTenant(), lane, byteCount);
-          trafficClass =
-              lane == Lane.LOG ? priorities.classifyLog(transfer.getTenant()) : trafficClass;
+      String key = ranked.rank() + "/" + ranked.transfer().getTenant();
+      groups.computeIfAbsent(key, ignored -> new ArrayList<>()).add(ranked.transfer());
+    }
+    for (List<Transfer> group : groups.values()) {
+      while (remainingBytes > 0 && !group.isEmpty()) {
+        Transfer transfer = Collections.min(group, LEAST_BACKED_UP);
+        int byteCount =
+            (int) Longs.min(remainingBytes, transfer.getSendableBytes(), MAX_SLICE_BYTES);
+        if (byteCount == 0) {
+          group.remove(transfer);
+        } else {
+          sendSlice(transfer, lane, byteCount);
+          remainingBytes -= byteCount;
         }
-        recordSent(trafficClass, byteCount);
       }
     }
+  }
+
+  private void sendSlice(Transfer transfer, Lane lane, int byteCount) {
+    transfer.sendSlice(byteCount);
+    TrafficClass trafficClass = transfer.getTrafficClass();
+    if (trafficClass != TrafficClass.CONTROL) {
+      priorities.recordSent(transfer.getTenant(), lane, byteCount);
+      trafficClass = lane == Lane.LOG ? priorities.classifyLog(transfer.getTenant()) : trafficClass;
+    }
+    recordSent(trafficClass, byteCount);
   }
 
   public List<SenderReport.Demand> listDemands(Lane lane) {

@@ -48,10 +48,10 @@ public final class AgentLink implements LinkClient, LogTransport {
 
   @Override
   public <Q, R> R call(
-      RpcMethod<Q, R> method, String tenant, TrafficClass trafficClass, Q request, byte[] payload)
+      RpcMethod<Q, R> method, String tenant, String routingKey, TrafficClass trafficClass, Q request, byte[] payload)
       throws IOException, InterruptedException {
     return waitForResponse(
-        method, sender.send(tenant, trafficClass, encodeRequest(method, request, payload)));
+        method, sender.send(tenant, routingKey, trafficClass, encodeRequest(method, request, payload)));
   }
 
   @Override

@@ -91,6 +91,11 @@ public final class LinkSender implements Closeable {
 
   /** Sends a request to the server that owns {@code tenant}, and returns the response's bytes. */
   public CompletableFuture<byte[]> send(String tenant, TrafficClass trafficClass, Request request) {
+    return send(tenant, tenant, trafficClass, request);
+  }
+
+  /** Sends a request of {@code tenant} to the server that owns {@code routingKey}. */
+  CompletableFuture<byte[]> send(String tenant, String routingKey, TrafficClass trafficClass, Request request) {
     int largestBytes = Math.max(request.header().length, request.payload().length);
     if (largestBytes > LinkProtocol.MAX_BODY_BYTES) {
       return CompletableFuture.failedFuture(
@@ -102,7 +107,7 @@ public final class LinkSender implements Closeable {
     loop.execute(
         () -> {
           try {
-            startCall(call, servers.route(tenant));
+            startCall(call, servers.route(routingKey));
           } catch (LinkDownException e) {
             call.getResult().completeExceptionally(e);
           }
@@ -115,7 +120,7 @@ public final class LinkSender implements Closeable {
     return CompletableFuture.supplyAsync(
             () -> {
               List<CompletableFuture<byte[]>> results = new ArrayList<>();
-              for (ServerConnection connection : servers.listResponsive()) {
+              for (ServerConnection connection : servers.listResponsiveServers()) {
                 OutboundCall call = new OutboundCall("", TrafficClass.CONTROL, request);
                 startCall(call, connection);
                 results.add(call.getResult());

@@ -100,6 +100,11 @@ final class OutboundCall implements SendQueue.Transfer {
   }
 
   @Override
+  public long getConnectionBacklogBytes() {
+    return Objects.requireNonNull(connection).getInFlightBytes();
+  }
+
+  @Override
   public void sendSlice(int byteCount) {
     ServerConnection target = Objects.requireNonNull(connection);
     if (!opened) {

@@ -116,6 +116,11 @@ final class ServerConnection extends ClientCall.Listener<byte[]> {
     return inFlightBytes;
   }
 
+  /** Returns the bytes of this connection's calls that are unsent or unacknowledged. */
+  long getPendingBytes() {
+    return inFlightBytes + calls.values().stream().mapToLong(OutboundCall::getSendableBytes).sum();
+  }
+
   /** Returns the credit that arrived, all of which was spent or given up on arrival. */
   long getGrantedBytes(Lane lane) {
     return grantedBytes.getOrDefault(lane, 0L);

@@ -1,5 +1,9 @@
 package dev.tallow.rpc.link;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.BinaryOperator;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import com.google.common.net.HostAndPort;
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.LinkSettings;
@@ -21,7 +25,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An agent's connections, one to each of {@code link.servers}. Confined to {@code executor}. */
+/** An agent's connections to each of {@code link.servers}. Confined to {@code executor}. */
 final class ServerSet {
   private static final Logger LOG = LoggerFactory.getLogger(ServerSet.class);
   private static final long RECONNECT_MILLIS = 500;
@@ -32,15 +36,27 @@ final class ServerSet {
 
   private static final String ARBITER_KEY = "link arbiter";
 
+  /** What one connection carries with Linux's default socket buffers and a round trip of 100 ms. */
+  private static final long CONNECTION_BYTES_PER_SECOND = 20_000_000;
+
+  private static final int MAX_CONNECTIONS_PER_SERVER = 8;
+
+  private static final Comparator<ServerConnection> LEAST_LOADED =
+      Comparator.comparing((ServerConnection connection) -> !connection.isResponsive())
+          .thenComparingLong(ServerConnection::getPendingBytes);
+
   private final Supplier<Settings> settings;
   private final InstantSource clock;
   private final Executor executor;
   private final ServerConnection.Events events;
-  private final Map<String, ServerConnection> connections = new TreeMap<>();
-  private final Map<String, Long> connectTimes = new HashMap<>();
+  private final Map<Slot, ServerConnection> connections = new LinkedHashMap<>();
+  private final Map<Slot, Long> connectTimes = new HashMap<>();
   private final Map<String, String> serverNames = new HashMap<>();
   private final Map<String, String> failureCauses = new HashMap<>();
   private long downTime;
+  private @Nullable ServerConnection arbiter;
+
+  private record Slot(String address, int index) {}
 
   ServerSet(
       Supplier<Settings> settings,
@@ -76,16 +92,30 @@ final class ServerSet {
     if (listUp().isEmpty()) {
       downTime = now;
     }
+    int connectionCount = computeConnectionCount();
     for (String address : addresses) {
-      if (!connections.containsKey(address)
-          && Math.abs(now - connectTimes.getOrDefault(address, 0L)) >= RECONNECT_MILLIS) {
-        connectTimes.put(address, now);
-        connect(address);
+      // Further connections wait for the first, so an outage costs one attempt per server.
+      boolean up = listUp().stream().anyMatch(other -> other.getAddress().equals(address));
+      for (int index = 0; index < (up ? connectionCount : 1); index++) {
+        Slot slot = new Slot(address, index);
+        if (!connections.containsKey(slot)
+            && Math.abs(now - connectTimes.getOrDefault(slot, 0L)) >= RECONNECT_MILLIS) {
+          connectTimes.put(slot, now);
+          connect(slot);
+        }
       }
     }
   }
 
-  private void connect(String address) {
+  /** One tenant's log goes to one server, so the connections to each must carry the whole link. */
+  private int computeConnectionCount() {
+    long bandwidth = settings.get().get(LinkSettings.BANDWIDTH);
+    return (int)
+        Math.min(MAX_CONNECTIONS_PER_SERVER, (bandwidth - 1) / CONNECTION_BYTES_PER_SECOND + 1);
+  }
+
+  private void connect(Slot slot) {
+ String address = slot.address();
     try {
       HostAndPort target = LinkProtocol.parseAddress(LinkSettings.SERVERS, address);
       NettyChannelBuilder builder =
@@ -99,7 +129,7 @@ final class ServerSet {
               .flowControlWindow(LinkProtocol.FLOW_CONTROL_BYTES)
               .maxInboundMessageSize(LinkProtocol.MAX_MESSAGE_BYTES);
       ServerConnection connection = new ServerConnection(address, builder.build(), events, clock);
-      connections.put(address, connection);
+      connections.put(slot, connection);
       connection.start(settings.get().get(SiteSettings.NODE_NAME));
     } catch (ConfigException e) {
       recordFailure(address, e.getMessage() + "");
@@ -107,9 +137,11 @@ final class ServerSet {
   }
 
   void recordHello(ServerConnection connection) {
-    serverNames.put(connection.getAddress(), connection.getServerName());
-    failureCauses.remove(connection.getAddress());
-    LOG.info("connected to server {} at {}", connection.getServerName(), connection.getAddress());
+    String address = connection.getAddress();
+    boolean first = serverNames.put(address, connection.getServerName()) == null;
+    if (failureCauses.remove(address) != null || first) {
+      LOG.info("connected to server {} at {}", connection.getServerName(), address);
+    }
   }
 
   void recordFailure(String address, String cause) {
@@ -126,32 +158,48 @@ final class ServerSet {
     return connections.values().stream().filter(ServerConnection::isResponsive).toList();
   }
 
-  /** Returns the connection to the owner of {@code tenant} among the reachable servers. */
-  ServerConnection route(String tenant) throws LinkDownException {
+  /** Returns one responsive connection to each server that has one. */
+  Collection<ServerConnection> listResponsiveServers() {
+    Map<String, ServerConnection> byAddress = new TreeMap<>();
+    listResponsive().forEach(connection -> byAddress.merge(connection.getAddress(), connection,
+        BinaryOperator.minBy(LEAST_LOADED)));
+    return byAddress.values();
+  }
+
+  /** Returns the least loaded connection to the reachable server that owns {@code routingKey}. */
+  ServerConnection route(String routingKey) throws LinkDownException {
     List<ServerConnection> candidates = listUp();
     Collection<String> names =
         clock.millis() - downTime < REJOIN_MILLIS ? serverNames.values() : listNames(candidates);
-    return findOwner(candidates, names, tenant)
+    return selectOwner(candidates, names, routingKey).stream()
+        .min(LEAST_LOADED)
         .orElseThrow(() -> new LinkDownException("no server is reachable: " + failureCauses));
   }
 
-  /** Returns the connection to the server whose arbiter all agents use. */
+  /**
+   * Returns a connection to the server whose arbiter all agents use. The arbiter counts credit per
+   * connection, so the choice changes only when it must.
+   */
   Optional<ServerConnection> findArbiter() {
     List<ServerConnection> candidates = listResponsive();
-    return findOwner(candidates, listNames(candidates), ARBITER_KEY);
+    List<ServerConnection> usable = selectOwner(candidates, listNames(candidates), ARBITER_KEY);
+    if (arbiter == null || !usable.contains(arbiter)) {
+      arbiter = usable.isEmpty() ? null : usable.get(0);
+    }
+    return Optional.ofNullable(arbiter);
   }
 
   private static List<String> listNames(List<ServerConnection> candidates) {
-    return candidates.stream().map(ServerConnection::getServerName).toList();
+    return candidates.stream().map(ServerConnection::getServerName).distinct().toList();
   }
 
-  private static Optional<ServerConnection> findOwner(
+  private static List<ServerConnection> selectOwner(
       List<ServerConnection> candidates, Collection<String> names, String key) {
     if (names.isEmpty()) {
-      return Optional.empty();
+      return List.of();
     }
     String owner = Ownership.selectOwner(names, key);
-    return candidates.stream().filter(server -> server.getServerName().equals(owner)).findFirst();
+    return candidates.stream().filter(server -> server.getServerName().equals(owner)).toList();
   }
 
   void flushAll() {

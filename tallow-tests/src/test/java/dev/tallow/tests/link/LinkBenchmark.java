@@ -18,10 +18,11 @@ import java.util.stream.IntStream;
 /**
  * Drains a backlog through the link emulator, and prints the goodput and the time at which tenants
  * are caught up. Arguments: an empty directory, link Mbps, configured Mbps, round trip in ms,
- * tenant count (Zipf sizes), and the backlog in seconds of link time.
+ * tenant count (Zipf sizes), and the backlog in seconds of link time. System properties: {@code
+ * agents}, {@code servers}, {@code connection.mbps}, and those of {@link SlowStorage}.
  */
 final class LinkBenchmark {
-  private static final int MAX_PART_BYTES = 8 << 20;
+  private static final int MAX_PART_BYTES = 13 << 20;
   private static final int SEGMENTS_PER_TENANT = 8;
 
   private LinkBenchmark() {}
@@ -32,11 +33,14 @@ final class LinkBenchmark {
     int configuredMbps = Integer.parseInt(arguments[2]);
     int tenantCount = Integer.parseInt(arguments[4]);
     double rate = Math.min(linkMbps, configuredMbps) * 125_000.0;
-    try (LinkRig rig = new LinkRig(directory, configuredMbps)) {
+    SlowStorage slowStorage = new SlowStorage();
+ try (LinkRig rig = new LinkRig(directory, configuredMbps, slowStorage::wrapStore)) {
+ rig.toRemote.setConnectionMbps(Integer.getInteger("connection.mbps", Integer.MAX_VALUE));
       rig.setConditions(linkMbps, Long.parseLong(arguments[3]));
       long totalBytes = fillSpool(rig, tenantCount, rate * Integer.parseInt(arguments[5]));
-      rig.startServers(2);
-      rig.startAgents(3);
+      slowStorage.enable();
+ rig.startServers(Integer.getInteger("servers", 2));
+ rig.startAgents(Integer.getInteger("agents", 3));
       while (rig.agents.stream().noneMatch(agent -> agent.link().isUp())) {
         Thread.sleep(5);
       }

@@ -1,5 +1,7 @@
 package dev.tallow.tests.link;
 
+import dev.tallow.core.store.ObjectStore;
+import java.util.function.UnaryOperator;
 import com.google.common.io.Closer;
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.catalog.TenantCatalog;
@@ -96,13 +98,18 @@ final class LinkRig implements Closeable {
   }
 
   LinkRig(Path directory, int mbps) throws IOException {
+    this(directory, mbps, UnaryOperator.identity());
+  }
+
+  /** {@code storeDecorator} wraps the stores of both sites. */
+  LinkRig(Path directory, int mbps, UnaryOperator<ObjectStore> storeDecorator) throws IOException {
     this.directory = directory;
     Certificates.generate(directory.resolve("tls"));
     setSetting("link.tls-directory", directory.resolve("tls").toString());
     setSetting("link.bandwidth", mbps + "Mbps");
     setSetting("log.cap", "100GB");
-    spoolStorage = Storages.open(new FileObjectStore(directory.resolve("spool")));
-    repositoryStorage = Storages.open(new FileObjectStore(directory.resolve("repository")));
+    spoolStorage = Storages.open(storeDecorator.apply(new FileObjectStore(directory.resolve("spool"))));
+    repositoryStorage = Storages.open(storeDecorator.apply(new FileObjectStore(directory.resolve("repository"))));
     spool = new CappedSpool(spoolStorage, getSettings("spool", 0), CLOCK);
     setConditions(mbps, 0);
   }
@@ -153,7 +160,7 @@ final class LinkRig implements Closeable {
     TaskRunner tasks = new TaskRunner();
     LinkListener listener = new LinkListener(getSettings(name, port), CLOCK, tasks);
     LogReceiver receiver =
-        new LogReceiver(openRepository(), CLOCK, tasks.newExecutor("receiver", 16));
+        new LogReceiver(openRepository(), CLOCK, tasks.newExecutor("receiver", 64));
     ServerLink link = new ServerLink(listener, receiver, repositoryStorage, CLOCK);
     return resources.register(new RigServer(name, listener.start(), tasks, listener, link));
   }
@@ -179,7 +186,7 @@ final class LinkRig implements Closeable {
               priorities,
               settings,
               CLOCK,
-              tasks.newExecutor("spool", 16));
+              tasks.newExecutor("spool", 32));
       tasks.repeat("tenants", () -> Duration.ofMillis(100), shipper::updateTenants);
       tasks.repeat("shipper", () -> Duration.ofMillis(25), shipper::runOnce);
       tasks.repeat("heartbeat", () -> Duration.ofMillis(200), shipper::sendHeartbeat);

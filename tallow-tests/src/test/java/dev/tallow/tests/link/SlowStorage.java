@@ -1,0 +1,61 @@
+package dev.tallow.tests.link;
+
+import dev.tallow.core.store.ObjectStore;
+import com.google.common.reflect.Reflection;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Delays object stores like a remote HDFS. The system property {@code call.millis} is the cost of
+ * one round trip, and {@code stream.mbps} the rate of one read or write.
+ */
+final class SlowStorage {
+  /** Four NameNode calls, and the set-up and acknowledgement of a three-node pipeline. */
+  private static final int CREATE_ROUND_TRIP_COUNT = 10;
+
+  private static final int READ_ROUND_TRIP_COUNT = 3;
+
+  private final int callMillis = Integer.getInteger("call.millis", 0);
+  private final int streamMbps = Integer.getInteger("stream.mbps", Integer.MAX_VALUE);
+  private volatile boolean enabled;
+
+  /** Starts delaying, after a benchmark's set-up. */
+  void enable() {
+    enabled = true;
+  }
+
+  ObjectStore wrapStore(ObjectStore store) {
+    return Reflection.newProxy(
+        ObjectStore.class,
+        (proxy, method, arguments) -> {
+          if (arguments.length > 1 && arguments[1] instanceof byte[] content) {
+            delayCall(CREATE_ROUND_TRIP_COUNT, content.length);
+            return invoke(store, method, arguments);
+          }
+          Object result = invoke(store, method, arguments);
+          if (result instanceof byte[] content) {
+            delayCall(READ_ROUND_TRIP_COUNT, content.length);
+          } else {
+            delayCall(1, 0);
+          }
+          return result;
+        });
+  }
+
+  private static Object invoke(ObjectStore store, Method method, Object[] arguments) throws Throwable {
+    try {
+      return method.invoke(store, arguments);
+    } catch (InvocationTargetException e) {
+      throw e.getCause();
+    }
+  }
+
+  void delayCall(int roundTripCount, long byteCount) {
+    long deadline =
+        System.nanoTime() + 1_000_000L * callMillis * roundTripCount + byteCount * 8000 / streamMbps;
+    while (enabled && deadline - System.nanoTime() > 0 && !Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(deadline - System.nanoTime());
+    }
+  }
+}
