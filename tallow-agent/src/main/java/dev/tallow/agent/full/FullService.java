@@ -1,5 +1,6 @@
 package dev.tallow.agent.full;
 
+import dev.tallow.core.full.SnapshotSource;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tallow.agent.AgentContext;
@@ -28,6 +29,7 @@ public final class FullService {
   private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(10);
   private static final Duration PINNED_INTERVAL = Duration.ofSeconds(15);
   private static final int SMALL_LANE_COUNT = 2;
+  private static final int SEND_THREAD_COUNT = 48;
   private static final int MEASURING_THREAD_COUNT = 4;
 
   private final SnapshotCollector collector;
@@ -37,6 +39,10 @@ public final class FullService {
   }
 
   public static FullService start(AgentContext agent, LinkClient link, CaptureClock captureClock) {
+ return start(agent, link, captureClock, new HBaseSnapshotSource(agent.site(), agent.settings()));
+}
+
+ public static FullService start(AgentContext agent, LinkClient link, CaptureClock captureClock, SnapshotSource source) {
     FullAgentContext context =
         new FullAgentContext(
             agent.settings(),
@@ -44,9 +50,7 @@ public final class FullService {
             agent.ownership(),
             agent.storage().runFormats(),
             agent.spool(),
-            captureClock,
-            new HBaseSnapshotSource(agent.site(), agent.settings()),
-            new LinkFullRemote(link));
+            captureClock, source, new LinkFullRemote(link));
     WorkPoller poller = new WorkPoller(context);
     SnapshotCollector collector = new SnapshotCollector(context);
     TaskRunner tasks = agent.tasks();
@@ -103,6 +107,7 @@ public final class FullService {
       AgentContext agent, FullAgentContext context, WorkPoller poller) {
     Supplier<Settings> settings = agent.settings();
     RateLimiter limiter = RateLimiter.create(1);
+    int workerCount = settings.get().get(FullSettings.WORKERS);
     RangeSender sender =
         new RangeSender(
             context,
@@ -110,9 +115,8 @@ public final class FullService {
             rawBytes -> {
               limiter.setRate(Math.max(1, settings.get().get(FullSettings.READ_RATE)));
               limiter.acquire(Ints.saturatedCast(rawBytes + 1));
-            });
+ }, agent.tasks().newExecutor("full-send", workerCount + SEND_THREAD_COUNT));
     List<RangeSender.Lane> lanes = new ArrayList<>(List.of(RangeSender.Lane.OLDEST));
-    int workerCount = settings.get().get(FullSettings.WORKERS);
     lanes.addAll(Collections.nCopies(workerCount - 1, RangeSender.Lane.PRIORITY));
     lanes.addAll(Collections.nCopies(SMALL_LANE_COUNT, RangeSender.Lane.SMALL));
     for (RangeSender.Lane lane : lanes) {

@@ -54,12 +54,16 @@ final class LinkFullRemote implements FullRemote {
   public ChunkReply sendChunk(ChunkRequest request, byte[] payload)
       throws IOException, InterruptedException {
     String tenant = request.range().full().tenant().name();
-    TrafficClass trafficClass = request.baseline() ? TrafficClass.BASELINE : TrafficClass.FULL;
+    TrafficClass fullClass = request.baseline() ? TrafficClass.BASELINE : TrafficClass.FULL;
+    TrafficClass trafficClass = request.step() == ChunkRequest.Step.COMMIT ? TrafficClass.CONTROL : fullClass;
+    // Verifying and storing a large full is spread over all servers.
+    boolean anyServer = request.step() == ChunkRequest.Step.UPLOAD;
+    String routingKey = anyServer ? request.runs().get(0).name() : tenant;
     int failureCount = 0;
     while (true) {
       try {
         ChunkReply reply =
-            link.call(FullMethods.SEND_CHUNK, tenant, trafficClass, request, payload);
+            link.call(FullMethods.SEND_CHUNK, tenant, routingKey, trafficClass, request, payload);
         if (reply.outcome() != ChunkReply.Outcome.BUSY) {
           return reply;
         }

@@ -1,5 +1,9 @@
 package dev.tallow.core.full;
 
+import java.io.FileNotFoundException;
+import java.io.EOFException;
+import com.google.common.collect.Iterables;
+import java.util.concurrent.Semaphore;
 import dev.tallow.core.config.FullSettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.full.ChunkReply.Outcome;
@@ -36,6 +40,10 @@ final class ChunkReceiver {
 
   private static final int SMALL_SESSION_COUNT = 8;
 
+  /** Decoded chunks take several times their raw size in memory. */
+  private static final int MAX_VERIFYING_COUNT = 4;
+
+  private final Semaphore verifying = new Semaphore(MAX_VERIFYING_COUNT, true);
   private final Storage storage;
   private final Supplier<Settings> settings;
   private final InstantSource clock;
@@ -62,6 +70,9 @@ final class ChunkReceiver {
 
   ChunkReply receive(FullCoordinator full, ChunkRequest request, byte[] payload)
       throws IOException {
+    if (request.step() == Step.COMMIT) {
+      return commitUpload(full, request);
+    }
     FullState state = full.refresh();
     if (full.hasChunk(state, request.range(), request.keys()) && request.step() != Step.RUN) {
       sessions.remove(request.range());
@@ -82,6 +93,55 @@ final class ChunkReceiver {
         sessions.remove(request.range(), session);
       }
       throw e;
+    }
+  }
+
+  /** Verifies a chunk's only run, and stores it in {@code directory}. */
+  ChunkReply storeUpload(String directory, ChunkRequest request, byte[] payload) throws IOException {
+    verifying.acquireUninterruptibly();
+    try {
+      RunFormat.Reader reader = openPayload(request, payload);
+      String table = Iterables.getOnlyElement(reader.getTables());
+      requireDigest(request, Rows.read(reader.read(table, request.keys()), Long.MAX_VALUE));
+    } finally {
+      verifying.release();
+    }
+    storage.objects().create(directory + "/" + getPayloadRef(request).name(), payload);
+    return ChunkReply.of(Outcome.STORED);
+  }
+
+  private ChunkReply commitUpload(FullCoordinator full, ChunkRequest request) throws IOException {
+    ObjectRef run = getPayloadRef(request);
+    try {
+      storage.objects().read(full.getDirectory() + "/" + run.name(), run.size() - 1, 1);
+    } catch (FileNotFoundException | EOFException e) {
+      throw new RefusedException(
+          "the repository lacks run %s of rows %s; upload it again".formatted(run.name(), request.keys()));
+    }
+    ChunkReply reply = ChunkReply.of(Outcome.STORED);
+    long exchangeBytes =
+        storage.documents().encode(request).length + storage.documents().encode(reply).length;
+    full.addChunk(
+        request.range(), new FullManifest.Chunk(request.keys(), List.of(run)), run.size() + 2 * exchangeBytes, false);
+    return reply;
+  }
+
+  private static ObjectRef getPayloadRef(ChunkRequest request) {
+    return Iterables.getLast(request.runs());
+  }
+
+  private RunFormat.Reader openPayload(ChunkRequest request, byte[] payload) throws IOException {
+    ObjectRef run = getPayloadRef(request);
+    if (payload.length != run.size() || Checksums.compute(payload) != run.checksum()) {
+      throw new CorruptObjectException(run.name(), "the received bytes fail their checksum");
+    }
+    return storage.getRunFormat(request.range().full().tenant()).open(run.name(), payload);
+  }
+
+  private static void requireDigest(ChunkRequest request, Rows rows) throws CorruptObjectException {
+    if (!Arrays.equals(rows.computeDigest(), request.digest())) {
+      throw new CorruptObjectException(
+          getPayloadRef(request).name(), "its cells in " + request.keys() + " have another digest");
     }
   }
 
@@ -182,14 +242,11 @@ final class ChunkReceiver {
 
     private ChunkReply storeRun() throws IOException {
       Rows rows = decodePayload();
-      if (!Arrays.equals(rows.computeDigest(), request.digest())) {
-        throw new CorruptObjectException(
-            getPayloadRef().name(), "its cells in " + request.keys() + " have another digest");
-      }
+ requireDigest(request, rows);
       if (rows.getRowCount() == 0) {
         return commitChunk(List.of(), rows);
       }
-      storeObject(getPayloadRef(), payload);
+      storeObject(getPayloadRef(request), payload);
       if (request.step() == Step.RUN) {
         return ChunkReply.of(Outcome.STORED);
       }
@@ -200,17 +257,8 @@ final class ChunkReceiver {
       return commitChunk(request.runs(), rows);
     }
 
-    private ObjectRef getPayloadRef() {
-      return request.runs().get(request.runs().size() - 1);
-    }
-
     private Rows decodePayload() throws IOException {
-      ObjectRef run = getPayloadRef();
-      if (payload.length != run.size() || Checksums.compute(payload) != run.checksum()) {
-        throw new CorruptObjectException(run.name(), "the received bytes fail their checksum");
-      }
-      return Rows.read(
-          format.open(run.name(), payload).read(table.getName(), request.keys()), Long.MAX_VALUE);
+      return Rows.read(openPayload(request, payload).read(table.getName(), request.keys()), Long.MAX_VALUE);
     }
 
     /** Names are unique, so an existing object is this one, from a repeated request. */

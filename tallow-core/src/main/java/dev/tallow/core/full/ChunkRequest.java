@@ -46,6 +46,10 @@ public record ChunkRequest(
     /** Carries a run that ends inside a row. */
     RUN,
     /** Carries the chunk's last, and usually only, run. */
-    LAST_RUN
+    LAST_RUN,
+    /** Carries a chunk's only run, in any order and to any server, which stores it. */
+    UPLOAD,
+    /** Adds the chunk of an earlier {@code UPLOAD} to the full. */
+    COMMIT
   }
 }

@@ -22,23 +22,44 @@ final class ChunkSender {
   private final FullRemote remote;
   private final RunFormat format;
   private final FullRemote.RangeTask task;
+  private final ChunkPipeline pipeline;
+  private final long minUploadRawBytes;
   private final List<ObjectRef> earlierRuns = new ArrayList<>();
 
-  ChunkSender(FullRemote remote, RunFormat format, FullRemote.RangeTask task) {
+  /** A chunk below {@code minUploadRawBytes} is not worth a separate upload and commit. */
+  ChunkSender(FullRemote remote, RunFormat format, FullRemote.RangeTask task, ChunkPipeline pipeline, long minUploadRawBytes) {
     this.remote = remote;
     this.format = format;
     this.task = task;
+    this.pipeline = pipeline;
+    this.minUploadRawBytes = minUploadRawBytes;
   }
 
-  /** Returns once the piece is durable at the remote site. */
+  /** The piece is durable at the remote site once the pipeline has completed. */
   void send(ChunkCutter.Piece piece) throws IOException, InterruptedException {
     Transfer transfer = new Transfer(piece);
     boolean wholeChunk = !piece.continues() && earlierRuns.isEmpty();
-    if (task.compare() && wholeChunk && transfer.sendDifferences()) {
+    if (task.compare() && wholeChunk) {
+      // The server compares only a range's next chunk.
+      pipeline.waitUntilEmpty();
+      if (transfer.sendDifferences()) {
+        return;
+      }
+    }
+    // The background requests refer to the encoded run only, so the cells are freed.
+    RunFormat.Encoded run = transfer.getEncoded();
+    byte[] payload = run.content();
+    if (wholeChunk && !task.compare() && run.object().rawBytes() > minUploadRawBytes) {
+      ChunkRequest upload = transfer.buildRunRequest(Step.UPLOAD, run);
+      ChunkRequest commit = transfer.buildRunRequest(Step.COMMIT, run);
+      pipeline.addUpload(
+          payload.length,
+          () -> remote.sendChunk(upload, payload),
+          () -> remote.sendChunk(commit, Cell.EMPTY));
       return;
     }
-    RunFormat.Encoded run = transfer.getEncoded();
-    transfer.sendRun(piece.continues() ? Step.RUN : Step.LAST_RUN, run);
+    ChunkRequest request = transfer.buildRunRequest(piece.continues() ? Step.RUN : Step.LAST_RUN, run);
+    pipeline.addOrdered(payload.length, () -> remote.sendChunk(request, payload));
     if (piece.continues()) {
       earlierRuns.add(run.object());
     } else {
@@ -67,7 +88,7 @@ final class ChunkSender {
 
     /** Returns whether the server could build and store the chunk. */
     boolean sendDifferences() throws IOException, InterruptedException {
-      ChunkReply reply = call(Step.COMPARE, 0, List.of(), Cell.EMPTY);
+      ChunkReply reply = call(Step.COMPARE, 0, Cell.EMPTY);
       List<ChunkReply.Hole> holes = reply.holes();
       List<Cell> newCells =
           holes.isEmpty()
@@ -96,7 +117,7 @@ final class ChunkSender {
 
     private ChunkReply sendProbedCells() throws IOException, InterruptedException {
       SequenceProbes probes = new SequenceProbes(rows.getCells());
-      ChunkReply reply = call(Step.PROBES, 0, List.of(), probes.pack());
+      ChunkReply reply = call(Step.PROBES, 0, probes.pack());
       List<Cell> missing = probes.selectMissingCells(reply.missing());
       return missing.isEmpty() ? reply : sendRun(Step.CELLS, encode(missing));
     }
@@ -110,22 +131,26 @@ final class ChunkSender {
           && sketch.getSymbolCount() + batch <= maxSymbolCount) {
         int index = sketch.getSymbolCount();
         byte[] symbols = RowSketch.packSymbols(sketch.nextSymbols(batch));
-        reply = call(Step.SYMBOLS, index, List.of(), symbols);
+        reply = call(Step.SYMBOLS, index, symbols);
         batch = MIN_SYMBOL_BATCH + sketch.getSymbolCount() / 6;
       }
       return reply;
     }
 
-    ChunkReply sendRun(Step step, RunFormat.Encoded run) throws IOException, InterruptedException {
-      List<ObjectRef> runs = new ArrayList<>(earlierRuns);
-      runs.add(run.object());
-      return call(step, 0, runs, run.content());
+    private ChunkReply sendRun(Step step, RunFormat.Encoded run) throws IOException, InterruptedException {
+      return remote.sendChunk(buildRunRequest(step, run), run.content());
     }
 
-    private ChunkReply call(Step step, int symbolIndex, List<ObjectRef> runs, byte[] payload)
+    ChunkRequest buildRunRequest(Step step, RunFormat.Encoded run) {
+      List<ObjectRef> runs = new ArrayList<>(earlierRuns);
+      runs.add(run.object());
+      return new ChunkRequest(task.id(), keys, step, digest, 0, runs, task.baseline());
+    }
+
+    private ChunkReply call(Step step, int symbolIndex, byte[] payload)
         throws IOException, InterruptedException {
       return remote.sendChunk(
-          new ChunkRequest(task.id(), keys, step, digest, symbolIndex, runs, task.baseline()),
+          new ChunkRequest(task.id(), keys, step, digest, symbolIndex, List.of(), task.baseline()),
           payload);
     }
 

@@ -1,5 +1,6 @@
 package dev.tallow.core.full;
 
+import dev.tallow.core.store.GroupCommitter;
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.TenantCatalog;
@@ -34,7 +35,8 @@ final class FullCoordinator {
   private final Backup backup;
   private final InstantSource clock;
   private final CommitLog<FullState, FullChange> log;
-  private final CandidateSource candidates;
+  private final GroupCommitter<FullState, FullChange> chunkCommitter;
+ private final CandidateSource candidates;
 
   FullCoordinator(Storage storage, TenantCatalog catalog, Backup backup, InstantSource clock) {
     this.storage = storage;
@@ -42,7 +44,8 @@ final class FullCoordinator {
     this.backup = backup;
     this.clock = clock;
     log = FullMachine.openLog(storage, catalog, backup.id());
-    candidates = new CandidateSource(storage, catalog, backup.id(), clock);
+    chunkCommitter = new GroupCommitter<>(log, FullMachine.INSTANCE);
+ candidates = new CandidateSource(storage, catalog, backup.id(), clock);
   }
 
   /** Returns the running full, unless its chunks are stored or a server takes it locally. */
@@ -121,15 +124,22 @@ final class FullCoordinator {
     if (table.chunks().get(range.index()).stream().anyMatch(chunk -> chunk.range().equals(keys))) {
       return true;
     }
-    KeyRange remaining = table.findRemainingKeys(range.index()).orElse(null);
-    if (remaining == null
-        || !Arrays.equals(remaining.start(), keys.start())
-        || !remaining.intersect(keys).equals(keys)) {
+    if (!isNextChunk(state, range, keys)) {
       throw new RefusedException(
           "chunk %s of full %s does not start its range's remaining rows %s"
-              .formatted(keys, backup.id(), remaining));
+              .formatted(keys, backup.id(), table.findRemainingKeys(range.index()).orElse(null)));
     }
     return false;
+  }
+
+  private static boolean isNextChunk(FullState state, RangeId range, KeyRange keys) {
+    return state
+        .findTable(range.snapshot())
+        .filter(table -> range.index() >= 0 && range.index() < table.chunks().size())
+        .flatMap(table -> table.findRemainingKeys(range.index()))
+        .filter(remaining -> Arrays.equals(remaining.start(), keys.start()))
+        .filter(remaining -> remaining.intersect(keys).equals(keys))
+        .isPresent();
   }
 
   /** Commits a chunk whose runs are durable. */
@@ -137,8 +147,12 @@ final class FullCoordinator {
     FullChange change =
         new FullChange.AddChunk(range.snapshot(), range.index(), chunk, linkBytes, mismatch);
     FullState committed =
-        log.commit(state -> hasChunk(state, range, chunk.range()) ? List.of() : List.of(change))
-            .state();
+        chunkCommitter.commit(
+            state -> isNextChunk(state, range, chunk.range()) ? List.of(change) : List.of());
+    if (!hasChunk(committed, range, chunk.range())) {
+      throw new RefusedException(
+          "chunk %s of full %s arrived before its predecessor".formatted(chunk.range(), backup.id()));
+    }
     if (requireTable(committed, range).isStored()) {
       candidates.release(range.snapshot());
     }

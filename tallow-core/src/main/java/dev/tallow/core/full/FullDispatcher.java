@@ -13,7 +13,7 @@ import java.util.List;
 final class FullDispatcher {
   private static final int MAX_FULL_COUNT = 32;
   private static final int MAX_RANGE_COUNT = 32;
-  private static final int MAX_RANGES_PER_FULL = 8;
+  private static final int MAX_RANGES_PER_FULL = 16;
 
   private final FullRemote.Poll poll;
   private final List<FullId> unmeasured = new ArrayList<>();
@@ -82,6 +82,9 @@ final class FullDispatcher {
                     && CandidateSource.listAttempts(full.catalog()).isEmpty());
     // Rounding keeps the assignments, and so their checksum, stable between polls.
     long remainingBytes = Long.highestOneBit(full.remainingBytes()) << 1;
+    // Ranges are dealt in turn: with hashing, the agent with most of them would finish alone.
+    List<String> agents = poll.agents().stream().sorted().toList();
+    int agentIndex = agents.indexOf(poll.agent());
     int limit = ranges.size() + MAX_RANGES_PER_FULL;
     for (FullState.Table table : full.state().tables()) {
       // A chain's candidate needs the log up to the snapshot's cut.
@@ -91,7 +94,7 @@ final class FullDispatcher {
       String snapshot = table.snapshot().name();
       table
           .listRemainingRanges()
-          .filter(index -> owns(snapshot + "/" + index))
+          .filter(index -> Math.floorMod(snapshot.hashCode() + index, agents.size()) == agentIndex)
           .limit(limit - ranges.size())
           .forEach(
               index ->

@@ -19,11 +19,13 @@ import org.jspecify.annotations.Nullable;
 final class FullMachine implements CommitLog.StateMachine<FullState, FullChange> {
   private static final int MAX_MISMATCH_COUNT = 5;
 
+  static final FullMachine INSTANCE = new FullMachine();
+
   private FullMachine() {}
 
   static CommitLog<FullState, FullChange> openLog(
       Storage storage, TenantCatalog catalog, String backupId) {
-    return storage.logs().open(catalog.getFullDirectory(backupId) + "/progress", new FullMachine());
+    return storage.logs().open(catalog.getFullDirectory(backupId) + "/progress", INSTANCE);
   }
 
   @Override

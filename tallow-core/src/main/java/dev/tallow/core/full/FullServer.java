@@ -136,16 +136,24 @@ public final class FullServer implements FullRemote {
 
   @Override
   public ChunkReply sendChunk(ChunkRequest request, byte[] payload) throws IOException {
-    return receiver.receive(requireRunning(request.range().full()), request, payload);
+    FullId id = request.range().full();
+    if (request.step() == ChunkRequest.Step.UPLOAD) {
+      TenantCatalog tenantCatalog = catalog.open(id.tenant());
+      requireBackup(tenantCatalog, id);
+      return receiver.storeUpload(tenantCatalog.getFullDirectory(id.backupId()), request, payload);
+    }
+    return receiver.receive(requireRunning(id), request, payload);
   }
 
   private FullCoordinator requireRunning(FullId id) throws IOException {
     TenantCatalog tenantCatalog = catalog.open(id.tenant());
-    Backup backup =
-        FullCoordinator.findUnstoredFull(tenantCatalog.refresh())
+    return open(tenantCatalog, requireBackup(tenantCatalog, id)).coordinator();
+  }
+
+  private static Backup requireBackup(TenantCatalog tenantCatalog, FullId id) throws IOException {
+    return FullCoordinator.findUnstoredFull(tenantCatalog.refresh())
             .filter(full -> full.id().equals(id.backupId()))
             .orElseThrow(() -> new RefusedException("full " + id.backupId() + " is not running"));
-    return open(tenantCatalog, backup).coordinator();
   }
 
   private Running open(TenantCatalog tenantCatalog, Backup backup) throws IOException {

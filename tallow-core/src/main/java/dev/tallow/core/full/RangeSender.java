@@ -1,5 +1,11 @@
 package dev.tallow.core.full;
 
+import dev.tallow.core.link.AsyncTasks;
+import dev.tallow.core.config.LinkSettings;
+import dev.tallow.core.config.Settings;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
 import dev.tallow.core.config.FullSettings;
 import dev.tallow.core.full.FullRemote.RangeId;
 import dev.tallow.core.full.FullRemote.RangeTask;
@@ -22,19 +28,28 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads and sends the ranges assigned to an agent. Several threads call {@link #runOnce}, so that
- * reading and encoding overlap with sending. Thread-safe.
+ * Reads and sends the ranges assigned to an agent. Several threads call {@link #runOnce}, which
+ * reads and encodes; the chunks are sent in the background. Thread-safe.
  */
 public final class RangeSender {
   /** A worker chooses again after this long, so that a new small full does not wait for a range. */
   private static final Duration TIME_SLICE = Duration.ofSeconds(10);
+
+  private static final Position FAILED = new Position(null, Long.MIN_VALUE);
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(3);
 
   /** Polls lag behind stored chunks by less than this. */
   private static final Duration POSITION_LIFETIME = Duration.ofSeconds(30);
 
+  /** More than this much link time in memory would only delay a pause or a cancellation. */
+  private static final int MAX_BUFFERED_SECONDS = 2;
+
+  private static final Logger LOG = LoggerFactory.getLogger(RangeSender.class);
+
   private final FullAgentContext context;
+  private final Executor sendExecutor;
+  private final AtomicLong bufferedBytes = new AtomicLong();
   private final WorkPoller poller;
   private final LongConsumer readThrottle;
   private final Set<RangeId> activeRanges = new HashSet<>();
@@ -53,8 +68,12 @@ public final class RangeSender {
   /** The rows left after this agent's last chunk; null if the range is stored or has failed. */
   private record Position(@Nullable KeyRange keys, long expiresAt) {}
 
-  /** Creates a sender; {@code readThrottle} may block for the raw bytes that were read. */
-  public RangeSender(FullAgentContext context, WorkPoller poller, LongConsumer readThrottle) {
+  /**
+   * Creates a sender. {@code readThrottle} may block for the raw bytes that were read, and {@code
+   * sendExecutor} runs blocking requests.
+   */
+  public RangeSender(FullAgentContext context, WorkPoller poller, LongConsumer readThrottle, Executor sendExecutor) {
+    this.sendExecutor = sendExecutor;
     this.context = context;
     this.poller = poller;
     this.readThrottle = readThrottle;
@@ -66,18 +85,35 @@ public final class RangeSender {
     if (task == null) {
       return false;
     }
-    Position position = new Position(null, Long.MIN_VALUE);
+    Settings settings = context.settings().get();
+    long maxBufferedBytes =
+        Math.min(settings.get(FullSettings.SEND_BUFFER), settings.get(LinkSettings.BANDWIDTH) * MAX_BUFFERED_SECONDS);
+    ChunkPipeline pipeline = new ChunkPipeline(sendExecutor, bufferedBytes, maxBufferedBytes);
+    Position position = FAILED;
     try {
-      KeyRange remaining = sendChunks(task, getRemainingKeys(task));
+      KeyRange remaining = sendChunks(task, getRemainingKeys(task), pipeline);
       position = new Position(remaining, context.clock().millis() + POSITION_LIFETIME.toMillis());
     } catch (FileNotFoundException e) {
       reportMissingFile(task, e);
     } catch (RefusedException e) {
-      LoggerFactory.getLogger(RangeSender.class).info("range is obsolete: {}", e.getMessage());
+      LOG.info("range is obsolete: {}", e.getMessage());
     } finally {
-      releaseTask(task, position);
+      releaseWhenSent(task, pipeline, position);
     }
     return true;
+  }
+
+  /** The worker goes on to another range while this one's last chunks are sent. */
+  private void releaseWhenSent(RangeTask task, ChunkPipeline pipeline, Position position) {
+    pipeline
+        .getCompletion()
+        .whenComplete(
+            (ignored, failure) -> {
+              releaseTask(task, failure == null ? position : FAILED);
+              if (failure != null && position != FAILED) {
+                LOG.warn("range {} did not complete: {}", task.id(), AsyncTasks.unwrap(failure).toString());
+              }
+            });
   }
 
   private void reportMissingFile(RangeTask task, FileNotFoundException cause)
@@ -85,7 +121,7 @@ public final class RangeSender {
     try {
       context.remote().reportMissingFile(new FullRemote.MissingFile(task.id(), cause.toString()));
     } catch (RefusedException e) {
-      LoggerFactory.getLogger(RangeSender.class).info("range is obsolete: {}", e.getMessage());
+      LOG.info("range is obsolete: {}", e.getMessage());
     }
   }
 
@@ -130,19 +166,21 @@ public final class RangeSender {
   }
 
   /** Returns the rows that are left, or null. */
-  private @Nullable KeyRange sendChunks(RangeTask task, KeyRange keys)
+  private @Nullable KeyRange sendChunks(RangeTask task, KeyRange keys, ChunkPipeline pipeline)
       throws IOException, InterruptedException {
     long sliceEnd = context.clock().millis() + TIME_SLICE.toMillis();
     RunFormat format = context.runFormats().apply(task.id().full().tenant());
-    ChunkSender sender = new ChunkSender(context.remote(), format, task);
+    long chunkBytes = context.settings().get().get(FullSettings.CHUNK_SIZE);
+ ChunkSender sender = new ChunkSender(context.remote(), format, task, pipeline, chunkBytes / 4);
     try (CellCursor cells =
         context.source().readSnapshot(task.id().snapshot(), keys, task.ttlTime())) {
       ChunkCutter cutter =
-          new ChunkCutter(cells, keys, context.settings().get().get(FullSettings.CHUNK_SIZE));
+          new ChunkCutter(cells, keys, chunkBytes);
       while (true) {
         ChunkCutter.Piece piece = cutter.nextPiece();
         readThrottle.accept(piece.cells().stream().mapToLong(Cell::rawSize).sum());
         sender.send(piece);
+ pipeline.waitForRoom();
         if (piece.continues()) {
           continue;
         }

@@ -1,5 +1,10 @@
 package dev.tallow.core.link;
 
+import com.google.common.base.Throwables;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.Objects;
+import java.io.IOException;
 import dev.tallow.core.work.Task;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +38,19 @@ public final class AsyncTasks {
             },
             executor)
         .thenRun(() -> {});
+  }
+
+  /** Returns the result of {@code future}, or throws what its work threw. */
+  public static <T> T waitForResult(Future<T> future) throws IOException, InterruptedException {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+      Throwables.throwIfInstanceOf(cause, IOException.class);
+      Throwables.throwIfInstanceOf(cause, InterruptedException.class);
+      Throwables.throwIfUnchecked(cause);
+      throw new IOException(cause);
+    }
   }
 
   /** Returns the exception that the work threw, given the one that a dependent stage sees. */

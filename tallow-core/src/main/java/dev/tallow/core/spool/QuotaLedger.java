@@ -1,5 +1,6 @@
 package dev.tallow.core.spool;
 
+import dev.tallow.core.store.GroupCommitter;
 import dev.tallow.core.store.CommitLog;
 import dev.tallow.core.store.Storage;
 import java.io.IOException;
@@ -23,7 +24,9 @@ final class QuotaLedger {
   private static final Machine MACHINE = new Machine();
 
   private final CommitLog<Quotas, SetQuota> log;
-  private final BlockingQueue<Request> waiting = new LinkedBlockingQueue<>();
+  
+/** All tenants share the ledger. */
+ private final GroupCommitter<Quotas, SetQuota> committer;
 
   record Quotas(Map<String, Long> bytesByTenant) {
     long get(String tenant) {
@@ -39,10 +42,11 @@ final class QuotaLedger {
 
   QuotaLedger(Storage storage) {
     log = storage.logs().open("budget", MACHINE);
+ committer = new GroupCommitter<>(log, MACHINE);
   }
 
   Quotas refresh() throws IOException {
-    return commitInGroup(current -> List.of());
+    return committer.commit(current -> List.of());
   }
 
   Quotas getCached() throws IOException {
@@ -57,7 +61,7 @@ final class QuotaLedger {
   boolean reserve(String tenant, long requiredBytes, long slackBytes, long budgetBytes)
       throws IOException {
     Quotas quotas =
-        commitInGroup(
+        committer.commit(
             current -> {
               long available = budgetBytes - current.getTotal() + current.get(tenant);
               return current.get(tenant) >= requiredBytes || available < requiredBytes
@@ -69,54 +73,14 @@ final class QuotaLedger {
 
   /** Lowers a quota to {@code bytes}, unless it changed from {@code expectedBytes} meanwhile. */
   void lower(String tenant, long expectedBytes, long bytes) throws IOException {
-    commitInGroup(
+    committer.commit(
         current ->
             current.get(tenant) == expectedBytes && bytes < expectedBytes
                 ? List.of(new SetQuota(tenant, bytes))
                 : List.of());
   }
 
-  /**
-   * Decides on a state that is read after this call begins, and returns the committed state. All
-   * tenants share the ledger, so the requests that wait for one commit share the next. If that
-   * fails, each of them is retried by its own thread; every decision is idempotent.
-   */
-  private Quotas commitInGroup(Function<Quotas, List<SetQuota>> decision) throws IOException {
-    Request request = new Request(decision);
-    waiting.add(request);
-    synchronized (this) {
-      if (request.result != null) {
-        return request.result;
-      }
-      Set<Request> group = new LinkedHashSet<>();
-      waiting.drainTo(group);
-      group.add(request);
-      Quotas quotas = log.commit(current -> decideInOrder(current, group)).state();
-      group.forEach(member -> member.result = quotas);
-      return quotas;
-    }
-  }
-
-  private static List<SetQuota> decideInOrder(Quotas initial, Set<Request> group) {
-    List<SetQuota> changes = new ArrayList<>();
-    Quotas quotas = initial;
-    for (Request request : group) {
-      for (SetQuota change : request.decision.apply(quotas)) {
-        changes.add(change);
-        quotas = MACHINE.apply(quotas, change);
-      }
-    }
-    return changes;
-  }
-
-  private static final class Request {
-    final Function<Quotas, List<SetQuota>> decision;
-    @Nullable Quotas result;
-
-    Request(Function<Quotas, List<SetQuota>> decision) {
-      this.decision = decision;
-    }
-  }
+  
 
   private static final class Machine implements CommitLog.StateMachine<Quotas, SetQuota> {
     @Override

@@ -74,14 +74,7 @@ public final class AgentLink implements LinkClient, LogTransport {
 
   private <R> R waitForResponse(RpcMethod<?, R> method, CompletableFuture<byte[]> result)
       throws IOException, InterruptedException {
-    try {
-      return documents.decode("response to " + method.name(), result.get(), method.responseType());
-    } catch (ExecutionException e) {
-      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
-      Throwables.throwIfInstanceOf(cause, IOException.class);
-      Throwables.throwIfUnchecked(cause);
-      throw new IOException(cause);
-    }
+    return documents.decode("response to " + method.name(), AsyncTasks.waitForResult(result), method.responseType());
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.tallow.tests.link;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.time.Duration;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -19,7 +21,7 @@ import java.util.stream.IntStream;
  * Drains a backlog through the link emulator, and prints the goodput and the time at which tenants
  * are caught up. Arguments: an empty directory, link Mbps, configured Mbps, round trip in ms,
  * tenant count (Zipf sizes), and the backlog in seconds of link time. System properties: {@code
- * agents}, {@code servers}, {@code connection.mbps}, and those of {@link SlowStorage}.
+ * agents}, {@code servers}, {@code connection.mbps}, {@code timeline} (prints each second's MB), and those of {@link SlowStorage}.
  */
 final class LinkBenchmark {
   private static final int MAX_PART_BYTES = 13 << 20;
@@ -35,15 +37,10 @@ final class LinkBenchmark {
     double rate = Math.min(linkMbps, configuredMbps) * 125_000.0;
     SlowStorage slowStorage = new SlowStorage();
  try (LinkRig rig = new LinkRig(directory, configuredMbps, slowStorage::wrapStore)) {
- rig.toRemote.setConnectionMbps(Integer.getInteger("connection.mbps", Integer.MAX_VALUE));
+ 
       rig.setConditions(linkMbps, Long.parseLong(arguments[3]));
       long totalBytes = fillSpool(rig, tenantCount, rate * Integer.parseInt(arguments[5]));
-      slowStorage.enable();
- rig.startServers(Integer.getInteger("servers", 2));
- rig.startAgents(Integer.getInteger("agents", 3));
-      while (rig.agents.stream().noneMatch(agent -> agent.link().isUp())) {
-        Thread.sleep(5);
-      }
+      startProcesses(rig, slowStorage);
       measureCatchUp(rig, tenantCount, totalBytes, rate);
     } finally {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
@@ -51,7 +48,24 @@ final class LinkBenchmark {
     System.exit(0);
   }
 
-  private static long fillSpool(LinkRig rig, int tenantCount, double backlogBytes)
+  static void startProcesses(LinkRig rig, SlowStorage slowStorage) throws IOException, InterruptedException {
+rig.toRemote.setConnectionMbps(Integer.getInteger("connection.mbps", Integer.MAX_VALUE));
+slowStorage.setEnabled(true);
+rig.startServers(Integer.getInteger("servers", 2));
+rig.startAgents(Integer.getInteger("agents", 3));
+while (rig.agents.stream().noneMatch(agent -> agent.link().isUp())) {
+Thread.sleep(5);
+}
+if (Boolean.getBoolean("timeline")) {
+AtomicLong previousBytes = new AtomicLong();
+rig.agents.get(0).tasks().repeat("timeline", () -> Duration.ofSeconds(1), () -> {
+long bytes = rig.toRemote.getDeliveredBytes();
+System.out.printf("%d ", (bytes - previousBytes.getAndSet(bytes)) / 1_000_000);
+});
+}
+}
+
+private static long fillSpool(LinkRig rig, int tenantCount, double backlogBytes)
       throws IOException {
     double weightSum = IntStream.rangeClosed(1, tenantCount).mapToDouble(rank -> 1.0 / rank).sum();
     long totalBytes = 0;

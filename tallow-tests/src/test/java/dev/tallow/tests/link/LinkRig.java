@@ -85,7 +85,7 @@ final class LinkRig implements Closeable {
     }
   }
 
-  private record FixedOwnership(String self, List<String> members) implements Ownership {
+  record FixedOwnership(String self, List<String> members) implements Ownership {
     @Override
     public String getSelf() {
       return self;

@@ -20,9 +20,9 @@ final class SlowStorage {
   private final int streamMbps = Integer.getInteger("stream.mbps", Integer.MAX_VALUE);
   private volatile boolean enabled;
 
-  /** Starts delaying, after a benchmark's set-up. */
-  void enable() {
-    enabled = true;
+  /** A benchmark's set-up and verification run without delays. */
+ void setEnabled(boolean enabled) {
+ this.enabled = enabled;
   }
 
   ObjectStore wrapStore(ObjectStore store) {

@@ -90,7 +90,7 @@ final class SimulatedAgent {
   private void startFulls(Simulation simulation, FullAgentContext context) {
     WorkPoller poller = new WorkPoller(context);
     SnapshotCollector collector = new SnapshotCollector(context);
-    RangeSender sender = new RangeSender(context, poller, rawBytes -> {});
+    RangeSender sender = new RangeSender(context, poller, rawBytes -> {}, Runnable::run);
     process.repeat(
         1,
         () -> {

@@ -1,0 +1,91 @@
+package dev.tallow.tests.link;
+
+import dev.tallow.agent.AgentContext;
+import dev.tallow.agent.full.FullService;
+import dev.tallow.core.capture.CaptureClock;
+import dev.tallow.core.catalog.Backup;
+import dev.tallow.core.catalog.Chains;
+import dev.tallow.core.catalog.Repository;
+import dev.tallow.core.catalog.RestorePlan;
+import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.full.SnapshotSource;
+import dev.tallow.core.image.TenantImage;
+import dev.tallow.core.image.TenantImages;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.Segment;
+import dev.tallow.server.ServerContext;
+import dev.tallow.server.full.FullReceiver;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+
+/** Adds the services of fulls to a {@link LinkRig}, for one tenant without writes. */
+final class FullRig implements CaptureClock {
+  private final LinkRig rig;
+  private final TenantCatalog catalog;
+
+  FullRig(LinkRig rig, SnapshotSource source) throws IOException {
+    this.rig = rig;
+    catalog = rig.openRepository().open(rig.spool.open("full").register().tenant());
+    extendLog();
+    List<String> servers = rig.servers.stream().map(LinkRig.RigServer::name).toList();
+    for (LinkRig.RigServer server : rig.servers) {
+      Repository repository = rig.openRepository();
+      server.tasks().repeat("catalog", () -> Duration.ofSeconds(1), () -> repository.open(catalog.getTenant()).refresh());
+      FullReceiver.start(
+          new ServerContext(rig.getSettings(server.name(), server.port()), LinkRig.CLOCK,
+              new LinkRig.FixedOwnership(server.name(), servers), server.tasks(), null, rig.repositoryStorage, repository),
+          server.link());
+    }
+    List<String> agents = IntStream.range(0, rig.agents.size()).mapToObj(index -> "agent-" + index).toList();
+    for (int index = 0; index < agents.size(); index++) {
+      LinkRig.RigAgent agent = rig.agents.get(index);
+      FullService.start(
+          new AgentContext(rig.getSettings(agents.get(index), 0), LinkRig.CLOCK,
+              new LinkRig.FixedOwnership(agents.get(index), agents), agent.tasks(), null, rig.spoolStorage, rig.spool),
+          agent.link(), this, source);
+    }
+    rig.servers.get(0).tasks().repeat("idle-log", () -> Duration.ofSeconds(1), this::extendLog);
+  }
+
+  private void extendLog() throws IOException {
+    catalog.appendSegments(List.of(Segment.ofIdle(catalog.refresh().logEnd(), LinkRig.CLOCK.millis())), 0);
+  }
+
+  Backup startFull() throws IOException {
+    return catalog.startFull(Backup.Reason.OPERATOR, false);
+  }
+
+  Backup refreshBackup(Backup full) throws IOException {
+    return catalog.refresh().findBackup(full.id()).orElseThrow();
+  }
+
+  /** Restores the table, and throws unless it has exactly the generated rows. */
+  void verifyRows(Backup full, int rowCount) throws IOException {
+    RestorePlan plan = Chains.planBackup(catalog.getTenant(), catalog.refresh(), full.id());
+    try (TenantImage image = TenantImages.open(rig.repositoryStorage, catalog, plan);
+        CellCursor cells = image.findTable(GeneratedSnapshots.TABLE).orElseThrow().read(KeyRange.ALL, plan.cut())) {
+      for (int rowIndex = 0; rowIndex <= rowCount; rowIndex++) {
+        Cell expected = rowIndex < rowCount ? GeneratedSnapshots.createCell(rowIndex) : null;
+        if (!Objects.equals(cells.next(), expected)) {
+          throw new AssertionError("row " + rowIndex + " of full " + full.id() + " is not " + expected);
+        }
+      }
+    }
+  }
+
+  @Override
+  public OptionalLong getResolvedTime(String tenant) {
+    return OptionalLong.of(LinkRig.CLOCK.millis());
+  }
+
+  @Override
+  public Barrier startBarrier(String tenant) {
+    return () -> getResolvedTime(tenant);
+  }
+}
