@@ -1,6 +1,13 @@
 package dev.tallow.core.image;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import dev.tallow.core.model.Cell;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.HashMap;
+import java.util.Map;
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.model.CellCursor;
@@ -17,6 +24,7 @@ public final class LogRange implements Closeable {
   private final RunOpener opener;
   private final LogIndex index;
   private final SpillFile spill = new SpillFile();
+ private final Map<String, TableLog> tableLogs = new HashMap<>();
 
   /** A missing or corrupt part is reported to {@code catalog}, unless it was collected. */
   public LogRange(Storage storage, TenantCatalog catalog, CatalogState state, long from, long to) {
@@ -34,10 +42,46 @@ public final class LogRange implements Closeable {
         .sum();
   }
 
-  public CellCursor read(String table) throws IOException {
-    List<SortedRun.Piece> pieces =
-        index.listParts(table, 0).stream().map(LogIndex.Part::toPiece).toList();
-    return new TableLog(table, pieces, opener.getFormat(), spill).read(KeyRange.ALL);
+  /** Divides the table's rows into ranges with about {@code rawBytes} of log each. */
+  public List<KeyRange> divideTable(String table, long rawBytes) throws IOException {
+    TreeMap<byte[], Long> sizes = new TreeMap<>(Arrays::compareUnsigned);
+    for (LogIndex.Part part : index.listParts(table, 0)) {
+      part.blocks().forEach(block -> sizes.merge(block.firstRow(), block.rawBytes(), Long::sum));
+    }
+    return divideRows(sizes, rawBytes);
+  }
+
+  /** Covers all rows with ranges of at least {@code rawBytes}, given the bytes from each row on. */
+  static List<KeyRange> divideRows(SortedMap<byte[], Long> sizes, long rawBytes) {
+    List<KeyRange> ranges = new ArrayList<>();
+    byte[] start = Cell.EMPTY;
+    long size = 0;
+    for (Map.Entry<byte[], Long> entry : sizes.entrySet()) {
+      if (size > 0 && size >= rawBytes) {
+        ranges.add(new KeyRange(start, entry.getKey()));
+        start = entry.getKey();
+        size = 0;
+      }
+      size += entry.getValue();
+    }
+    ranges.add(new KeyRange(start, Cell.EMPTY));
+    return ranges;
+  }
+
+  /** Returns the table's cells in {@code range}. Several threads may read at once. */
+  public CellCursor read(String table, KeyRange range) throws IOException {
+    return getTableLog(table).read(range);
+  }
+
+  private synchronized TableLog getTableLog(String table) throws IOException {
+    TableLog log = tableLogs.get(table);
+    if (log == null) {
+      List<SortedRun.Piece> pieces =
+          index.listParts(table, 0).stream().map(LogIndex.Part::toPiece).toList();
+      log = new TableLog(table, pieces, opener.getFormat(), spill);
+      tableLogs.put(table, log);
+    }
+    return log;
   }
 
   @Override

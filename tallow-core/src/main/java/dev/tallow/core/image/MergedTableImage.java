@@ -84,19 +84,7 @@ final class MergedTableImage implements TenantImage.TableImage {
     for (LogIndex.Part part : listParts()) {
       part.blocks().forEach(block -> sizes.merge(block.firstRow(), block.rawBytes(), Long::sum));
     }
-    List<KeyRange> ranges = new ArrayList<>();
-    byte[] start = Cell.EMPTY;
-    long size = 0;
-    for (Map.Entry<byte[], Long> entry : sizes.entrySet()) {
-      if (size > 0 && size >= rawBytes) {
-        ranges.add(new KeyRange(start, entry.getKey()));
-        start = entry.getKey();
-        size = 0;
-      }
-      size += entry.getValue();
-    }
-    ranges.add(new KeyRange(start, Cell.EMPTY));
-    return ranges;
+    return LogRange.divideRows(sizes, rawBytes);
   }
 
   @Override

@@ -1,5 +1,10 @@
 package dev.tallow.core.link;
 
+import org.slf4j.LoggerFactory;
+import java.io.InterruptedIOException;
+import java.util.concurrent.FutureTask;
+import java.util.ArrayList;
+import java.util.List;
 import com.google.common.base.Throwables;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -38,6 +43,38 @@ public final class AsyncTasks {
             },
             executor)
         .thenRun(() -> {});
+  }
+
+  /**
+   * Runs {@code calls} on {@code executor} and on this thread, so a busy executor only costs their
+   * parallelism. Returns their results in order, or throws the first failure once all have ended.
+   */
+  public static <T> List<T> callAll(List<Callable<T>> calls, Executor executor) throws IOException {
+    List<FutureTask<T>> tasks = calls.stream().map(FutureTask::new).toList();
+    tasks.stream().skip(1).forEach(executor::execute);
+    tasks.forEach(FutureTask::run);
+    try {
+      for (FutureTask<T> task : tasks) {
+        waitUntilDone(task);
+      }
+      List<T> results = new ArrayList<>();
+      for (FutureTask<T> task : tasks) {
+        results.add(waitForResult(task));
+      }
+      return results;
+    } catch (InterruptedException e) {
+      tasks.forEach(task -> task.cancel(true));
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for " + calls.size() + " calls");
+    }
+  }
+
+  private static void waitUntilDone(Future<?> future) throws InterruptedException {
+    try {
+      future.get();
+    } catch (ExecutionException e) {
+      LoggerFactory.getLogger(AsyncTasks.class).debug("a parallel call failed", e);
+    }
   }
 
   /** Returns the result of {@code future}, or throws what its work threw. */

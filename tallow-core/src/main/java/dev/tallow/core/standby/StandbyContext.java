@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 /**
  * What one tenant's applier works with.
  *
- * @param loadExecutor runs the key ranges of baselines, for all tenants
+ * @param loadExecutor runs the key ranges of baselines and steps, for all tenants
  */
 public record StandbyContext(
     TenantCatalog catalog,

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One epoch's handle on a tenant's namespace at the standby. After an {@link IOException} a write
  * may still be in flight, so the handle must be closed and a new epoch claimed. Every change is
- * idempotent. {@link #loadCells} is thread-safe.
+ * idempotent. The methods that read, write and purge cells are thread-safe.
  */
 public interface StandbyReplica extends Closeable {
   /** Applies the properties and grants. Quotas would throttle the applier, so they wait. */

@@ -1,5 +1,11 @@
 package dev.tallow.core.standby;
 
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.link.AsyncTasks;
+import dev.tallow.core.config.Settings;
+import java.util.concurrent.Callable;
+import java.util.ArrayList;
+import java.util.List;
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.StandbyState;
 import dev.tallow.core.config.StandbySettings;
@@ -17,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies one step to the standby: its operations, then each table's cells. */
 final class StepApplier implements Closeable {
+  private static final long MIN_FILE_RANGE_BYTES = 16_000_000;
+
   private final StandbyContext context;
   private final StandbyReplica replica;
   private final CatalogState state;
@@ -110,29 +118,50 @@ final class StepApplier implements Closeable {
     if (disabled) {
       replica.setTableEnabled(table, true);
     }
-    TableWriter writer = new TableWriter(replica, schema, tombstones);
-    TableStep.Options options =
-        new TableStep.Options(
-            state.standby().hasPendingStep(),
-            state.standby().replica().repairing(),
-            step.purgesTombstones(table),
-            () -> openImage(table));
-    try (CellCursor cells = log.read(table)) {
-      TableStep tableStep = new TableStep(writer, cells, options);
-      if (log.getRawBytes(table)
-          >= context.settings().get().get(StandbySettings.BULK_LOAD_THRESHOLD)) {
-        tableStep.loadFiles(replica);
-      } else {
-        tableStep.writeMutations(replica);
-      }
+    Settings settings = context.settings().get();
+    long rawBytes = log.getRawBytes(table);
+    long thresholdBytes = settings.get(StandbySettings.BULK_LOAD_THRESHOLD);
+    boolean asFiles = rawBytes >= thresholdBytes;
+    // Each range adds an HFile to every store that it touches, so those ranges are larger.
+    long minRangeBytes = Math.min(thresholdBytes / 2, MIN_FILE_RANGE_BYTES) / (asFiles ? 1 : 4);
+    long rangeBytes = Math.max(minRangeBytes, rawBytes / settings.get(StandbySettings.LOAD_THREADS) + 1);
+    List<Callable<StandbyState.Tombstones>> calls = new ArrayList<>();
+    for (KeyRange range : log.divideTable(table, rangeBytes)) {
+      calls.add(() -> applyRange(schema, log.read(table, range), asFiles));
     }
-    tombstones = writer.getTombstones();
+    for (StandbyState.Tombstones bounds : AsyncTasks.callAll(calls, context.loadExecutor())) {
+      tombstones =
+          new StandbyState.Tombstones(
+              Math.max(tombstones.maxTimestamp(), bounds.maxTimestamp()),
+              Math.max(tombstones.maxStaleTimestamp(), bounds.maxStaleTimestamp()));
+    }
     if (disabled) {
       replica.setTableEnabled(table, false);
     }
   }
 
-  private TenantImage.TableImage openImage(String table) throws IOException {
+  /** Ranges have no row in common, so they run in parallel. Closes {@code cells}. */
+  private StandbyState.Tombstones applyRange(TableSchema schema, CellCursor cells, boolean asFiles)
+      throws IOException {
+    TableWriter writer = new TableWriter(replica, schema, tombstones);
+    TableStep.Options options =
+        new TableStep.Options(
+            state.standby().hasPendingStep(),
+            state.standby().replica().repairing(),
+            step.purgesTombstones(schema.name()),
+            () -> openImage(schema.name()));
+    try (cells) {
+      TableStep tableStep = new TableStep(writer, cells, options);
+      if (asFiles) {
+        tableStep.loadFiles(replica);
+      } else {
+        tableStep.writeMutations(replica);
+      }
+    }
+    return writer.getTombstones();
+  }
+
+  private synchronized TenantImage.TableImage openImage(String table) throws IOException {
     if (image == null) {
       repairListener.recordRepair();
       image = new PinnedImage(context, epoch, step.to(), name -> !staleTables.containsKey(name));

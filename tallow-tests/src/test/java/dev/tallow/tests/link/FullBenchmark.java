@@ -1,5 +1,6 @@
 package dev.tallow.tests.link;
 
+import dev.tallow.tests.harness.SlowStorage;
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.link.TrafficClass;
 import java.io.IOException;

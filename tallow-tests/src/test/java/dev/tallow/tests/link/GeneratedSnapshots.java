@@ -1,5 +1,6 @@
 package dev.tallow.tests.link;
 
+import dev.tallow.tests.harness.SlowStorage;
 import dev.tallow.core.full.SnapshotSource;
 import dev.tallow.core.full.TableSnapshot;
 import dev.tallow.core.model.Cell;

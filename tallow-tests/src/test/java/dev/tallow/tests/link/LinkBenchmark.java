@@ -1,5 +1,6 @@
 package dev.tallow.tests.link;
 
+import dev.tallow.tests.harness.SlowStorage;
 import java.util.concurrent.atomic.AtomicLong;
 import java.time.Duration;
 import com.google.common.io.MoreFiles;

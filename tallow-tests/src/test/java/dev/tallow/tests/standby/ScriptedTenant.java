@@ -1,5 +1,6 @@
 package dev.tallow.tests.standby;
 
+import dev.tallow.tests.harness.SlowStorage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.core.catalog.Backup;
@@ -62,7 +63,8 @@ final class ScriptedTenant implements Closeable {
   final TenantId id;
   final Storage storage;
   final TenantCatalog catalog;
-  final Map<String, String> settings = new HashMap<>();
+  final SlowStorage slowStorage = new SlowStorage();
+ final Map<String, String> settings = new HashMap<>();
   private final Connection connection;
   private final StandbyApplier applier;
   private final AtomicLong time = new AtomicLong(System.currentTimeMillis());
@@ -75,12 +77,12 @@ final class ScriptedTenant implements Closeable {
     this.id = id;
     this.connection = connection;
     InstantSource clock = () -> Instant.ofEpochMilli(time.get());
-    storage = Storages.open(new FileObjectStore(directory));
+    storage = Storages.open(slowStorage.wrapStore(new FileObjectStore(directory)));
     catalog = new Repository(storage, clock).open(id);
     applier =
         new StandbyApplier(
             new StandbyContext(
-                catalog, storage, cluster, () -> new Settings(settings), clock, Runnable::run));
+                catalog, storage, cluster, () -> new Settings(settings), clock, task -> new Thread(task).start()));
     sealSegment();
     completeFull();
   }
@@ -160,6 +162,12 @@ final class ScriptedTenant implements Closeable {
             sequenceId);
     cells.add(cell);
     return cell;
+  }
+
+  void logPut(byte[] row, byte[] value) {
+    byte[] name = Bytes.toBytes("d");
+    long now = time.incrementAndGet();
+    cells.add(new Cell(row, name, name, now, CellType.PUT, value, Cell.EMPTY, now, ++sequenceId));
   }
 
   /** Appends what was logged as a segment, and returns its end. */

@@ -1,5 +1,6 @@
 package dev.tallow.tests.standby;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static dev.tallow.core.model.CellType.COLUMN_RESET;
 import static dev.tallow.core.model.CellType.DELETE_COLUMN;
 import static dev.tallow.core.model.CellType.DELETE_FAMILY;
@@ -184,17 +185,20 @@ class StandbyApplierIT {
     assertThat(tenant.scanStandby()).hasSize(3).endsWith(formatCell(rewritten));
   }
 
+  /** Many small segments make a step divide into ranges that run in parallel. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
-  void randomLogConvergesDespiteLostResponses(int seed) throws Exception {
+  @CsvSource({"1, 1GB, 60", "2, 1B, 60", "3, 1GB, 60", "4, 1B, 60", "5, 4kB, 2", "6, 1B, 2"})
+  void randomLogConvergesDespiteLostResponses(int seed, String threshold, int changesPerSegment) throws Exception {
     ScriptedTenant tenant = createTenant("random" + seed);
-    tenant.settings.put("standby.bulk-load-threshold", seed % 2 == 0 ? "1B" : "1GB");
+    tenant.settings.put("standby.bulk-load-threshold", threshold);
     Random random = new Random(seed);
     for (int round = 0; round < 12; round++) {
-      for (int index = 0; index < 60; index++) {
+      for (int count = 1; count <= 60; count++) {
         logRandomChange(tenant, random, 3 * round + random.nextInt(12));
+        if (count % changesPerSegment == 0) {
+          tenant.sealSegment();
+        }
       }
-      tenant.sealSegment();
       long syncPoint = tenant.getSyncPoint();
       cluster.failAfter(random.nextInt(6));
       try {

@@ -1,4 +1,4 @@
-package dev.tallow.tests.link;
+package dev.tallow.tests.harness;
 
 import dev.tallow.core.store.ObjectStore;
 import com.google.common.reflect.Reflection;
@@ -10,7 +10,7 @@ import java.util.concurrent.locks.LockSupport;
  * Delays object stores like a remote HDFS. The system property {@code call.millis} is the cost of
  * one round trip, and {@code stream.mbps} the rate of one read or write.
  */
-final class SlowStorage {
+public final class SlowStorage {
   /** Four NameNode calls, and the set-up and acknowledgement of a three-node pipeline. */
   private static final int CREATE_ROUND_TRIP_COUNT = 10;
 
@@ -21,11 +21,11 @@ final class SlowStorage {
   private volatile boolean enabled;
 
   /** A benchmark's set-up and verification run without delays. */
- void setEnabled(boolean enabled) {
+ public void setEnabled(boolean enabled) {
  this.enabled = enabled;
   }
 
-  ObjectStore wrapStore(ObjectStore store) {
+  public ObjectStore wrapStore(ObjectStore store) {
     return Reflection.newProxy(
         ObjectStore.class,
         (proxy, method, arguments) -> {
@@ -51,7 +51,7 @@ final class SlowStorage {
     }
   }
 
-  void delayCall(int roundTripCount, long byteCount) {
+  public void delayCall(int roundTripCount, long byteCount) {
     long deadline =
         System.nanoTime() + 1_000_000L * callMillis * roundTripCount + byteCount * 8000 / streamMbps;
     while (enabled && deadline - System.nanoTime() > 0 && !Thread.currentThread().isInterrupted()) {

@@ -1,0 +1,116 @@
+package dev.tallow.tests.standby;
+
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.config.SiteSettings;
+import dev.tallow.core.model.Operation;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.SchemaConverter;
+import dev.tallow.hbase.standby.HBaseStandby;
+import dev.tallow.tests.harness.ClusterFixture;
+import dev.tallow.tests.harness.SlowStorage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.devcluster.Role;
+import dev.tallow.devcluster.Site;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Result;
+import org.apache.hadoop.hbase.client.ResultScanner;
+import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.filter.KeyOnlyFilter;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/**
+ * Prints the rate at which one tenant's steps are applied, as puts and as HFiles, in one range and
+ * in parallel. Rows have random keys and 1 kB, in 32 regions. {@link SlowStorage} delays the
+ * repository.
+ */
+class StandbyBenchmark {
+  private static final int REGION_COUNT = 32;
+  private static final int ROWS_PER_MEGABYTE = 1000;
+  private static final int ROWS_PER_SEGMENT = 32 * ROWS_PER_MEGABYTE;
+  private static final int REPEAT_COUNT = Integer.getInteger("benchmark.repeats", 3);
+
+  @RegisterExtension
+  static final ClusterFixture FIXTURE =
+      new ClusterFixture(new ClusterSpec().withAgents(0).withServers(0)
+          .withNodes(Site.REMOTE, Role.REGIONSERVER, 4).withHeap(Role.REGIONSERVER, "4g"));
+
+  private final Random random = new Random(1);
+  private long rowCount;
+
+  @Test
+  void measureSteps(@TempDir Path directory) throws Exception {
+    Connection connection = FIXTURE.getConnection(Site.REMOTE);
+    Settings settings = new Settings(Map.of("remote.hbase-config", FIXTURE.getCluster().getDirectory() + "/conf/remote"));
+    try (HBaseSite site = HBaseSite.load(settings, SiteSettings.REMOTE_HBASE_CONFIG);
+        HBaseStandby cluster = new HBaseStandby(site);
+        ScriptedTenant tenant = new ScriptedTenant(new TenantId("bench", 1), directory, cluster, connection)) {
+      tenant.settings.put("standby.epoch-interval", "30d");
+      List<byte[]> splitKeys = IntStream.range(1, REGION_COUNT).mapToObj(index -> new byte[] {(byte) (256 / REGION_COUNT * index)}).toList();
+      tenant.logOperation(new Operation.CreateTable(SchemaConverter.fromHBase(tenant.describeTable().build()), splitKeys));
+      Map<String, List<Long>> rates = new TreeMap<>();
+      for (int repeat = -1; repeat < REPEAT_COUNT; repeat++) {
+        for (int megabytes : repeat < 0 ? List.of(32) : List.of(2, 16, 64, 192)) {
+          for (String method : List.of("puts", "files")) {
+            for (int threadCount : List.of(1, 8)) {
+              tenant.settings.put("standby.bulk-load-threshold", method.equals("puts") ? "1GB" : Math.min(32, megabytes) + "MB");
+              tenant.settings.put("standby.load-threads", threadCount + "");
+              long rate = measureStep(tenant, megabytes);
+              if (repeat >= 0) {
+                rates.computeIfAbsent("%3d MB, %s, %d threads".formatted(megabytes, method, threadCount), key -> new ArrayList<>()).add(rate);
+              }
+            }
+          }
+        }
+      }
+      rates.forEach((name, values) -> System.out.println("step of " + name + ": " + values + " MB/s"));
+      assertThat(countRows(connection, tenant)).isEqualTo(rowCount);
+    }
+  }
+
+  private long measureStep(ScriptedTenant tenant, int megabytes) throws Exception {
+    for (int count = 1; count <= megabytes * ROWS_PER_MEGABYTE; count++) {
+      byte[] row = new byte[16];
+      byte[] value = new byte[440];
+      random.nextBytes(row);
+      random.nextBytes(value);
+      tenant.logPut(row, Arrays.copyOf(value, 1000));
+      rowCount++;
+      if (count % ROWS_PER_SEGMENT == 0) {
+        tenant.sealSegment();
+      }
+    }
+    tenant.sealSegment();
+    tenant.slowStorage.setEnabled(true);
+    long startNanos = System.nanoTime();
+    tenant.runApplier();
+    long rate = Math.round(megabytes * 1e9 / (System.nanoTime() - startNanos));
+    tenant.slowStorage.setEnabled(false);
+    return rate;
+  }
+
+  private static long countRows(Connection connection, ScriptedTenant tenant) throws IOException {
+    try (Table table = connection.getTable(tenant.getTableName());
+        ResultScanner scanner = table.getScanner(new Scan().setFilter(new KeyOnlyFilter()))) {
+      long count = 0;
+      for (Result result = scanner.next(); result != null; result = scanner.next()) {
+        count++;
+      }
+      return count;
+    }
+  }
+}
