@@ -1,5 +1,6 @@
 package dev.tallow.agent.full;
 
+import dev.tallow.core.config.LinkSettings;
 import dev.tallow.core.full.SnapshotSource;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.RateLimiter;
@@ -28,7 +29,8 @@ public final class FullService {
   private static final Duration STEP_INTERVAL = Duration.ofMillis(200);
   private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(10);
   private static final Duration PINNED_INTERVAL = Duration.ofSeconds(15);
-  private static final int SMALL_LANE_COUNT = 2;
+  private static final long FAST_LINK_BYTES_PER_SECOND = 25_000_000;
+ private static final int SMALL_LANE_COUNT = 2;
   private static final int SEND_THREAD_COUNT = 48;
   private static final int MEASURING_THREAD_COUNT = 4;
 
@@ -54,7 +56,7 @@ public final class FullService {
     WorkPoller poller = new WorkPoller(context);
     SnapshotCollector collector = new SnapshotCollector(context);
     TaskRunner tasks = agent.tasks();
-    tasks.repeat("full-poll", () -> POLL_INTERVAL, poller::runOnce);
+    tasks.repeat("full-poll", () -> getPollInterval(agent, poller), poller::runOnce);
     tasks.repeat(
         "snapshot-collection",
         () -> COLLECTION_INTERVAL,
@@ -69,6 +71,12 @@ public final class FullService {
     return new FullService(collector);
   }
 
+  /** A full takes three polls to start, during which a fast link would idle. */
+  private static Duration getPollInterval(AgentContext agent, WorkPoller poller) {
+    boolean starting = !poller.listUnmeasuredFulls().isEmpty() || !poller.listSnapshotRequests().isEmpty();
+    return starting && agent.settings().get().get(LinkSettings.BANDWIDTH) >= FAST_LINK_BYTES_PER_SECOND ? STEP_INTERVAL : POLL_INTERVAL;
+  }
+
   /** Returns the size of the archived HFiles that the snapshots of all agents keep. */
   public long getPinnedBytes() {
     return collector.getPinnedBytes();
@@ -77,8 +85,7 @@ public final class FullService {
   private static void startSnapshots(AgentContext agent, WorkPoller poller, SnapshotTaker taker) {
     TaskRunner tasks = agent.tasks();
     tasks.repeatForEach(
-        "full-size",
-        () -> POLL_INTERVAL,
+        "full-size", () -> getPollInterval(agent, poller),
         MEASURING_THREAD_COUNT,
         poller::listUnmeasuredFulls,
         taker::reportSize);

@@ -61,6 +61,11 @@ final class TenantShipper {
   /** The start of a segment that could not be read. Only older segments are shipped. */
   private long unreadableFrom;
 
+  /** The queue no longer has a shipment's part, which is no reason to send one at a time. */
+  private static final class ReplacedPartException extends IOException {
+    private static final long serialVersionUID = 1L;
+  }
+
   TenantShipper(
       String name,
       TenantSpool spool,
@@ -183,8 +188,7 @@ final class TenantShipper {
       try {
         contents.add(readPart(part));
       } catch (FileNotFoundException | CorruptObjectException e) {
-        handleUnreadablePart(part, e);
-        throw e;
+        throw handleUnreadablePart(part, e) ? e : new ReplacedPartException();
       }
     }
     return contents.size() == 1 ? contents.get(0) : Bytes.concat(contents.toArray(byte[][]::new));
@@ -201,8 +205,10 @@ final class TenantShipper {
   /**
    * A part that the refreshed queue lacks was merged or released. Otherwise it is lost, and becomes
    * a gap once the intact segments before it are shipped.
-   */
-  private void handleUnreadablePart(ObjectRef part, IOException cause) throws IOException {
+ *
+ * @return whether the part is lost
+ */
+ private boolean handleUnreadablePart(ObjectRef part, IOException cause) throws IOException {
     SpoolState current = spool.refresh();
     for (SpoolState.Queued queued : current.queue()) {
       if (!queued.segment().parts().contains(part)) {
@@ -217,7 +223,9 @@ final class TenantShipper {
           unreadableFrom = queued.segment().from();
         }
       }
+      return true;
     }
+    return false;
   }
 
   private CompletableFuture<Shipment.Receipt> release(Shipment shipment, Shipment.Receipt receipt) {
@@ -258,7 +266,7 @@ final class TenantShipper {
           receipt == null || receipt.partsMissing() || shipment.segments().isEmpty()
               ? failureCount
               : 0;
-    } else if (AsyncTasks.unwrap(failure) instanceof LinkDownException) {
+    } else if (AsyncTasks.unwrap(failure) instanceof LinkDownException || AsyncTasks.unwrap(failure) instanceof ReplacedPartException) {
       retryTime = Math.max(retryTime, now + MIN_BACKOFF_MILLIS);
     } else if (now >= retryTime) {
       long delayMillis = MIN_BACKOFF_MILLIS << Math.min(failureCount++, MAX_BACKOFF_DOUBLINGS);

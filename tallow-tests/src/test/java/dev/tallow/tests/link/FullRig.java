@@ -35,11 +35,11 @@ final class FullRig implements CaptureClock {
     extendLog();
     List<String> servers = rig.servers.stream().map(LinkRig.RigServer::name).toList();
     for (LinkRig.RigServer server : rig.servers) {
-      Repository repository = rig.openRepository();
-      server.tasks().repeat("catalog", () -> Duration.ofSeconds(1), () -> repository.open(catalog.getTenant()).refresh());
+      Repository repository = new Repository(server.storage(), LinkRig.CLOCK);
+ server.tasks().repeat("catalog", () -> Duration.ofSeconds(1), () -> repository.open(catalog.getTenant()).refresh());
       FullReceiver.start(
           new ServerContext(rig.getSettings(server.name(), server.port()), LinkRig.CLOCK,
-              new LinkRig.FixedOwnership(server.name(), servers), server.tasks(), null, rig.repositoryStorage, repository),
+              new LinkRig.FixedOwnership(server.name(), servers), server.tasks(), null, server.storage(), repository),
           server.link());
     }
     List<String> agents = IntStream.range(0, rig.agents.size()).mapToObj(index -> "agent-" + index).toList();

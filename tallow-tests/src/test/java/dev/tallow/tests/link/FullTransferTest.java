@@ -39,7 +39,7 @@ class FullTransferTest {
 
       await().atMost(TIMEOUT).until(() -> fulls.refreshBackup(full).state() == Backup.State.COMPLETE);
       fulls.verifyRows(full, ROW_COUNT);
-      assertThat(rig.agents).allMatch(agent -> agent.sender().getTotals().sentBytes().get(TrafficClass.BASELINE) > 10_000_000);
+      assertThat(rig.agents).allMatch(agent -> agent.sender().getTotals().sentBytes().get(TrafficClass.FULL) > 10_000_000);
     }
   }
 }

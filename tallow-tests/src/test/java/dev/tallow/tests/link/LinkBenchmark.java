@@ -1,5 +1,9 @@
 package dev.tallow.tests.link;
 
+import com.google.common.util.concurrent.Futures;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.Callable;
 import dev.tallow.tests.harness.SlowStorage;
 import java.util.concurrent.atomic.AtomicLong;
 import java.time.Duration;
@@ -22,7 +26,7 @@ import java.util.stream.IntStream;
  * Drains a backlog through the link emulator, and prints the goodput and the time at which tenants
  * are caught up. Arguments: an empty directory, link Mbps, configured Mbps, round trip in ms,
  * tenant count (Zipf sizes), and the backlog in seconds of link time. System properties: {@code
- * agents}, {@code servers}, {@code connection.mbps}, {@code timeline} (prints each second's MB), and those of {@link SlowStorage}.
+ * agents}, {@code servers}, {@code connection.mbps}, {@code largest.percent} (the first tenant's share), {@code timeline} (prints each second's MB), and those of {@link SlowStorage}.
  */
 final class LinkBenchmark {
   private static final int MAX_PART_BYTES = 13 << 20;
@@ -66,17 +70,29 @@ System.out.printf("%d ", (bytes - previousBytes.getAndSet(bytes)) / 1_000_000);
 }
 }
 
-private static long fillSpool(LinkRig rig, int tenantCount, double backlogBytes)
-      throws IOException {
-    double weightSum = IntStream.rangeClosed(1, tenantCount).mapToDouble(rank -> 1.0 / rank).sum();
-    long totalBytes = 0;
+private static long fillSpool(LinkRig rig, int tenantCount, double backlogBytes) {
+    double weightSum = IntStream.rangeClosed(2, tenantCount).mapToDouble(rank -> 1.0 / rank).sum();
+    Integer largestPercent = Integer.getInteger("largest.percent");
+    double largestShare = largestPercent == null ? 1 / (1 + weightSum) : largestPercent / 100.0;
+    List<Callable<Long>> fills = new ArrayList<>();
     for (int index = 0; index < tenantCount; index++) {
-      long segmentBytes = (long) (backlogBytes / weightSum / (index + 1) / SEGMENTS_PER_TENANT);
-      int[] sizes = new int[(int) (segmentBytes / MAX_PART_BYTES + 1)];
-      Arrays.fill(sizes, (int) (segmentBytes / sizes.length));
-      for (int segment = 0; segment < SEGMENTS_PER_TENANT; segment++) {
-        totalBytes += rig.appendSegment("t" + index, sizes).getStoredBytes();
-      }
+      String tenant = "t" + index;
+      double share = index == 0 ? largestShare : (1 - largestShare) / weightSum / (index + 1);
+      fills.add(() -> fillQueue(rig, tenant, (long) (backlogBytes * share / SEGMENTS_PER_TENANT)));
+    }
+    long totalBytes = 0;
+    for (Future<Long> bytes : ForkJoinPool.commonPool().invokeAll(fills)) {
+      totalBytes += Futures.getUnchecked(bytes);
+    }
+    return totalBytes;
+  }
+
+  private static long fillQueue(LinkRig rig, String tenant, long segmentBytes) throws IOException {
+    int[] sizes = new int[(int) (segmentBytes / MAX_PART_BYTES + 1)];
+    Arrays.fill(sizes, (int) (segmentBytes / sizes.length));
+    long totalBytes = 0;
+    for (int segment = 0; segment < SEGMENTS_PER_TENANT; segment++) {
+      totalBytes += rig.appendSegment(tenant, sizes).getStoredBytes();
     }
     return totalBytes;
   }

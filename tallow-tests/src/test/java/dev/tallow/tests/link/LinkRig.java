@@ -62,11 +62,12 @@ final class LinkRig implements Closeable {
   private final Map<String, String> values = new ConcurrentHashMap<>();
   private final Map<String, Settings> settingsByNode = new ConcurrentHashMap<>();
   private final List<String> proxyAddresses = new ArrayList<>();
-  private double mbps;
+  private final UnaryOperator<ObjectStore> storeDecorator;
+ private double mbps;
   private long rttMillis;
 
   /** A server's link services. */
-  record RigServer(String name, int port, TaskRunner tasks, LinkListener listener, ServerLink link)
+  record RigServer(String name, int port, Storage storage, TaskRunner tasks, LinkListener listener, ServerLink link)
       implements Closeable {
     @Override
     public void close() {
@@ -104,17 +105,22 @@ final class LinkRig implements Closeable {
   /** {@code storeDecorator} wraps the stores of both sites. */
   LinkRig(Path directory, int mbps, UnaryOperator<ObjectStore> storeDecorator) throws IOException {
     this.directory = directory;
+ this.storeDecorator = storeDecorator;
     Certificates.generate(directory.resolve("tls"));
     setSetting("link.tls-directory", directory.resolve("tls").toString());
     setSetting("link.bandwidth", mbps + "Mbps");
     setSetting("log.cap", "100GB");
-    spoolStorage = Storages.open(storeDecorator.apply(new FileObjectStore(directory.resolve("spool"))));
-    repositoryStorage = Storages.open(storeDecorator.apply(new FileObjectStore(directory.resolve("repository"))));
+    spoolStorage = openStorage("spool");
+    repositoryStorage = openStorage("repository");
     spool = new CappedSpool(spoolStorage, getSettings("spool", 0), CLOCK);
     setConditions(mbps, 0);
   }
 
-  synchronized void setSetting(String key, String value) {
+  private Storage openStorage(String name) throws IOException {
+ return Storages.open(storeDecorator.apply(new FileObjectStore(directory.resolve(name))));
+}
+
+synchronized void setSetting(String key, String value) {
     values.put(key, value);
     settingsByNode.clear();
   }
@@ -159,10 +165,10 @@ final class LinkRig implements Closeable {
   private RigServer startServer(String name, int port) throws IOException {
     TaskRunner tasks = new TaskRunner();
     LinkListener listener = new LinkListener(getSettings(name, port), CLOCK, tasks);
-    LogReceiver receiver =
-        new LogReceiver(openRepository(), CLOCK, tasks.newExecutor("receiver", 64));
-    ServerLink link = new ServerLink(listener, receiver, repositoryStorage, CLOCK);
-    return resources.register(new RigServer(name, listener.start(), tasks, listener, link));
+    Storage storage = openStorage("repository");
+ LogReceiver receiver = new LogReceiver(new Repository(storage, CLOCK), CLOCK, tasks.newExecutor("receiver", 64));
+    ServerLink link = new ServerLink(listener, receiver, storage, CLOCK);
+    return resources.register(new RigServer(name, listener.start(), storage, tasks, listener, link));
   }
 
   Repository openRepository() {
