@@ -114,7 +114,7 @@ public final class LinkProxy implements Closeable {
       long readyNanos = System.nanoTime();
       while ((length = input.read(buffer, 0, link.getChunkBytes())) > 0) {
         readyNanos = link.paceConnection(length, readyNanos);
- inFlight.add(new Chunk(Arrays.copyOf(buffer, length), link.enqueue(length)));
+        inFlight.add(new Chunk(Arrays.copyOf(buffer, length), link.enqueue(length)));
         while (inFlight.size() > link.getWindowChunks()) {
           Thread.sleep(1);
         }

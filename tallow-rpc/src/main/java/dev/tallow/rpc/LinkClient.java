@@ -22,7 +22,12 @@ public interface LinkClient {
 
   /** Sends a request that any server can handle to the owner of {@code routingKey}. */
   <Q, R> R call(
-      RpcMethod<Q, R> method, String tenant, String routingKey, TrafficClass trafficClass, Q request, byte[] payload)
+      RpcMethod<Q, R> method,
+      String tenant,
+      String routingKey,
+      TrafficClass trafficClass,
+      Q request,
+      byte[] payload)
       throws IOException, InterruptedException;
 
   /** Sends a small request to every reachable server, and returns the responses that arrive. */

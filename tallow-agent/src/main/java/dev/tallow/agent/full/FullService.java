@@ -1,17 +1,17 @@
 package dev.tallow.agent.full;
 
-import dev.tallow.core.config.LinkSettings;
-import dev.tallow.core.full.SnapshotSource;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.core.capture.CaptureClock;
 import dev.tallow.core.config.FullSettings;
+import dev.tallow.core.config.LinkSettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.full.FullAgentContext;
 import dev.tallow.core.full.FullRemote;
 import dev.tallow.core.full.RangeSender;
 import dev.tallow.core.full.SnapshotCollector;
+import dev.tallow.core.full.SnapshotSource;
 import dev.tallow.core.full.SnapshotTaker;
 import dev.tallow.core.full.WorkPoller;
 import dev.tallow.core.work.TaskRunner;
@@ -30,7 +30,7 @@ public final class FullService {
   private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(10);
   private static final Duration PINNED_INTERVAL = Duration.ofSeconds(15);
   private static final long FAST_LINK_BYTES_PER_SECOND = 25_000_000;
- private static final int SMALL_LANE_COUNT = 2;
+  private static final int SMALL_LANE_COUNT = 2;
   private static final int SEND_THREAD_COUNT = 48;
   private static final int MEASURING_THREAD_COUNT = 4;
 
@@ -41,10 +41,12 @@ public final class FullService {
   }
 
   public static FullService start(AgentContext agent, LinkClient link, CaptureClock captureClock) {
- return start(agent, link, captureClock, new HBaseSnapshotSource(agent.site(), agent.settings()));
-}
+    return start(
+        agent, link, captureClock, new HBaseSnapshotSource(agent.site(), agent.settings()));
+  }
 
- public static FullService start(AgentContext agent, LinkClient link, CaptureClock captureClock, SnapshotSource source) {
+  public static FullService start(
+      AgentContext agent, LinkClient link, CaptureClock captureClock, SnapshotSource source) {
     FullAgentContext context =
         new FullAgentContext(
             agent.settings(),
@@ -52,7 +54,9 @@ public final class FullService {
             agent.ownership(),
             agent.storage().runFormats(),
             agent.spool(),
-            captureClock, source, new LinkFullRemote(link));
+            captureClock,
+            source,
+            new LinkFullRemote(link));
     WorkPoller poller = new WorkPoller(context);
     SnapshotCollector collector = new SnapshotCollector(context);
     TaskRunner tasks = agent.tasks();
@@ -73,8 +77,12 @@ public final class FullService {
 
   /** A full takes three polls to start, during which a fast link would idle. */
   private static Duration getPollInterval(AgentContext agent, WorkPoller poller) {
-    boolean starting = !poller.listUnmeasuredFulls().isEmpty() || !poller.listSnapshotRequests().isEmpty();
-    return starting && agent.settings().get().get(LinkSettings.BANDWIDTH) >= FAST_LINK_BYTES_PER_SECOND ? STEP_INTERVAL : POLL_INTERVAL;
+    boolean starting =
+        !poller.listUnmeasuredFulls().isEmpty() || !poller.listSnapshotRequests().isEmpty();
+    return starting
+            && agent.settings().get().get(LinkSettings.BANDWIDTH) >= FAST_LINK_BYTES_PER_SECOND
+        ? STEP_INTERVAL
+        : POLL_INTERVAL;
   }
 
   /** Returns the size of the archived HFiles that the snapshots of all agents keep. */
@@ -85,7 +93,8 @@ public final class FullService {
   private static void startSnapshots(AgentContext agent, WorkPoller poller, SnapshotTaker taker) {
     TaskRunner tasks = agent.tasks();
     tasks.repeatForEach(
-        "full-size", () -> getPollInterval(agent, poller),
+        "full-size",
+        () -> getPollInterval(agent, poller),
         MEASURING_THREAD_COUNT,
         poller::listUnmeasuredFulls,
         taker::reportSize);
@@ -122,7 +131,8 @@ public final class FullService {
             rawBytes -> {
               limiter.setRate(Math.max(1, settings.get().get(FullSettings.READ_RATE)));
               limiter.acquire(Ints.saturatedCast(rawBytes + 1));
- }, agent.tasks().newExecutor("full-send", workerCount + SEND_THREAD_COUNT));
+            },
+            agent.tasks().newExecutor("full-send", workerCount + SEND_THREAD_COUNT));
     List<RangeSender.Lane> lanes = new ArrayList<>(List.of(RangeSender.Lane.OLDEST));
     lanes.addAll(Collections.nCopies(workerCount - 1, RangeSender.Lane.PRIORITY));
     lanes.addAll(Collections.nCopies(SMALL_LANE_COUNT, RangeSender.Lane.SMALL));

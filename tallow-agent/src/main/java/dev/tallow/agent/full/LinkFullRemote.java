@@ -55,7 +55,8 @@ final class LinkFullRemote implements FullRemote {
       throws IOException, InterruptedException {
     String tenant = request.range().full().tenant().name();
     TrafficClass fullClass = request.baseline() ? TrafficClass.BASELINE : TrafficClass.FULL;
-    TrafficClass trafficClass = request.step() == ChunkRequest.Step.COMMIT ? TrafficClass.CONTROL : fullClass;
+    TrafficClass trafficClass =
+        request.step() == ChunkRequest.Step.COMMIT ? TrafficClass.CONTROL : fullClass;
     // Verifying and storing a large full is spread over all servers.
     boolean anyServer = request.step() == ChunkRequest.Step.UPLOAD;
     String routingKey = anyServer ? request.runs().get(0).name() : tenant;

@@ -11,7 +11,8 @@ public final class FullSettings {
       Setting.ofCount(
           "full.workers", 4, "key ranges that one agent reads and sends at once; read at start");
   public static final Setting<Long> SEND_BUFFER =
-      Setting.ofSize("full.send-buffer", "128MiB", "memory of an agent for encoded chunks on their way out");
+      Setting.ofSize(
+          "full.send-buffer", "128MiB", "memory of an agent for encoded chunks on their way out");
   public static final Setting<Integer> COMPARISONS =
       Setting.ofCount("full.comparisons", 8, "chunks that one server compares at once");
   public static final Setting<Long> CHUNK_SIZE =

@@ -8,7 +8,9 @@ public final class StandbySettings {
       Setting.ofCount("standby.threads", 16, "tenants that one server applies at once");
   public static final Setting<Integer> LOAD_THREADS =
       Setting.ofCount(
-          "standby.load-threads", 8, "key ranges of baselines and large steps that one server applies at once");
+          "standby.load-threads",
+          8,
+          "key ranges of baselines and large steps that one server applies at once");
   public static final Setting<Long> CAP =
       Setting.ofSize(
           "standby.cap",

@@ -5,12 +5,9 @@ import dev.tallow.core.work.Task;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import com.google.common.base.Throwables;
 
 /**
  * The requests of one range that run in the background while its worker reads on. Uploads run in
@@ -68,7 +65,8 @@ final class ChunkPipeline {
       AsyncTasks.waitForResult(payloads.remove());
     }
     while (!orderedRequests.isEmpty()
-        && (orderedRequests.element().isDone() || orderedRequests.size() >= MAX_UNCOMMITTED_COUNT)) {
+        && (orderedRequests.element().isDone()
+            || orderedRequests.size() >= MAX_UNCOMMITTED_COUNT)) {
       AsyncTasks.waitForResult(orderedRequests.remove());
     }
   }
@@ -81,6 +79,4 @@ final class ChunkPipeline {
   CompletableFuture<Void> getCompletion() {
     return completion;
   }
-
-  
 }

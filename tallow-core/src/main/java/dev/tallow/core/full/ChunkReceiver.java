@@ -1,9 +1,6 @@
 package dev.tallow.core.full;
 
-import java.io.FileNotFoundException;
-import java.io.EOFException;
 import com.google.common.collect.Iterables;
-import java.util.concurrent.Semaphore;
 import dev.tallow.core.config.FullSettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.full.ChunkReply.Outcome;
@@ -17,6 +14,8 @@ import dev.tallow.core.store.Checksums;
 import dev.tallow.core.store.CorruptObjectException;
 import dev.tallow.core.store.RunFormat;
 import dev.tallow.core.store.Storage;
+import java.io.EOFException;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -24,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +97,8 @@ final class ChunkReceiver {
   }
 
   /** Verifies a chunk's only run, and stores it in {@code directory}. */
-  ChunkReply storeUpload(String directory, ChunkRequest request, byte[] payload) throws IOException {
+  ChunkReply storeUpload(String directory, ChunkRequest request, byte[] payload)
+      throws IOException {
     verifying.acquireUninterruptibly();
     try {
       RunFormat.Reader reader = openPayload(request, payload);
@@ -116,13 +117,17 @@ final class ChunkReceiver {
       storage.objects().read(full.getDirectory() + "/" + run.name(), run.size() - 1, 1);
     } catch (FileNotFoundException | EOFException e) {
       throw new RefusedException(
-          "the repository lacks run %s of rows %s; upload it again".formatted(run.name(), request.keys()));
+          "the repository lacks run %s of rows %s; upload it again"
+              .formatted(run.name(), request.keys()));
     }
     ChunkReply reply = ChunkReply.of(Outcome.STORED);
     long exchangeBytes =
         storage.documents().encode(request).length + storage.documents().encode(reply).length;
     full.addChunk(
-        request.range(), new FullManifest.Chunk(request.keys(), List.of(run)), run.size() + 2 * exchangeBytes, false);
+        request.range(),
+        new FullManifest.Chunk(request.keys(), List.of(run)),
+        run.size() + 2 * exchangeBytes,
+        false);
     return reply;
   }
 
@@ -242,7 +247,7 @@ final class ChunkReceiver {
 
     private ChunkReply storeRun() throws IOException {
       Rows rows = decodePayload();
- requireDigest(request, rows);
+      requireDigest(request, rows);
       if (rows.getRowCount() == 0) {
         return commitChunk(List.of(), rows);
       }
@@ -258,7 +263,8 @@ final class ChunkReceiver {
     }
 
     private Rows decodePayload() throws IOException {
-      return Rows.read(openPayload(request, payload).read(table.getName(), request.keys()), Long.MAX_VALUE);
+      return Rows.read(
+          openPayload(request, payload).read(table.getName(), request.keys()), Long.MAX_VALUE);
     }
 
     /** Names are unique, so an existing object is this one, from a repeated request. */

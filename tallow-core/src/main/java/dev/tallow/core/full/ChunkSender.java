@@ -27,7 +27,12 @@ final class ChunkSender {
   private final List<ObjectRef> earlierRuns = new ArrayList<>();
 
   /** A chunk below {@code minUploadRawBytes} is not worth a separate upload and commit. */
-  ChunkSender(FullRemote remote, RunFormat format, FullRemote.RangeTask task, ChunkPipeline pipeline, long minUploadRawBytes) {
+  ChunkSender(
+      FullRemote remote,
+      RunFormat format,
+      FullRemote.RangeTask task,
+      ChunkPipeline pipeline,
+      long minUploadRawBytes) {
     this.remote = remote;
     this.format = format;
     this.task = task;
@@ -58,7 +63,8 @@ final class ChunkSender {
           () -> remote.sendChunk(commit, Cell.EMPTY));
       return;
     }
-    ChunkRequest request = transfer.buildRunRequest(piece.continues() ? Step.RUN : Step.LAST_RUN, run);
+    ChunkRequest request =
+        transfer.buildRunRequest(piece.continues() ? Step.RUN : Step.LAST_RUN, run);
     pipeline.addOrdered(payload.length, () -> remote.sendChunk(request, payload));
     if (piece.continues()) {
       earlierRuns.add(run.object());
@@ -137,7 +143,8 @@ final class ChunkSender {
       return reply;
     }
 
-    private ChunkReply sendRun(Step step, RunFormat.Encoded run) throws IOException, InterruptedException {
+    private ChunkReply sendRun(Step step, RunFormat.Encoded run)
+        throws IOException, InterruptedException {
       return remote.sendChunk(buildRunRequest(step, run), run.content());
     }
 

@@ -1,6 +1,5 @@
 package dev.tallow.core.full;
 
-import dev.tallow.core.store.GroupCommitter;
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.TenantCatalog;
@@ -13,6 +12,7 @@ import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.store.CommitLog;
+import dev.tallow.core.store.GroupCommitter;
 import dev.tallow.core.store.Storage;
 import java.io.IOException;
 import java.time.InstantSource;
@@ -36,7 +36,7 @@ final class FullCoordinator {
   private final InstantSource clock;
   private final CommitLog<FullState, FullChange> log;
   private final GroupCommitter<FullState, FullChange> chunkCommitter;
- private final CandidateSource candidates;
+  private final CandidateSource candidates;
 
   FullCoordinator(Storage storage, TenantCatalog catalog, Backup backup, InstantSource clock) {
     this.storage = storage;
@@ -45,7 +45,7 @@ final class FullCoordinator {
     this.clock = clock;
     log = FullMachine.openLog(storage, catalog, backup.id());
     chunkCommitter = new GroupCommitter<>(log, FullMachine.INSTANCE);
- candidates = new CandidateSource(storage, catalog, backup.id(), clock);
+    candidates = new CandidateSource(storage, catalog, backup.id(), clock);
   }
 
   /** Returns the running full, unless its chunks are stored or a server takes it locally. */
@@ -151,7 +151,8 @@ final class FullCoordinator {
             state -> isNextChunk(state, range, chunk.range()) ? List.of(change) : List.of());
     if (!hasChunk(committed, range, chunk.range())) {
       throw new RefusedException(
-          "chunk %s of full %s arrived before its predecessor".formatted(chunk.range(), backup.id()));
+          "chunk %s of full %s arrived before its predecessor"
+              .formatted(chunk.range(), backup.id()));
     }
     if (requireTable(committed, range).isStored()) {
       candidates.release(range.snapshot());

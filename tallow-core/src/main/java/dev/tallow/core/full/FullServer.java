@@ -152,8 +152,8 @@ public final class FullServer implements FullRemote {
 
   private static Backup requireBackup(TenantCatalog tenantCatalog, FullId id) throws IOException {
     return FullCoordinator.findUnstoredFull(tenantCatalog.refresh())
-            .filter(full -> full.id().equals(id.backupId()))
-            .orElseThrow(() -> new RefusedException("full " + id.backupId() + " is not running"));
+        .filter(full -> full.id().equals(id.backupId()))
+        .orElseThrow(() -> new RefusedException("full " + id.backupId() + " is not running"));
   }
 
   private Running open(TenantCatalog tenantCatalog, Backup backup) throws IOException {

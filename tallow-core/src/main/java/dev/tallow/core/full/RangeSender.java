@@ -1,14 +1,11 @@
 package dev.tallow.core.full;
 
-import dev.tallow.core.link.AsyncTasks;
+import dev.tallow.core.config.FullSettings;
 import dev.tallow.core.config.LinkSettings;
 import dev.tallow.core.config.Settings;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.Executor;
-import org.slf4j.Logger;
-import dev.tallow.core.config.FullSettings;
 import dev.tallow.core.full.FullRemote.RangeId;
 import dev.tallow.core.full.FullRemote.RangeTask;
+import dev.tallow.core.link.AsyncTasks;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.KeyRange;
@@ -23,8 +20,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -72,7 +72,11 @@ public final class RangeSender {
    * Creates a sender. {@code readThrottle} may block for the raw bytes that were read, and {@code
    * sendExecutor} runs blocking requests.
    */
-  public RangeSender(FullAgentContext context, WorkPoller poller, LongConsumer readThrottle, Executor sendExecutor) {
+  public RangeSender(
+      FullAgentContext context,
+      WorkPoller poller,
+      LongConsumer readThrottle,
+      Executor sendExecutor) {
     this.sendExecutor = sendExecutor;
     this.context = context;
     this.poller = poller;
@@ -87,7 +91,9 @@ public final class RangeSender {
     }
     Settings settings = context.settings().get();
     long maxBufferedBytes =
-        Math.min(settings.get(FullSettings.SEND_BUFFER), settings.get(LinkSettings.BANDWIDTH) * MAX_BUFFERED_SECONDS);
+        Math.min(
+            settings.get(FullSettings.SEND_BUFFER),
+            settings.get(LinkSettings.BANDWIDTH) * MAX_BUFFERED_SECONDS);
     ChunkPipeline pipeline = new ChunkPipeline(sendExecutor, bufferedBytes, maxBufferedBytes);
     Position position = FAILED;
     try {
@@ -111,7 +117,10 @@ public final class RangeSender {
             (ignored, failure) -> {
               releaseTask(task, failure == null ? position : FAILED);
               if (failure != null && position != FAILED) {
-                LOG.warn("range {} did not complete: {}", task.id(), AsyncTasks.unwrap(failure).toString());
+                LOG.warn(
+                    "range {} did not complete: {}",
+                    task.id(),
+                    AsyncTasks.unwrap(failure).toString());
               }
             });
   }
@@ -171,16 +180,15 @@ public final class RangeSender {
     long sliceEnd = context.clock().millis() + TIME_SLICE.toMillis();
     RunFormat format = context.runFormats().apply(task.id().full().tenant());
     long chunkBytes = context.settings().get().get(FullSettings.CHUNK_SIZE);
- ChunkSender sender = new ChunkSender(context.remote(), format, task, pipeline, chunkBytes / 4);
+    ChunkSender sender = new ChunkSender(context.remote(), format, task, pipeline, chunkBytes / 4);
     try (CellCursor cells =
         context.source().readSnapshot(task.id().snapshot(), keys, task.ttlTime())) {
-      ChunkCutter cutter =
-          new ChunkCutter(cells, keys, chunkBytes);
+      ChunkCutter cutter = new ChunkCutter(cells, keys, chunkBytes);
       while (true) {
         ChunkCutter.Piece piece = cutter.nextPiece();
         readThrottle.accept(piece.cells().stream().mapToLong(Cell::rawSize).sum());
         sender.send(piece);
- pipeline.waitForRoom();
+        pipeline.waitForRoom();
         if (piece.continues()) {
           continue;
         }

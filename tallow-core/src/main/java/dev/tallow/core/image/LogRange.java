@@ -1,15 +1,9 @@
 package dev.tallow.core.image;
 
 import com.google.common.util.concurrent.MoreExecutors;
-import dev.tallow.core.model.Cell;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.HashMap;
-import java.util.Map;
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.Segment;
@@ -17,14 +11,20 @@ import dev.tallow.core.store.RunFormat;
 import dev.tallow.core.store.Storage;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** The raw cells that a tenant committed in {@code (from, to]}, merged per table. */
 public final class LogRange implements Closeable {
   private final RunOpener opener;
   private final LogIndex index;
   private final SpillFile spill = new SpillFile();
- private final Map<String, TableLog> tableLogs = new HashMap<>();
+  private final Map<String, TableLog> tableLogs = new HashMap<>();
 
   /** A missing or corrupt part is reported to {@code catalog}, unless it was collected. */
   public LogRange(Storage storage, TenantCatalog catalog, CatalogState state, long from, long to) {

@@ -1,20 +1,20 @@
 package dev.tallow.core.link;
 
-import org.slf4j.LoggerFactory;
+import com.google.common.base.Throwables;
+import dev.tallow.core.work.Task;
+import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.util.concurrent.FutureTask;
 import java.util.ArrayList;
 import java.util.List;
-import com.google.common.base.Throwables;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.Objects;
-import java.io.IOException;
-import dev.tallow.core.work.Task;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.slf4j.LoggerFactory;
 
 /** Runs blocking work on an executor, with its checked exceptions in the future. */
 public final class AsyncTasks {

@@ -1,14 +1,14 @@
 package dev.tallow.core.link;
 
 import com.google.common.primitives.Longs;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 

@@ -25,9 +25,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Shipper {
   private static final Logger LOG = LoggerFactory.getLogger(Shipper.class);
-  
-/** A part is held while it is read, sent and stored, each at the rate of one stream. */
- private static final int LOOKAHEAD_SECONDS = 3;
+
+  /** A part is held while it is read, sent and stored, each at the rate of one stream. */
+  private static final int LOOKAHEAD_SECONDS = 3;
 
   /** Keeps the link busy while a part that is larger than the lookahead is being stored. */
   private static final int MIN_SHIPMENT_COUNT = 3;
@@ -101,7 +101,8 @@ public final class Shipper {
   private void startShipments(List<Ranked> active, long initialBytes) {
     long bufferBytes = settings.get().get(LinkSettings.SEND_BUFFER);
     long lookaheadBytes =
-        Math.min(bufferBytes / 4 * 3, settings.get().get(LinkSettings.BANDWIDTH) * LOOKAHEAD_SECONDS);
+        Math.min(
+            bufferBytes / 4 * 3, settings.get().get(LinkSettings.BANDWIDTH) * LOOKAHEAD_SECONDS);
     long totalBytes = initialBytes;
     long bytesAhead = 0;
     int shipmentsAhead = 0;

@@ -205,10 +205,10 @@ final class TenantShipper {
   /**
    * A part that the refreshed queue lacks was merged or released. Otherwise it is lost, and becomes
    * a gap once the intact segments before it are shipped.
- *
- * @return whether the part is lost
- */
- private boolean handleUnreadablePart(ObjectRef part, IOException cause) throws IOException {
+   *
+   * @return whether the part is lost
+   */
+  private boolean handleUnreadablePart(ObjectRef part, IOException cause) throws IOException {
     SpoolState current = spool.refresh();
     for (SpoolState.Queued queued : current.queue()) {
       if (!queued.segment().parts().contains(part)) {
@@ -266,7 +266,8 @@ final class TenantShipper {
           receipt == null || receipt.partsMissing() || shipment.segments().isEmpty()
               ? failureCount
               : 0;
-    } else if (AsyncTasks.unwrap(failure) instanceof LinkDownException || AsyncTasks.unwrap(failure) instanceof ReplacedPartException) {
+    } else if (AsyncTasks.unwrap(failure) instanceof LinkDownException
+        || AsyncTasks.unwrap(failure) instanceof ReplacedPartException) {
       retryTime = Math.max(retryTime, now + MIN_BACKOFF_MILLIS);
     } else if (now >= retryTime) {
       long delayMillis = MIN_BACKOFF_MILLIS << Math.min(failureCount++, MAX_BACKOFF_DOUBLINGS);

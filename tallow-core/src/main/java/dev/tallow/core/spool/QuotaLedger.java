@@ -1,19 +1,12 @@
 package dev.tallow.core.spool;
 
-import dev.tallow.core.store.GroupCommitter;
 import dev.tallow.core.store.CommitLog;
+import dev.tallow.core.store.GroupCommitter;
 import dev.tallow.core.store.Storage;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes reserved for each tenant's segments. A tenant stores a part only inside its quota, and
@@ -24,9 +17,9 @@ final class QuotaLedger {
   private static final Machine MACHINE = new Machine();
 
   private final CommitLog<Quotas, SetQuota> log;
-  
-/** All tenants share the ledger. */
- private final GroupCommitter<Quotas, SetQuota> committer;
+
+  /** All tenants share the ledger. */
+  private final GroupCommitter<Quotas, SetQuota> committer;
 
   record Quotas(Map<String, Long> bytesByTenant) {
     long get(String tenant) {
@@ -42,7 +35,7 @@ final class QuotaLedger {
 
   QuotaLedger(Storage storage) {
     log = storage.logs().open("budget", MACHINE);
- committer = new GroupCommitter<>(log, MACHINE);
+    committer = new GroupCommitter<>(log, MACHINE);
   }
 
   Quotas refresh() throws IOException {
@@ -79,8 +72,6 @@ final class QuotaLedger {
                 ? List.of(new SetQuota(tenant, bytes))
                 : List.of());
   }
-
-  
 
   private static final class Machine implements CommitLog.StateMachine<Quotas, SetQuota> {
     @Override

@@ -1,24 +1,24 @@
 package dev.tallow.core.standby;
 
-import dev.tallow.core.model.KeyRange;
-import dev.tallow.core.link.AsyncTasks;
-import dev.tallow.core.config.Settings;
-import java.util.concurrent.Callable;
-import java.util.ArrayList;
-import java.util.List;
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.StandbyState;
+import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.StandbySettings;
 import dev.tallow.core.image.LogRange;
 import dev.tallow.core.image.TenantImage;
+import dev.tallow.core.link.AsyncTasks;
 import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.Operation;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.TableSchema;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
 /** Applies one step to the standby: its operations, then each table's cells. */
@@ -124,7 +124,8 @@ final class StepApplier implements Closeable {
     boolean asFiles = rawBytes >= thresholdBytes;
     // Each range adds an HFile to every store that it touches, so those ranges are larger.
     long minRangeBytes = Math.min(thresholdBytes / 2, MIN_FILE_RANGE_BYTES) / (asFiles ? 1 : 4);
-    long rangeBytes = Math.max(minRangeBytes, rawBytes / settings.get(StandbySettings.LOAD_THREADS) + 1);
+    long rangeBytes =
+        Math.max(minRangeBytes, rawBytes / settings.get(StandbySettings.LOAD_THREADS) + 1);
     List<Callable<StandbyState.Tombstones>> calls = new ArrayList<>();
     for (KeyRange range : log.divideTable(table, rangeBytes)) {
       calls.add(() -> applyRange(schema, log.read(table, range), asFiles));

@@ -1,12 +1,13 @@
 package dev.tallow.core.link;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tallow.core.config.Settings;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class SendQueueTest {
   private static final long MIB = 1 << 20;

@@ -4,6 +4,7 @@ import com.google.common.io.Closer;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.hbase.CellConverter;
+import dev.tallow.hbase.store.HdfsClients;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -56,7 +57,7 @@ final class HFileSetWriter implements Closeable {
       Configuration configuration, Path directory, TableDescriptor table, byte[][] regionStartKeys)
       throws IOException {
     this.configuration = configuration;
-    Configuration clientConfiguration = new Configuration(configuration);
+    Configuration clientConfiguration = HdfsClients.deriveConfiguration(configuration);
     clientConfiguration.setInt(HdfsClientConfigKeys.DFS_CLIENT_WRITE_PACKET_SIZE_KEY, PACKET_BYTES);
     clientConfiguration.setInt(
         HdfsClientConfigKeys.Write.MAX_PACKETS_IN_FLIGHT_KEY, MAX_PACKET_COUNT);

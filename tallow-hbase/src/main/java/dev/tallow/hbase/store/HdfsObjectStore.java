@@ -18,7 +18,6 @@ import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
-import org.apache.hadoop.hdfs.client.HdfsClientConfigKeys;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 
 /** Objects as HDFS files. A create takes four NameNode calls, and a read or a listing one. */
@@ -29,12 +28,7 @@ final class HdfsObjectStore extends StagedObjectStore {
   private final Path root;
 
   HdfsObjectStore(URI uri, Configuration siteConfiguration) throws IOException {
-    Configuration configuration = new Configuration(siteConfiguration);
-    // close() polls until a DataNode has reported the last block. The default first delay of
-    // 400 ms would dominate a commit; this backoff starts at 5 ms and still lasts 40 s in all.
-    configuration.setInt(
-        HdfsClientConfigKeys.BlockWrite.LOCATEFOLLOWINGBLOCK_INITIAL_DELAY_MS_KEY, 5);
-    configuration.setInt(HdfsClientConfigKeys.BlockWrite.LOCATEFOLLOWINGBLOCK_RETRIES_KEY, 13);
+    Configuration configuration = HdfsClients.deriveConfiguration(siteConfiguration);
     fileSystem = (DistributedFileSystem) FileSystem.newInstance(uri, configuration);
     root = fileSystem.makeQualified(new Path(uri));
   }

@@ -1,6 +1,5 @@
 package dev.tallow.rpc.link;
 
-import com.google.common.base.Throwables;
 import dev.tallow.core.link.AgentLinkReport;
 import dev.tallow.core.link.AsyncTasks;
 import dev.tallow.core.link.LogTransport;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,10 +46,16 @@ public final class AgentLink implements LinkClient, LogTransport {
 
   @Override
   public <Q, R> R call(
-      RpcMethod<Q, R> method, String tenant, String routingKey, TrafficClass trafficClass, Q request, byte[] payload)
+      RpcMethod<Q, R> method,
+      String tenant,
+      String routingKey,
+      TrafficClass trafficClass,
+      Q request,
+      byte[] payload)
       throws IOException, InterruptedException {
     return waitForResponse(
-        method, sender.send(tenant, routingKey, trafficClass, encodeRequest(method, request, payload)));
+        method,
+        sender.send(tenant, routingKey, trafficClass, encodeRequest(method, request, payload)));
   }
 
   @Override
@@ -74,7 +78,8 @@ public final class AgentLink implements LinkClient, LogTransport {
 
   private <R> R waitForResponse(RpcMethod<?, R> method, CompletableFuture<byte[]> result)
       throws IOException, InterruptedException {
-    return documents.decode("response to " + method.name(), AsyncTasks.waitForResult(result), method.responseType());
+    return documents.decode(
+        "response to " + method.name(), AsyncTasks.waitForResult(result), method.responseType());
   }
 
   @Override

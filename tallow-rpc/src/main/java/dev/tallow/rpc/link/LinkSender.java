@@ -95,7 +95,8 @@ public final class LinkSender implements Closeable {
   }
 
   /** Sends a request of {@code tenant} to the server that owns {@code routingKey}. */
-  CompletableFuture<byte[]> send(String tenant, String routingKey, TrafficClass trafficClass, Request request) {
+  CompletableFuture<byte[]> send(
+      String tenant, String routingKey, TrafficClass trafficClass, Request request) {
     int largestBytes = Math.max(request.header().length, request.payload().length);
     if (largestBytes > LinkProtocol.MAX_BODY_BYTES) {
       return CompletableFuture.failedFuture(

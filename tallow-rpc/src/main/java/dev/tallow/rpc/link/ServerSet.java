@@ -1,9 +1,5 @@
 package dev.tallow.rpc.link;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.BinaryOperator;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import com.google.common.net.HostAndPort;
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.LinkSettings;
@@ -15,13 +11,17 @@ import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import java.time.InstantSource;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -115,7 +115,7 @@ final class ServerSet {
   }
 
   private void connect(Slot slot) {
- String address = slot.address();
+    String address = slot.address();
     try {
       HostAndPort target = LinkProtocol.parseAddress(LinkSettings.SERVERS, address);
       NettyChannelBuilder builder =
@@ -161,8 +161,11 @@ final class ServerSet {
   /** Returns one responsive connection to each server that has one. */
   Collection<ServerConnection> listResponsiveServers() {
     Map<String, ServerConnection> byAddress = new TreeMap<>();
-    listResponsive().forEach(connection -> byAddress.merge(connection.getAddress(), connection,
-        BinaryOperator.minBy(LEAST_LOADED)));
+    listResponsive()
+        .forEach(
+            connection ->
+                byAddress.merge(
+                    connection.getAddress(), connection, BinaryOperator.minBy(LEAST_LOADED)));
     return byAddress.values();
   }
 

@@ -82,7 +82,8 @@ final class FullSimulation implements CaptureClock {
 
   FullSimulation(Path directory, long seed, Map<String, String> overrides) throws IOException {
     Map<String, String> values =
-        new HashMap<>(Map.of("log.cap", "1GB", "full.snapshot-pause", "1s", "link.bandwidth", "800Mbps"));
+        new HashMap<>(
+            Map.of("log.cap", "1GB", "full.snapshot-pause", "1s", "link.bandwidth", "800Mbps"));
     values.putAll(overrides);
     settings = new Settings(values);
     random = new Random(seed);
@@ -206,7 +207,10 @@ final class FullSimulation implements CaptureClock {
   }
 
   private Object call(Method method, Object[] arguments) throws Throwable {
-    if (drawFault() || arguments[0] instanceof ChunkRequest request && request.step() != ChunkRequest.Step.COMMIT && chunkBudget-- <= 0) {
+    if (drawFault()
+        || arguments[0] instanceof ChunkRequest request
+            && request.step() != ChunkRequest.Step.COMMIT
+            && chunkBudget-- <= 0) {
       throw new LinkFailure();
     }
     if (drawFault()) {

@@ -1,16 +1,16 @@
 package dev.tallow.tests.harness;
 
-import java.util.concurrent.atomic.AtomicLong;
-import dev.tallow.core.store.ObjectStore;
 import com.google.common.reflect.Reflection;
+import dev.tallow.core.store.ObjectStore;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /**
  * Delays object stores like a remote HDFS. The system property {@code call.millis} is the cost of
- * one round trip, and {@code stream.mbps} the rate of one read or write. {@code node.mbps}
- * limits the sum of the writes through one wrapper.
+ * one round trip, and {@code stream.mbps} the rate of one read or write. {@code node.mbps} limits
+ * the sum of the writes through one wrapper.
  */
 public final class SlowStorage {
   /** Four NameNode calls, and the set-up and acknowledgement of a three-node pipeline. */
@@ -21,23 +21,24 @@ public final class SlowStorage {
   private final int callMillis = Integer.getInteger("call.millis", 0);
   private final int streamMbps = Integer.getInteger("stream.mbps", Integer.MAX_VALUE);
   private final int nodeMbps = Integer.getInteger("node.mbps", Integer.MAX_VALUE);
- private volatile boolean enabled;
+  private volatile boolean enabled;
 
   /** A benchmark's set-up and verification run without delays. */
- public void setEnabled(boolean enabled) {
- this.enabled = enabled;
+  public void setEnabled(boolean enabled) {
+    this.enabled = enabled;
   }
 
   public ObjectStore wrapStore(ObjectStore store) {
     AtomicLong idleNanos = new AtomicLong(System.nanoTime());
- return Reflection.newProxy(
+    return Reflection.newProxy(
         ObjectStore.class,
         (proxy, method, arguments) -> {
           if (arguments.length > 1 && arguments[1] instanceof byte[] content) {
             long writeNanos = enabled ? content.length * 8000L / nodeMbps : 0;
- long endNanos = idleNanos.updateAndGet(idle -> Math.max(idle, System.nanoTime()) + writeNanos);
- delayCall(CREATE_ROUND_TRIP_COUNT, content.length);
- sleepUntil(endNanos);
+            long endNanos =
+                idleNanos.updateAndGet(idle -> Math.max(idle, System.nanoTime()) + writeNanos);
+            delayCall(CREATE_ROUND_TRIP_COUNT, content.length);
+            sleepUntil(endNanos);
             return invoke(store, method, arguments);
           }
           Object result = invoke(store, method, arguments);
@@ -50,7 +51,8 @@ public final class SlowStorage {
         });
   }
 
-  private static Object invoke(ObjectStore store, Method method, Object[] arguments) throws Throwable {
+  private static Object invoke(ObjectStore store, Method method, Object[] arguments)
+      throws Throwable {
     try {
       return method.invoke(store, arguments);
     } catch (InvocationTargetException e) {
@@ -59,10 +61,13 @@ public final class SlowStorage {
   }
 
   public void delayCall(int roundTripCount, long byteCount) {
-    sleepUntil(System.nanoTime() + 1_000_000L * callMillis * roundTripCount + byteCount * 8000 / streamMbps);
-}
+    sleepUntil(
+        System.nanoTime()
+            + 1_000_000L * callMillis * roundTripCount
+            + byteCount * 8000 / streamMbps);
+  }
 
-private void sleepUntil(long deadline) {
+  private void sleepUntil(long deadline) {
     while (enabled && deadline - System.nanoTime() > 0 && !Thread.currentThread().isInterrupted()) {
       LockSupport.parkNanos(deadline - System.nanoTime());
     }

@@ -1,8 +1,10 @@
 package dev.tallow.tests.link;
 
-import dev.tallow.tests.harness.SlowStorage;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.link.TrafficClass;
+import dev.tallow.tests.harness.SlowStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,13 +13,11 @@ import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 
 /**
- * Sends a first full beside live log, prints the link's utilization and the full's time against
- * its bound, and restores it. Arguments: an empty directory, link Mbps, round trip in ms, the
- * table's MB, and the live log's Mbps. System properties are those of {@link LinkBenchmark}.
+ * Sends a first full beside live log, prints the link's utilization and the full's time against its
+ * bound, and restores it. Arguments: an empty directory, link Mbps, round trip in ms, the table's
+ * MB, and the live log's Mbps. System properties are those of {@link LinkBenchmark}.
  */
 final class FullBenchmark {
   private static final int LIVE_TENANT_COUNT = 40;
@@ -61,7 +61,9 @@ final class FullBenchmark {
               System.exit(1);
             }
           },
-          SEAL_SECONDS * 1000L * index / LIVE_TENANT_COUNT, SEAL_SECONDS * 1000L, TimeUnit.MILLISECONDS);
+          SEAL_SECONDS * 1000L * index / LIVE_TENANT_COUNT,
+          SEAL_SECONDS * 1000L,
+          TimeUnit.MILLISECONDS);
     }
     return writers;
   }
@@ -73,10 +75,20 @@ final class FullBenchmark {
     NavigableMap<Long, double[]> samplesByFullBytes = new TreeMap<>();
     while (full.state() == Backup.State.RUNNING) {
       Thread.sleep(100);
-      long fullBytes = rig.agents.stream()
-          .mapToLong(agent -> agent.sender().getTotals().sentBytes().getOrDefault(TrafficClass.BASELINE, 0L)
-              + agent.sender().getTotals().sentBytes().getOrDefault(TrafficClass.FULL, 0L)).sum();
-      samplesByFullBytes.put(fullBytes, new double[] {(System.nanoTime() - startNanos) / 1e9, rig.toRemote.getDeliveredBytes()});
+      long fullBytes =
+          rig.agents.stream()
+              .mapToLong(
+                  agent ->
+                      agent.sender().getTotals().sentBytes().getOrDefault(TrafficClass.BASELINE, 0L)
+                          + agent
+                              .sender()
+                              .getTotals()
+                              .sentBytes()
+                              .getOrDefault(TrafficClass.FULL, 0L))
+              .sum();
+      samplesByFullBytes.put(
+          fullBytes,
+          new double[] {(System.nanoTime() - startNanos) / 1e9, rig.toRemote.getDeliveredBytes()});
       full = fulls.refreshBackup(full);
     }
     double seconds = (System.nanoTime() - startNanos) / 1e9;
@@ -86,7 +98,10 @@ final class FullBenchmark {
     double boundSeconds = totalBytes / (linkRate - liveRate);
     System.out.printf(
         "link %.1f%% busy in the transfer; full of %d MB in %.1f s, %.2f x its bound%n",
-        100 * (last[1] - first[1]) / (last[0] - first[0]) / linkRate, totalBytes / 1_000_000, seconds, seconds / boundSeconds);
+        100 * (last[1] - first[1]) / (last[0] - first[0]) / linkRate,
+        totalBytes / 1_000_000,
+        seconds,
+        seconds / boundSeconds);
     return full;
   }
 }

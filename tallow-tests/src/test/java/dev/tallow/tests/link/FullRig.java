@@ -36,25 +36,46 @@ final class FullRig implements CaptureClock {
     List<String> servers = rig.servers.stream().map(LinkRig.RigServer::name).toList();
     for (LinkRig.RigServer server : rig.servers) {
       Repository repository = new Repository(server.storage(), LinkRig.CLOCK);
- server.tasks().repeat("catalog", () -> Duration.ofSeconds(1), () -> repository.open(catalog.getTenant()).refresh());
+      server
+          .tasks()
+          .repeat(
+              "catalog",
+              () -> Duration.ofSeconds(1),
+              () -> repository.open(catalog.getTenant()).refresh());
       FullReceiver.start(
-          new ServerContext(rig.getSettings(server.name(), server.port()), LinkRig.CLOCK,
-              new LinkRig.FixedOwnership(server.name(), servers), server.tasks(), null, server.storage(), repository),
+          new ServerContext(
+              rig.getSettings(server.name(), server.port()),
+              LinkRig.CLOCK,
+              new LinkRig.FixedOwnership(server.name(), servers),
+              server.tasks(),
+              null,
+              server.storage(),
+              repository),
           server.link());
     }
-    List<String> agents = IntStream.range(0, rig.agents.size()).mapToObj(index -> "agent-" + index).toList();
+    List<String> agents =
+        IntStream.range(0, rig.agents.size()).mapToObj(index -> "agent-" + index).toList();
     for (int index = 0; index < agents.size(); index++) {
       LinkRig.RigAgent agent = rig.agents.get(index);
       FullService.start(
-          new AgentContext(rig.getSettings(agents.get(index), 0), LinkRig.CLOCK,
-              new LinkRig.FixedOwnership(agents.get(index), agents), agent.tasks(), null, rig.spoolStorage, rig.spool),
-          agent.link(), this, source);
+          new AgentContext(
+              rig.getSettings(agents.get(index), 0),
+              LinkRig.CLOCK,
+              new LinkRig.FixedOwnership(agents.get(index), agents),
+              agent.tasks(),
+              null,
+              rig.spoolStorage,
+              rig.spool),
+          agent.link(),
+          this,
+          source);
     }
     rig.servers.get(0).tasks().repeat("idle-log", () -> Duration.ofSeconds(1), this::extendLog);
   }
 
   private void extendLog() throws IOException {
-    catalog.appendSegments(List.of(Segment.ofIdle(catalog.refresh().logEnd(), LinkRig.CLOCK.millis())), 0);
+    catalog.appendSegments(
+        List.of(Segment.ofIdle(catalog.refresh().logEnd(), LinkRig.CLOCK.millis())), 0);
   }
 
   Backup startFull() throws IOException {
@@ -69,11 +90,16 @@ final class FullRig implements CaptureClock {
   void verifyRows(Backup full, int rowCount) throws IOException {
     RestorePlan plan = Chains.planBackup(catalog.getTenant(), catalog.refresh(), full.id());
     try (TenantImage image = TenantImages.open(rig.repositoryStorage, catalog, plan);
-        CellCursor cells = image.findTable(GeneratedSnapshots.TABLE).orElseThrow().read(KeyRange.ALL, plan.cut())) {
+        CellCursor cells =
+            image
+                .findTable(GeneratedSnapshots.TABLE)
+                .orElseThrow()
+                .read(KeyRange.ALL, plan.cut())) {
       for (int rowIndex = 0; rowIndex <= rowCount; rowIndex++) {
         Cell expected = rowIndex < rowCount ? GeneratedSnapshots.createCell(rowIndex) : null;
         if (!Objects.equals(cells.next(), expected)) {
-          throw new AssertionError("row " + rowIndex + " of full " + full.id() + " is not " + expected);
+          throw new AssertionError(
+              "row " + rowIndex + " of full " + full.id() + " is not " + expected);
         }
       }
     }

@@ -1,5 +1,8 @@
 package dev.tallow.tests.link;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.link.TrafficClass;
 import dev.tallow.core.work.Ownership;
@@ -9,8 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 /** Pipelined chunks of several agents over the real link, stored by several servers. */
 class FullTransferTest {
@@ -18,7 +19,8 @@ class FullTransferTest {
   private static final int ROW_COUNT = 64_000;
 
   @Test
-  void fullRestoresExactlyAfterAnOutageAndTheLossOfAServer(@TempDir Path directory) throws Exception {
+  void fullRestoresExactlyAfterAnOutageAndTheLossOfAServer(@TempDir Path directory)
+      throws Exception {
     try (LinkRig rig = new LinkRig(directory, 800)) {
       rig.setSetting("full.chunk-size", "256KiB");
       rig.setSetting("link.timeout", "2s");
@@ -30,16 +32,22 @@ class FullTransferTest {
 
       await().atMost(TIMEOUT).until(() -> rig.toRemote.getDeliveredBytes() > 3_000_000);
       rig.setLinkUp(false);
-      await().atMost(TIMEOUT).until(() -> rig.agents.stream().noneMatch(agent -> agent.link().isUp()));
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> rig.agents.stream().noneMatch(agent -> agent.link().isUp()));
       List<String> names = rig.servers.stream().map(LinkRig.RigServer::name).toList();
       int ownerIndex = names.indexOf(Ownership.selectOwner(names, "full"));
       rig.servers.get((ownerIndex + 1) % names.size()).listener().close();
       assertThat(fulls.refreshBackup(full).state()).isEqualTo(Backup.State.RUNNING);
       rig.setConditions(800, 20);
 
-      await().atMost(TIMEOUT).until(() -> fulls.refreshBackup(full).state() == Backup.State.COMPLETE);
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> fulls.refreshBackup(full).state() == Backup.State.COMPLETE);
       fulls.verifyRows(full, ROW_COUNT);
-      assertThat(rig.agents).allMatch(agent -> agent.sender().getTotals().sentBytes().get(TrafficClass.FULL) > 10_000_000);
+      assertThat(rig.agents)
+          .allMatch(
+              agent -> agent.sender().getTotals().sentBytes().get(TrafficClass.FULL) > 10_000_000);
     }
   }
 }

@@ -1,6 +1,6 @@
 package dev.tallow.tests.link;
 
-import dev.tallow.tests.harness.SlowStorage;
+import com.google.common.primitives.Ints;
 import dev.tallow.core.full.SnapshotSource;
 import dev.tallow.core.full.TableSnapshot;
 import dev.tallow.core.model.Cell;
@@ -10,15 +10,15 @@ import dev.tallow.core.model.FullManifest;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.NamespaceSettings;
 import dev.tallow.core.model.TableSchema;
+import dev.tallow.tests.harness.SlowStorage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import com.google.common.primitives.Ints;
-import java.util.SplittableRandom;
 
 /** One table of generated rows, which compress to about 45%, read at the rate of one stream. */
 final class GeneratedSnapshots implements SnapshotSource {
@@ -41,8 +41,16 @@ final class GeneratedSnapshots implements SnapshotSource {
   static Cell createCell(int rowIndex) {
     byte[] value = new byte[RANDOM_BYTES];
     new SplittableRandom(rowIndex).nextBytes(value);
-    return new Cell(Ints.toByteArray(rowIndex), FAMILY, FAMILY, 1, CellType.PUT,
-        Arrays.copyOf(value, VALUE_BYTES), Cell.EMPTY, 0, 0);
+    return new Cell(
+        Ints.toByteArray(rowIndex),
+        FAMILY,
+        FAMILY,
+        1,
+        CellType.PUT,
+        Arrays.copyOf(value, VALUE_BYTES),
+        Cell.EMPTY,
+        0,
+        0);
   }
 
   @Override
@@ -72,19 +80,31 @@ final class GeneratedSnapshots implements SnapshotSource {
             .mapToObj(index -> new KeyRange(getBoundary(index), getBoundary(index + 1)))
             .map(keys -> new TableSnapshot.Range(keys, measureTenantBytes(tenant) / RANGE_COUNT))
             .toList();
-    var family = new TableSchema.Family(FAMILY, 1, 0, Integer.MAX_VALUE, TableSchema.KeepDeleted.FALSE, false);
+    var family =
+        new TableSchema.Family(
+            FAMILY, 1, 0, Integer.MAX_VALUE, TableSchema.KeepDeleted.FALSE, false);
     var cutoff = new FullManifest.Cutoff(KeyRange.ALL, FAMILY, Long.MAX_VALUE);
-    return Optional.of(new TableSnapshot(snapshotName, new TableSchema(table, Cell.EMPTY, List.of(family)), true, List.of(), List.of(cutoff), ranges));
+    return Optional.of(
+        new TableSnapshot(
+            snapshotName,
+            new TableSchema(table, Cell.EMPTY, List.of(family)),
+            true,
+            List.of(),
+            List.of(cutoff),
+            ranges));
   }
 
   private byte[] getBoundary(int rangeIndex) {
-    return rangeIndex % RANGE_COUNT == 0 ? Cell.EMPTY : Ints.toByteArray(rowCount / RANGE_COUNT * rangeIndex);
+    return rangeIndex % RANGE_COUNT == 0
+        ? Cell.EMPTY
+        : Ints.toByteArray(rowCount / RANGE_COUNT * rangeIndex);
   }
 
   @Override
   public CellCursor readSnapshot(String snapshotName, KeyRange keys, long ttlTime) {
     int end = keys.end().length == 0 ? rowCount : Ints.fromByteArray(keys.end());
-    AtomicInteger next = new AtomicInteger(keys.start().length == 0 ? 0 : Ints.fromByteArray(keys.start()));
+    AtomicInteger next =
+        new AtomicInteger(keys.start().length == 0 ? 0 : Ints.fromByteArray(keys.start()));
     return () -> {
       int rowIndex = next.getAndIncrement();
       if (rowIndex % ROWS_PER_READ == 0) {

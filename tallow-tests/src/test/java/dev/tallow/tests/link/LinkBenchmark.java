@@ -1,17 +1,13 @@
 package dev.tallow.tests.link;
 
-import com.google.common.util.concurrent.Futures;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.Future;
-import java.util.concurrent.Callable;
-import dev.tallow.tests.harness.SlowStorage;
-import java.util.concurrent.atomic.AtomicLong;
-import java.time.Duration;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Futures;
+import dev.tallow.tests.harness.SlowStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -20,13 +16,18 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /**
  * Drains a backlog through the link emulator, and prints the goodput and the time at which tenants
  * are caught up. Arguments: an empty directory, link Mbps, configured Mbps, round trip in ms,
  * tenant count (Zipf sizes), and the backlog in seconds of link time. System properties: {@code
- * agents}, {@code servers}, {@code connection.mbps}, {@code largest.percent} (the first tenant's share), {@code timeline} (prints each second's MB), and those of {@link SlowStorage}.
+ * agents}, {@code servers}, {@code connection.mbps}, {@code largest.percent} (the first tenant's
+ * share), {@code timeline} (prints each second's MB), and those of {@link SlowStorage}.
  */
 final class LinkBenchmark {
   private static final int MAX_PART_BYTES = 13 << 20;
@@ -41,8 +42,8 @@ final class LinkBenchmark {
     int tenantCount = Integer.parseInt(arguments[4]);
     double rate = Math.min(linkMbps, configuredMbps) * 125_000.0;
     SlowStorage slowStorage = new SlowStorage();
- try (LinkRig rig = new LinkRig(directory, configuredMbps, slowStorage::wrapStore)) {
- 
+    try (LinkRig rig = new LinkRig(directory, configuredMbps, slowStorage::wrapStore)) {
+
       rig.setConditions(linkMbps, Long.parseLong(arguments[3]));
       long totalBytes = fillSpool(rig, tenantCount, rate * Integer.parseInt(arguments[5]));
       startProcesses(rig, slowStorage);
@@ -53,24 +54,31 @@ final class LinkBenchmark {
     System.exit(0);
   }
 
-  static void startProcesses(LinkRig rig, SlowStorage slowStorage) throws IOException, InterruptedException {
-rig.toRemote.setConnectionMbps(Integer.getInteger("connection.mbps", Integer.MAX_VALUE));
-slowStorage.setEnabled(true);
-rig.startServers(Integer.getInteger("servers", 2));
-rig.startAgents(Integer.getInteger("agents", 3));
-while (rig.agents.stream().noneMatch(agent -> agent.link().isUp())) {
-Thread.sleep(5);
-}
-if (Boolean.getBoolean("timeline")) {
-AtomicLong previousBytes = new AtomicLong();
-rig.agents.get(0).tasks().repeat("timeline", () -> Duration.ofSeconds(1), () -> {
-long bytes = rig.toRemote.getDeliveredBytes();
-System.out.printf("%d ", (bytes - previousBytes.getAndSet(bytes)) / 1_000_000);
-});
-}
-}
+  static void startProcesses(LinkRig rig, SlowStorage slowStorage)
+      throws IOException, InterruptedException {
+    rig.toRemote.setConnectionMbps(Integer.getInteger("connection.mbps", Integer.MAX_VALUE));
+    slowStorage.setEnabled(true);
+    rig.startServers(Integer.getInteger("servers", 2));
+    rig.startAgents(Integer.getInteger("agents", 3));
+    while (rig.agents.stream().noneMatch(agent -> agent.link().isUp())) {
+      Thread.sleep(5);
+    }
+    if (Boolean.getBoolean("timeline")) {
+      AtomicLong previousBytes = new AtomicLong();
+      rig.agents
+          .get(0)
+          .tasks()
+          .repeat(
+              "timeline",
+              () -> Duration.ofSeconds(1),
+              () -> {
+                long bytes = rig.toRemote.getDeliveredBytes();
+                System.out.printf("%d ", (bytes - previousBytes.getAndSet(bytes)) / 1_000_000);
+              });
+    }
+  }
 
-private static long fillSpool(LinkRig rig, int tenantCount, double backlogBytes) {
+  private static long fillSpool(LinkRig rig, int tenantCount, double backlogBytes) {
     double weightSum = IntStream.rangeClosed(2, tenantCount).mapToDouble(rank -> 1.0 / rank).sum();
     Integer largestPercent = Integer.getInteger("largest.percent");
     double largestShare = largestPercent == null ? 1 / (1 + weightSum) : largestPercent / 100.0;

@@ -1,7 +1,5 @@
 package dev.tallow.tests.link;
 
-import dev.tallow.core.store.ObjectStore;
-import java.util.function.UnaryOperator;
 import com.google.common.io.Closer;
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.catalog.TenantCatalog;
@@ -14,6 +12,7 @@ import dev.tallow.core.model.Segment;
 import dev.tallow.core.spool.CappedSpool;
 import dev.tallow.core.spool.TenantSpool;
 import dev.tallow.core.store.Checksums;
+import dev.tallow.core.store.ObjectStore;
 import dev.tallow.core.store.RunFormat;
 import dev.tallow.core.store.Storage;
 import dev.tallow.core.work.Ownership;
@@ -40,6 +39,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -63,11 +63,17 @@ final class LinkRig implements Closeable {
   private final Map<String, Settings> settingsByNode = new ConcurrentHashMap<>();
   private final List<String> proxyAddresses = new ArrayList<>();
   private final UnaryOperator<ObjectStore> storeDecorator;
- private double mbps;
+  private double mbps;
   private long rttMillis;
 
   /** A server's link services. */
-  record RigServer(String name, int port, Storage storage, TaskRunner tasks, LinkListener listener, ServerLink link)
+  record RigServer(
+      String name,
+      int port,
+      Storage storage,
+      TaskRunner tasks,
+      LinkListener listener,
+      ServerLink link)
       implements Closeable {
     @Override
     public void close() {
@@ -105,7 +111,7 @@ final class LinkRig implements Closeable {
   /** {@code storeDecorator} wraps the stores of both sites. */
   LinkRig(Path directory, int mbps, UnaryOperator<ObjectStore> storeDecorator) throws IOException {
     this.directory = directory;
- this.storeDecorator = storeDecorator;
+    this.storeDecorator = storeDecorator;
     Certificates.generate(directory.resolve("tls"));
     setSetting("link.tls-directory", directory.resolve("tls").toString());
     setSetting("link.bandwidth", mbps + "Mbps");
@@ -117,10 +123,10 @@ final class LinkRig implements Closeable {
   }
 
   private Storage openStorage(String name) throws IOException {
- return Storages.open(storeDecorator.apply(new FileObjectStore(directory.resolve(name))));
-}
+    return Storages.open(storeDecorator.apply(new FileObjectStore(directory.resolve(name))));
+  }
 
-synchronized void setSetting(String key, String value) {
+  synchronized void setSetting(String key, String value) {
     values.put(key, value);
     settingsByNode.clear();
   }
@@ -166,9 +172,11 @@ synchronized void setSetting(String key, String value) {
     TaskRunner tasks = new TaskRunner();
     LinkListener listener = new LinkListener(getSettings(name, port), CLOCK, tasks);
     Storage storage = openStorage("repository");
- LogReceiver receiver = new LogReceiver(new Repository(storage, CLOCK), CLOCK, tasks.newExecutor("receiver", 64));
+    LogReceiver receiver =
+        new LogReceiver(new Repository(storage, CLOCK), CLOCK, tasks.newExecutor("receiver", 64));
     ServerLink link = new ServerLink(listener, receiver, storage, CLOCK);
-    return resources.register(new RigServer(name, listener.start(), storage, tasks, listener, link));
+    return resources.register(
+        new RigServer(name, listener.start(), storage, tasks, listener, link));
   }
 
   Repository openRepository() {

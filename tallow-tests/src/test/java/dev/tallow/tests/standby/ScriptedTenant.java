@@ -1,6 +1,5 @@
 package dev.tallow.tests.standby;
 
-import dev.tallow.tests.harness.SlowStorage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.core.catalog.Backup;
@@ -34,6 +33,7 @@ import dev.tallow.hbase.CellConverter;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.storage.Storages;
 import dev.tallow.storage.store.FileObjectStore;
+import dev.tallow.tests.harness.SlowStorage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -64,7 +64,7 @@ final class ScriptedTenant implements Closeable {
   final Storage storage;
   final TenantCatalog catalog;
   final SlowStorage slowStorage = new SlowStorage();
- final Map<String, String> settings = new HashMap<>();
+  final Map<String, String> settings = new HashMap<>();
   private final Connection connection;
   private final StandbyApplier applier;
   private final AtomicLong time = new AtomicLong(System.currentTimeMillis());
@@ -82,7 +82,12 @@ final class ScriptedTenant implements Closeable {
     applier =
         new StandbyApplier(
             new StandbyContext(
-                catalog, storage, cluster, () -> new Settings(settings), clock, task -> new Thread(task).start()));
+                catalog,
+                storage,
+                cluster,
+                () -> new Settings(settings),
+                clock,
+                task -> new Thread(task).start()));
     sealSegment();
     completeFull();
   }

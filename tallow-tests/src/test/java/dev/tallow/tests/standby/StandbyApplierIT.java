@@ -1,6 +1,5 @@
 package dev.tallow.tests.standby;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static dev.tallow.core.model.CellType.COLUMN_RESET;
 import static dev.tallow.core.model.CellType.DELETE_COLUMN;
 import static dev.tallow.core.model.CellType.DELETE_FAMILY;
@@ -56,6 +55,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The applier and the plugin on a real remote cluster, fed with scripted logs. */
@@ -188,7 +188,8 @@ class StandbyApplierIT {
   /** Many small segments make a step divide into ranges that run in parallel. */
   @ParameterizedTest
   @CsvSource({"1, 1GB, 60", "2, 1B, 60", "3, 1GB, 60", "4, 1B, 60", "5, 4kB, 2", "6, 1B, 2"})
-  void randomLogConvergesDespiteLostResponses(int seed, String threshold, int changesPerSegment) throws Exception {
+  void randomLogConvergesDespiteLostResponses(int seed, String threshold, int changesPerSegment)
+      throws Exception {
     ScriptedTenant tenant = createTenant("random" + seed);
     tenant.settings.put("standby.bulk-load-threshold", threshold);
     Random random = new Random(seed);

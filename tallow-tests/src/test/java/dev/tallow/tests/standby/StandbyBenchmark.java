@@ -1,10 +1,14 @@
 package dev.tallow.tests.standby;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SiteSettings;
 import dev.tallow.core.model.Operation;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.devcluster.Role;
+import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.standby.HBaseStandby;
@@ -19,19 +23,15 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.tallow.devcluster.Role;
-import dev.tallow.devcluster.Site;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.filter.KeyOnlyFilter;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Prints the rate at which one tenant's steps are applied, as puts and as HFiles, in one range and
@@ -46,8 +46,12 @@ class StandbyBenchmark {
 
   @RegisterExtension
   static final ClusterFixture FIXTURE =
-      new ClusterFixture(new ClusterSpec().withAgents(0).withServers(0)
-          .withNodes(Site.REMOTE, Role.REGIONSERVER, 4).withHeap(Role.REGIONSERVER, "4g"));
+      new ClusterFixture(
+          new ClusterSpec()
+              .withAgents(0)
+              .withServers(0)
+              .withNodes(Site.REMOTE, Role.REGIONSERVER, 4)
+              .withHeap(Role.REGIONSERVER, "4g"));
 
   private final Random random = new Random(1);
   private long rowCount;
@@ -55,29 +59,44 @@ class StandbyBenchmark {
   @Test
   void measureSteps(@TempDir Path directory) throws Exception {
     Connection connection = FIXTURE.getConnection(Site.REMOTE);
-    Settings settings = new Settings(Map.of("remote.hbase-config", FIXTURE.getCluster().getDirectory() + "/conf/remote"));
+    Settings settings =
+        new Settings(
+            Map.of("remote.hbase-config", FIXTURE.getCluster().getDirectory() + "/conf/remote"));
     try (HBaseSite site = HBaseSite.load(settings, SiteSettings.REMOTE_HBASE_CONFIG);
         HBaseStandby cluster = new HBaseStandby(site);
-        ScriptedTenant tenant = new ScriptedTenant(new TenantId("bench", 1), directory, cluster, connection)) {
+        ScriptedTenant tenant =
+            new ScriptedTenant(new TenantId("bench", 1), directory, cluster, connection)) {
       tenant.settings.put("standby.epoch-interval", "30d");
-      List<byte[]> splitKeys = IntStream.range(1, REGION_COUNT).mapToObj(index -> new byte[] {(byte) (256 / REGION_COUNT * index)}).toList();
-      tenant.logOperation(new Operation.CreateTable(SchemaConverter.fromHBase(tenant.describeTable().build()), splitKeys));
+      List<byte[]> splitKeys =
+          IntStream.range(1, REGION_COUNT)
+              .mapToObj(index -> new byte[] {(byte) (256 / REGION_COUNT * index)})
+              .toList();
+      tenant.logOperation(
+          new Operation.CreateTable(
+              SchemaConverter.fromHBase(tenant.describeTable().build()), splitKeys));
       Map<String, List<Long>> rates = new TreeMap<>();
       for (int repeat = -1; repeat < REPEAT_COUNT; repeat++) {
         for (int megabytes : repeat < 0 ? List.of(32) : List.of(2, 16, 64, 192)) {
           for (String method : List.of("puts", "files")) {
             for (int threadCount : List.of(1, 8)) {
-              tenant.settings.put("standby.bulk-load-threshold", method.equals("puts") ? "1GB" : Math.min(32, megabytes) + "MB");
+              tenant.settings.put(
+                  "standby.bulk-load-threshold",
+                  method.equals("puts") ? "1GB" : Math.min(32, megabytes) + "MB");
               tenant.settings.put("standby.load-threads", threadCount + "");
               long rate = measureStep(tenant, megabytes);
               if (repeat >= 0) {
-                rates.computeIfAbsent("%3d MB, %s, %d threads".formatted(megabytes, method, threadCount), key -> new ArrayList<>()).add(rate);
+                rates
+                    .computeIfAbsent(
+                        "%3d MB, %s, %d threads".formatted(megabytes, method, threadCount),
+                        key -> new ArrayList<>())
+                    .add(rate);
               }
             }
           }
         }
       }
-      rates.forEach((name, values) -> System.out.println("step of " + name + ": " + values + " MB/s"));
+      rates.forEach(
+          (name, values) -> System.out.println("step of " + name + ": " + values + " MB/s"));
       assertThat(countRows(connection, tenant)).isEqualTo(rowCount);
     }
   }
