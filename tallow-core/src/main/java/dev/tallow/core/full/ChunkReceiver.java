@@ -1,6 +1,5 @@
 package dev.tallow.core.full;
 
-import com.google.common.collect.Iterables;
 import dev.tallow.core.config.FullSettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.full.ChunkReply.Outcome;
@@ -102,8 +101,12 @@ final class ChunkReceiver {
     verifying.acquireUninterruptibly();
     try {
       RunFormat.Reader reader = openPayload(request, payload);
-      String table = Iterables.getOnlyElement(reader.getTables());
-      requireDigest(request, Rows.read(reader.read(table, request.keys()), Long.MAX_VALUE));
+      List<String> tables = reader.getTables();
+      if (tables.size() != 1) {
+        throw new CorruptObjectException(
+            getPayloadRef(request).name(), "it holds the tables " + tables + "; expected one");
+      }
+      requireDigest(request, Rows.read(reader.read(tables.get(0), request.keys()), Long.MAX_VALUE));
     } finally {
       verifying.release();
     }
@@ -132,7 +135,7 @@ final class ChunkReceiver {
   }
 
   private static ObjectRef getPayloadRef(ChunkRequest request) {
-    return Iterables.getLast(request.runs());
+    return request.runs().get(request.runs().size() - 1);
   }
 
   private RunFormat.Reader openPayload(ChunkRequest request, byte[] payload) throws IOException {
