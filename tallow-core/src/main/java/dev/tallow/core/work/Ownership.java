@@ -11,6 +11,17 @@ import java.util.List;
  * for a while, so ownership gives efficiency and never safety.
  */
 public interface Ownership {
+  /** The version of the stored formats that this build reads. Release 0.1.0 reads version 1. */
+  int VERSION = 2;
+
+  /**
+   * Returns the lowest {@link #VERSION} among the live processes, or 1 while that is unknown.
+   * During a rolling upgrade, nothing that they share may be written in a later version.
+   */
+  default int getLowestVersion() {
+    return VERSION;
+  }
+
   String getSelf();
 
   /** Returns the names of the live processes, this one included, in ascending order. */
