@@ -23,7 +23,7 @@ history was not kept, so that it took this path is an inference; the recipe is a
 
 The standby repairs such a row from the repository, which costs a major compaction.
 
-## Not covered
+## Later
 
-Family tombstones sort in the column with the empty qualifier, so a flush can lose them the same way
-if that column has excess versions.
+The plugin now prevents the loss; see [plugin-version-limits.md](plugin-version-limits.md). The list of
+survivors still serves log that an earlier plugin wrote.

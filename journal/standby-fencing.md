@@ -23,3 +23,10 @@ rejections (region moved, too busy) are repeated under the same epoch.
 Each step commits its target before it writes. That costs a second catalog commit per step. Marking
 everything up to the end of the log as possibly applied would save it, but would send a whole
 backlog through the slower replay path after every restart.
+
+## Repository rollbacks
+
+The epoch alone revealed an older repository only if it had been renewed since. The mark of completed
+steps does not suffice either: a step that was interrupted has written rows and no mark, and after a
+baseline from an older repository the mark is too high for good. So each step also records its target in
+the standby, in a column of its epoch, before it writes. That is one more synced put per step.

@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hasher;
 import dev.tallow.core.image.CellResolver;
+import dev.tallow.core.image.LayeredHistory;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
@@ -20,7 +21,9 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
-/** Canonical cells in memory, with a hash of each row. Hashes leave out sequence ids. */
+/**
+ * Canonical cells in memory, with a hash of each row. Hashes leave out sequence ids, except layers.
+ */
 final class Rows {
   private static final int DIGEST_LENGTH = 16;
 
@@ -37,6 +40,9 @@ final class Rows {
     for (int i = 0; i < cells.size(); i++) {
       Cell cell = cells.get(i);
       putColumn(stream, cell);
+      if (LayeredHistory.getLayer(cell) < 0) {
+        stream.putLong(LayeredHistory.getLayer(cell));
+      }
       if (i + 1 == cells.size() || !Arrays.equals(cell.row(), cells.get(i + 1).row())) {
         hashes[rowCount] = stream.putByteArray(cell.row()).getAsLong();
         ends[rowCount++] = i + 1;

@@ -3,8 +3,6 @@ package dev.tallow.core.image;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
-import dev.tallow.core.model.ColumnResets;
-import dev.tallow.core.model.Operation;
 import dev.tallow.core.model.TableSchema;
 import java.io.IOException;
 import java.util.Arrays;
@@ -19,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Canonical cells are the puts that a scan can return and the tombstones that can still mask a
  * later put. Their keys are distinct and their commit time is zero. Only tombstones keep their
  * sequence ids, which compactions at the source may reset, so comparisons should ignore them.
- * Memory does not grow with the number of puts in a row.
+ * Memory does not grow with the number of puts in a row. {@link LayeredHistory} describes the
+ * families that are an exception to both.
  */
 public final class CellResolver implements CellCursor {
   private final CellCursor input;
@@ -33,19 +32,30 @@ public final class CellResolver implements CellCursor {
    * The rules for the cells committed before {@code endTime}; later cells pass through. Positions
    * are kept unless {@code endTime} is {@link Long#MAX_VALUE}.
    */
-  record Rules(
-      TableSchema schema, List<Operation.PurgeTombstones> purges, long ttlTime, long endTime) {}
+  record Rules(TableSchema schema, List<Purge> purges, long ttlTime, long endTime) {}
 
   CellResolver(CellCursor input, Rules rules) {
     this.input = input;
     this.rules = rules;
     for (TableSchema.Family family : rules.schema().families()) {
-      resolvers.put(
-          family.name(),
-          family.newVersionBehavior()
-              ? new CommitOrderResolver(family, rules.ttlTime())
-              : new TimestampOrderResolver(family, rules.purges(), rules.ttlTime()));
+      resolvers.put(family.name(), createResolver(family, rules));
     }
+  }
+
+  private static FamilyResolver createResolver(TableSchema.Family family, Rules rules) {
+    if (LayeredHistory.hasLayers(family)) {
+      return new KeptDeletesResolver(family, rules.ttlTime());
+    }
+    return family.newVersionBehavior()
+        ? new CommitOrderResolver(family, rules.ttlTime())
+        : new TimestampOrderResolver(family, rules.purges(), rules.ttlTime());
+  }
+
+  private static CellCursor resolveAll(CellCursor raw, Rules rules) {
+    CellCursor cells = new CellResolver(raw, rules);
+    return rules.schema().families().stream().anyMatch(LayeredHistory::hasLayers)
+        ? new LayeredHistory(cells, rules.schema())
+        : cells;
   }
 
   /**
@@ -58,14 +68,14 @@ public final class CellResolver implements CellCursor {
 
   /** As {@link #resolve(CellCursor, TableSchema, long)}, after the compactions {@code purges}. */
   public static CellCursor resolve(
-      CellCursor raw, TableSchema schema, List<Operation.PurgeTombstones> purges, long ttlTime) {
-    return new CellResolver(raw, new Rules(schema, purges, ttlTime, Long.MAX_VALUE));
+      CellCursor raw, TableSchema schema, List<Purge> purges, long ttlTime) {
+    return resolveAll(raw, new Rules(schema, purges, ttlTime, Long.MAX_VALUE));
   }
 
   /** As {@link #resolve(CellCursor, TableSchema, long)}, but puts keep their sequence ids. */
   public static CellCursor resolveKeepingPositions(
       CellCursor raw, TableSchema schema, long ttlTime) {
-    return new CellResolver(raw, new Rules(schema, List.of(), ttlTime, Long.MAX_VALUE - 1));
+    return resolveAll(raw, new Rules(schema, List.of(), ttlTime, Long.MAX_VALUE - 1));
   }
 
   @Override
@@ -75,7 +85,9 @@ public final class CellResolver implements CellCursor {
         return cell;
       }
       if (accept(cell)) {
-        return rules.endTime() == Long.MAX_VALUE ? clearPosition(cell) : cell;
+        return rules.endTime() == Long.MAX_VALUE && !(resolver instanceof KeptDeletesResolver)
+            ? clearPosition(cell)
+            : cell;
       }
     }
     return null;
@@ -83,7 +95,8 @@ public final class CellResolver implements CellCursor {
 
   /** Returns the canonical form of a cell that {@link #resolveKeepingPositions} returned. */
   public static Cell clearPosition(Cell cell) {
-    long sequenceId = cell.type() == CellType.PUT ? 0 : cell.sequenceId();
+    long sequenceId =
+        cell.type() == CellType.PUT ? LayeredHistory.getLayer(cell) : cell.sequenceId();
     return cell.commitTime() == 0 && cell.sequenceId() == sequenceId
         ? cell
         : cell.withPosition(0, sequenceId);
@@ -99,7 +112,7 @@ public final class CellResolver implements CellCursor {
     }
     if (resolver == null
         || CellTtl.isExpired(cell, rules.ttlTime())
-        || (reset != null && ColumnResets.isLostTombstone(reset, cell))) {
+        || (reset != null && resolver.isLostTombstone(reset, cell))) {
       return false;
     }
     return reset != null && cell.type() == CellType.PUT && Cell.compareCommitOrder(cell, reset) < 0

@@ -98,14 +98,15 @@ final class CommitOrderResolver implements FamilyResolver {
       case DELETE_COLUMN -> raiseFloor(position);
       case DELETE_VERSION -> versionTombstones.add(position);
       default -> {
-        return acceptPut(position);
+        // HBase applies family tombstones only to the qualifiers that follow their own.
+        return acceptPut(position, cell.qualifier().length > 0);
       }
     }
     return false;
   }
 
-  private boolean acceptPut(Position start) {
-    Position familyLimit = familyTombstones.findLimit(timestamp);
+  private boolean acceptPut(Position start, boolean meetsFamilyTombstones) {
+    Position familyLimit = meetsFamilyTombstones ? familyTombstones.findLimit(timestamp) : null;
     if (familyLimit != null) {
       raiseFloor(familyLimit);
     }
@@ -113,7 +114,9 @@ final class CommitOrderResolver implements FamilyResolver {
       return false;
     }
     Position end = findEnd(versionTombstones, start, overwrite);
-    end = findEnd(familyVersionTombstones.get(timestamp), start, end);
+    if (meetsFamilyTombstones) {
+      end = findEnd(familyVersionTombstones.get(timestamp), start, end);
+    }
     overwrite = start;
     addLifetime(new Lifetime(start, end));
     if (!end.equals(END)) {

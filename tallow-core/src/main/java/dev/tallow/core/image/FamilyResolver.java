@@ -13,6 +13,11 @@ interface FamilyResolver {
   /** Whether {@code cell}, a put or a tombstone, is canonical. */
   boolean accept(Cell cell);
 
+  /** Whether {@code reset} shows that the source no longer has the tombstone {@code cell}. */
+  default boolean isLostTombstone(Cell reset, Cell cell) {
+    return false;
+  }
+
   /**
    * Whether a put that precedes a column reset is canonical. A reset lists only visible puts, so it
    * says nothing about the deleted ones that a family keeps.

@@ -4,7 +4,6 @@ import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.FullManifest;
 import dev.tallow.core.model.KeyRange;
-import dev.tallow.core.model.Operation;
 import dev.tallow.core.model.TableSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,7 +20,7 @@ final class TableHistory {
   private final long startTime;
   private final List<byte[]> splitKeys;
   private final Map<byte[], Long> familyStartTimes = new TreeMap<>(Arrays::compareUnsigned);
-  private final List<Operation.PurgeTombstones> purges = new ArrayList<>();
+  private final List<Purge> purges = new ArrayList<>();
   private final List<RuleChange> ruleChanges = new ArrayList<>();
   private TableSchema schema;
   private boolean enabled = true;
@@ -86,7 +85,7 @@ final class TableHistory {
     invalidation = cause;
   }
 
-  void addPurge(Operation.PurgeTombstones purge) {
+  void addPurge(Purge purge) {
     purges.add(purge);
   }
 
@@ -146,7 +145,10 @@ final class TableHistory {
     return CellResolver.resolve(cells, finalSchema, listPurges(purges.size(), range), ttlTime);
   }
 
-  private List<Operation.PurgeTombstones> listPurges(int count, KeyRange range) {
-    return purges.stream().limit(count).filter(purge -> purge.range().overlaps(range)).toList();
+  private List<Purge> listPurges(int count, KeyRange range) {
+    return purges.stream()
+        .limit(count)
+        .filter(purge -> purge.operation().range().overlaps(range))
+        .toList();
   }
 }

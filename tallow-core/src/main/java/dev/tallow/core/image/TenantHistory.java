@@ -61,7 +61,7 @@ final class TenantHistory {
     } else if (operation instanceof Operation.DropTable drop) {
       update(drop.table(), time, table -> tables.remove(drop.table()));
     } else if (operation instanceof Operation.PurgeTombstones purge) {
-      update(purge.table(), time, table -> table.addPurge(purge));
+      update(purge.table(), time, table -> table.addPurge(new Purge(time, purge)));
     } else if (operation instanceof Operation.InvalidateTable invalidate) {
       update(invalidate.table(), time, table -> table.invalidate(invalidate.cause()));
     } else {

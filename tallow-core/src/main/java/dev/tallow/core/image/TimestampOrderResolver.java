@@ -2,7 +2,7 @@ package dev.tallow.core.image;
 
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellType;
-import dev.tallow.core.model.Operation;
+import dev.tallow.core.model.ColumnResets;
 import dev.tallow.core.model.TableSchema;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -13,14 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * HBase's default rules: a tombstone masks by timestamp, whenever the put was written, until a
- * major compaction purges it. A tombstone's limit is the greatest sequence id that it masks.
+ * major compaction purges it. A purged tombstone's limit is the index of that compaction, in commit
+ * order.
  */
 final class TimestampOrderResolver implements FamilyResolver {
   private static final long UNLIMITED = Long.MAX_VALUE;
   private static final long NO_TOMBSTONE = Long.MIN_VALUE;
 
   private final TableSchema.Family family;
-  private final List<Operation.PurgeTombstones> purges;
+  private final List<Purge> purges;
   private final VersionCounter visibleVersions;
   private final VersionCounter storedVersions;
   private final RangeTombstones<Long> familyTombstones = new RangeTombstones<>();
@@ -32,13 +33,12 @@ final class TimestampOrderResolver implements FamilyResolver {
   private long expiredFamilyTimestamp;
   private @Nullable Cell previous;
 
-  TimestampOrderResolver(
-      TableSchema.Family family, List<Operation.PurgeTombstones> purges, long ttlTime) {
+  TimestampOrderResolver(TableSchema.Family family, List<Purge> purges, long ttlTime) {
     this.family = family;
     this.purges =
         purges.stream()
-            .filter(purge -> Arrays.equals(purge.family(), family.name()))
-            .sorted(Comparator.comparingLong(Operation.PurgeTombstones::maxSequenceId))
+            .filter(purge -> Arrays.equals(purge.operation().family(), family.name()))
+            .sorted(Comparator.comparingLong(Purge::commitTime))
             .toList();
     this.visibleVersions = new VersionCounter(family, ttlTime);
     this.storedVersions = new VersionCounter(family, ttlTime);
@@ -76,12 +76,21 @@ final class TimestampOrderResolver implements FamilyResolver {
   }
 
   @Override
+  public boolean isLostTombstone(Cell reset, Cell cell) {
+    return ColumnResets.isLostTombstone(reset, cell);
+  }
+
+  @Override
   public boolean acceptBeforeReset(Cell put) {
     return isMasked(put) && accept(put);
   }
 
   private boolean isMasked(Cell put) {
-    return Math.max(getRangeLimit(put), getVersionLimit(put)) >= put.sequenceId();
+    return isWithinLimit(put, Math.max(getRangeLimit(put), getVersionLimit(put)));
+  }
+
+  private boolean isWithinLimit(Cell put, long limit) {
+    return limit == UNLIMITED || (limit != NO_TOMBSTONE && purges.get((int) limit).covers(put));
   }
 
   private boolean acceptPut(Cell put) {
@@ -93,7 +102,10 @@ final class TimestampOrderResolver implements FamilyResolver {
     return family.keepDeleted() != TableSchema.KeepDeleted.FALSE
         && !belowExpiredTombstone
         && timestamp > expiredFamilyTimestamp
-        && storedVersions.countVersion(timestamp);
+        // No scan returns or counts a put under a version tombstone.
+        && (isWithinLimit(put, getVersionLimit(put))
+            ? storedVersions.acceptsVersion(timestamp)
+            : storedVersions.countVersion(timestamp));
   }
 
   private boolean acceptTombstone(Cell tombstone) {
@@ -147,11 +159,11 @@ final class TimestampOrderResolver implements FamilyResolver {
         : Math.max(limit, familyVersionLimits.getOrDefault(cell.timestamp(), NO_TOMBSTONE));
   }
 
-  /** Returns the sequence id up to which the first compaction that saw the tombstone applied it. */
+  /** Returns the index of the first compaction that dropped the tombstone. */
   private long findPurgeLimit(Cell tombstone) {
-    for (Operation.PurgeTombstones purge : purges) {
-      if (purge.drops(tombstone)) {
-        return purge.maxSequenceId();
+    for (int index = 0; index < purges.size(); index++) {
+      if (purges.get(index).drops(tombstone)) {
+        return index;
       }
     }
     return UNLIMITED;

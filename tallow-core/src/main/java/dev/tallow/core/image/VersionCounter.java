@@ -22,9 +22,14 @@ final class VersionCounter {
 
   /** Counts one version and returns whether HBase keeps it. */
   boolean countVersion(long timestamp) {
+    boolean accepted = acceptsVersion(timestamp);
     count++;
-    return count <= family.maxVersions()
-        && (count <= family.minVersions() || !isExpired(timestamp));
+    return accepted;
+  }
+
+  /** Whether HBase would keep the next version. */
+  boolean acceptsVersion(long timestamp) {
+    return count < family.maxVersions() && (count < family.minVersions() || !isExpired(timestamp));
   }
 
   boolean isExpired(long timestamp) {

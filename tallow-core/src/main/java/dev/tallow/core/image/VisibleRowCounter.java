@@ -25,7 +25,7 @@ public final class VisibleRowCounter {
   public void add(Cell cell) {
     Cell last = previous;
     boolean sameRow = last != null && Arrays.equals(last.row(), cell.row());
-    if (sameRow && rowCounted) {
+    if ((sameRow && rowCounted) || LayeredHistory.getLayer(cell) < 0) {
       return;
     }
     if (last == null || !sameRow || !Arrays.equals(last.family(), cell.family())) {

@@ -270,11 +270,6 @@ public final class Restores {
         warnings.add(
             "%s had a TTL of %d s, which %s".formatted(subject, family.ttlSeconds(), effect));
       }
-      if (family.newVersionBehavior() && family.keepDeleted() != TableSchema.KeepDeleted.FALSE) {
-        warnings.add(
-            subject
-                + " has NEW_VERSION_BEHAVIOR and KEEP_DELETED_CELLS; its deleted cells are not restored, so restore an earlier time to read them");
-      }
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.tallow.core.standby;
 
+import dev.tallow.core.image.LayeredHistory;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
@@ -128,6 +129,13 @@ final class RowChange {
     return orderedFamilies.contains(cell.family());
   }
 
+  /** Whether it deletes from a family whose deleted cells have an order that no read reveals. */
+  boolean changesLayers(TableSchema schema) {
+    return orderedFamilies.stream()
+        .anyMatch(
+            family -> schema.findFamily(family).filter(LayeredHistory::hasLayers).isPresent());
+  }
+
   boolean hasResets() {
     return !resets.isEmpty();
   }
@@ -145,13 +153,15 @@ final class RowChange {
 
   /** Whether a stored cell of this row can affect the change or be affected by it. */
   boolean concerns(Cell stored) {
+    return stored.type() != CellType.PUT || concernsColumn(stored);
+  }
+
+  boolean concernsColumn(Cell stored) {
     if (columns == null) {
       columns = new TreeSet<>(TombstoneIndex.BY_COLUMN);
       columns.addAll(cells);
     }
-    return stored.type() != CellType.PUT
-        || columns.contains(stored)
-        || getTombstones().hasFamilyTombstone(stored);
+    return columns.contains(stored) || getTombstones().hasFamilyTombstone(stored);
   }
 
   /**

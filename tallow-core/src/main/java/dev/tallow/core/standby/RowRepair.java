@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -32,20 +34,27 @@ final class RowRepair {
     Map<RowChange, List<Cell>> raw = writer.readRawCells(changes);
     Map<RowChange, List<Cell>> visible = writer.readVisibleCells(changes);
     Predicate<Cell> ordered = cell -> RowChange.hasNewVersionBehavior(writer.getSchema(), cell);
-    List<Cell> firstWrites = new ArrayList<>();
-    List<Cell> secondWrites = new ArrayList<>();
+    List<Cell> writes = new ArrayList<>();
+    List<Cell> rewrites = new ArrayList<>();
     for (RowChange change : changes) {
       List<Cell> expectedCells = expected.getOrDefault(change, List.of());
       List<Cell> visibleCells = visible.getOrDefault(change, List.of());
-      writer.trackTombstones(expectedCells);
       List<Cell> stored = raw.getOrDefault(change, List.of());
-      List<Cell> deletes = writer.deleteExtraPuts(stored, expectedCells, ordered);
-      firstWrites.addAll(deletes);
-      secondWrites.addAll(TableWriter.listMissing(visibleCells, expectedCells, deletes));
-      secondWrites.addAll(writer.deleteExtraPuts(stored, expectedCells, ordered.negate()));
+      List<Cell> unordered = expectedCells.stream().filter(ordered.negate()).toList();
+      writer.trackTombstones(unordered);
+      Set<Cell> present = new HashSet<>(visibleCells);
+      unordered.stream()
+          .filter(cell -> !present.contains(cell.withPosition(0, 0)))
+          .forEach(writes::add);
+      writes.addAll(writer.deleteExtraPuts(stored, unordered, ordered.negate()));
+      OrderedWrites orderedWrites =
+          OrderedWrites.compute(
+              stored, visibleCells, expectedCells, ordered.and(change::concernsColumn));
+      writes.addAll(orderedWrites.changes());
+      rewrites.addAll(orderedWrites.rewrites());
     }
-    writer.writeCells(firstWrites);
-    writer.writeCells(secondWrites);
+    writer.writeCells(writes);
+    writer.writeCells(rewrites);
   }
 
   /** Removes the stored tombstones that the source lacks and that mask a put that it has. */

@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * Turns one table's log of a step into writes that give the standby the source's visible content.
  *
  * <p>The standby keeps every tombstone, so a put that the source masks is masked there too. The
- * converse can fail only for a put at or below the newest stale tombstone. Only rows with such a
- * put, a column reset or an ordered tombstone are read from the standby, and only those that remain
- * undecided are read from the repository.
+ * converse can fail only for a put at or below the newest stale tombstone. Only rows with a put at
+ * or below the newest tombstone, a column reset or an ordered tombstone are read from the standby,
+ * and only those that remain undecided are read from the repository.
  */
 final class TableStep {
   private static final int BATCH_BYTES = 4 << 20;
@@ -116,31 +116,45 @@ final class TableStep {
       List<Cell> stored = raw.get(change);
       List<Cell> visibleCells = visible.get(change);
       // Resolving ordered tombstones twice could push a version over the limit.
-      if ((visibleCells != null && options.replay())
+      if ((visibleCells != null && (options.replay() || change.changesLayers(schema)))
           || (stored != null && (change.hasLostTombstone(stored) || isUndecided(change, stored)))) {
         undecided.add(change);
         undecidedBytes += change.getRawBytes();
         continue;
       }
-      int rowStart = batch.size();
-      batch.addAll(change.getUnorderedCells());
       writer.trackTombstones(change.getUnorderedCells());
       if (stored == null) {
+        batch.addAll(change.getUnorderedCells());
         continue;
       }
-      batch.addAll(
-          writer.deleteExtraPuts(stored, change.getUnorderedCells(), change::resetsColumn));
-      batch.addAll(change.listKeptDeletedPuts(stored));
+      List<Cell> row = listUnorderedWrites(change, stored);
       if (visibleCells != null) {
-        List<Cell> expected = resolveOrderedCells(change, visibleCells);
-        List<Cell> deletes = writer.deleteExtraPuts(stored, expected, change::isOrdered);
-        firstWrites.addAll(deletes);
-        batch.addAll(TableWriter.listMissing(visibleCells, expected, deletes));
+        OrderedWrites ordered =
+            OrderedWrites.compute(
+                stored, visibleCells, resolveOrderedCells(change, visibleCells), change::isOrdered);
+        row.addAll(ordered.changes());
+        if (!ordered.rewrites().isEmpty()) {
+          firstWrites.addAll(row);
+          row = ordered.rewrites();
+        }
       }
-      batch.subList(rowStart, batch.size()).sort(Cell.ORDER);
+      batch.addAll(TableWriter.toKeySet(row));
     }
     writer.writeCells(firstWrites);
     return batch;
+  }
+
+  /**
+   * Omits the puts that a stored version tombstone masks. A flush does not see that tombstone, so
+   * it would count them and drop a visible version.
+   */
+  private List<Cell> listUnorderedWrites(RowChange change, List<Cell> stored) {
+    TombstoneIndex tombstones = new TombstoneIndex(stored);
+    List<Cell> writes = new ArrayList<>(change.getUnorderedCells());
+    writes.addAll(change.listKeptDeletedPuts(stored));
+    writes.removeIf(cell -> isUnorderedPut(cell) && tombstones.hasVersionTombstone(cell));
+    writes.addAll(writer.deleteExtraPuts(stored, change.getUnorderedCells(), change::resetsColumn));
+    return writes;
   }
 
   private List<RowChange> readChanges() throws IOException {
@@ -163,20 +177,22 @@ final class TableStep {
   private boolean needsRawCells(RowChange change) {
     return change.hasResets()
         || !change.getOrderedCells().isEmpty()
-        || change.getUnorderedCells().stream()
-            .anyMatch(cell -> isBackdatedPut(cell) && mayBeMasked(change, cell));
+        || change.getUnorderedCells().stream().anyMatch(cell -> mayBeMasked(change, cell));
   }
 
   /** A purge makes every tombstone stale, but a put that none can mask needs no read. */
-  private boolean mayBeMasked(RowChange change, Cell put) {
-    return put.timestamp() <= maxStoredTimestamp
-        || !change.getTombstones().listMasking(put).isEmpty();
+  private boolean mayBeMasked(RowChange change, Cell cell) {
+    return cell.timestamp() <= maxStoredTimestamp
+        ? isUnorderedPut(cell)
+        : isBackdatedPut(cell) && !change.getTombstones().listMasking(cell).isEmpty();
   }
 
   private boolean isBackdatedPut(Cell cell) {
-    return cell.type() == CellType.PUT
-        && cell.timestamp() <= maxStaleTimestamp
-        && !RowChange.hasNewVersionBehavior(schema, cell);
+    return cell.timestamp() <= maxStaleTimestamp && isUnorderedPut(cell);
+  }
+
+  private boolean isUnorderedPut(Cell cell) {
+    return cell.type() == CellType.PUT && !RowChange.hasNewVersionBehavior(schema, cell);
   }
 
   /** Whether a put would be masked, and only by tombstones that the source may not have. */

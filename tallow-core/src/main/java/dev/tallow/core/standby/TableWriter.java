@@ -1,17 +1,19 @@
 package dev.tallow.core.standby;
 
 import dev.tallow.core.catalog.StandbyState;
+import dev.tallow.core.image.LayeredHistory;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellType;
 import dev.tallow.core.model.TableSchema;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Reads and writes one table of the standby during a step, and tracks its tombstones. */
@@ -47,8 +49,8 @@ final class TableWriter {
 
   /**
    * Returns tombstones for the {@code stored} puts that {@code expected} lacks and that nothing
-   * masks yet. The source has no such tombstones, so they count as stale; so do stored version
-   * tombstones, which an interrupted attempt may have written.
+   * masks yet, under the default rules. The source has no such tombstones, so they count as stale;
+   * so do stored version tombstones, which an interrupted attempt may have written.
    */
   List<Cell> deleteExtraPuts(List<Cell> stored, List<Cell> expected, Predicate<Cell> scope) {
     Set<Cell> expectedKeys = toKeySet(expected);
@@ -59,34 +61,16 @@ final class TableWriter {
       if (!scope.test(cell) || expectedKeys.contains(cell)) {
         continue;
       }
-      // NEW_VERSION_BEHAVIOR counts puts that share a sequence id as one version, so a version
-      // that is only over the limit could return. Its tombstones mask no later put.
-      boolean ordered = RowChange.hasNewVersionBehavior(schema, cell);
-      boolean extra =
-          cell.type() == CellType.PUT && (ordered || tombstones.listMasking(cell).isEmpty());
+      boolean extra = cell.type() == CellType.PUT && tombstones.listMasking(cell).isEmpty();
       if (extra) {
-        deletes.add(TombstoneIndex.createVersionTombstone(cell));
+        deletes.add(
+            TombstoneIndex.createTombstone(cell, cell.timestamp(), CellType.DELETE_VERSION));
       }
-      if ((extra || cell.type() == CellType.DELETE_VERSION) && !ordered) {
+      if (extra || cell.type() == CellType.DELETE_VERSION) {
         maxStaleTimestamp = Math.max(maxStaleTimestamp, cell.timestamp());
       }
     }
     return deletes;
-  }
-
-  /**
-   * Returns the {@code expected} cells to write after {@code orderedDeletes}: those that {@code
-   * stored} lacks or has with other content, and all of a column with such a delete. HBase counts
-   * overwritten puts against a version that precedes a tombstone, but not against one that follows.
-   */
-  static List<Cell> listMissing(List<Cell> stored, List<Cell> expected, List<Cell> orderedDeletes) {
-    Set<Cell> rewrittenColumns = new TreeSet<>(TombstoneIndex.BY_COLUMN);
-    rewrittenColumns.addAll(orderedDeletes);
-    Set<Cell> present = new HashSet<>(stored);
-    return expected.stream()
-        .filter(
-            cell -> rewrittenColumns.contains(cell) || !present.contains(cell.withPosition(0, 0)))
-        .toList();
   }
 
   static Set<Cell> toKeySet(List<Cell> cells) {
@@ -112,10 +96,14 @@ final class TableWriter {
     return changes.stream().map(RowChange::getRow).toList();
   }
 
-  /** Writes cells in any order; of those with equal keys, the first. */
+  /** Writes cells layer by layer; of those with equal keys in one layer, the first. */
   void writeCells(List<Cell> cells) throws IOException {
-    if (!cells.isEmpty()) {
-      replica.writeCells(schema.name(), List.copyOf(toKeySet(cells)));
+    Map<Long, List<Cell>> layers =
+        cells.stream()
+            .collect(
+                Collectors.groupingBy(LayeredHistory::getLayer, TreeMap::new, Collectors.toList()));
+    for (List<Cell> layer : layers.values()) {
+      replica.writeCells(schema.name(), List.copyOf(toKeySet(layer)));
     }
   }
 

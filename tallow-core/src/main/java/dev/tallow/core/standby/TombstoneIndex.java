@@ -39,21 +39,21 @@ final class TombstoneIndex {
     return cell.type() != CellType.PUT && cell.type() != CellType.COLUMN_RESET;
   }
 
-  static Cell createVersionTombstone(Cell put) {
+  static Cell createTombstone(Cell put, long timestamp, CellType type) {
     return new Cell(
-        put.row(),
-        put.family(),
-        put.qualifier(),
-        put.timestamp(),
-        CellType.DELETE_VERSION,
-        Cell.EMPTY,
-        Cell.EMPTY,
-        0,
-        0);
+        put.row(), put.family(), put.qualifier(), timestamp, type, Cell.EMPTY, Cell.EMPTY, 0, 0);
   }
 
   boolean hasFamilyTombstone(Cell cell) {
     return byFamily.containsKey(cell);
+  }
+
+  boolean hasVersionTombstone(Cell put) {
+    return listMasking(put).stream()
+        .anyMatch(
+            tombstone ->
+                tombstone.type() == CellType.DELETE_VERSION
+                    || tombstone.type() == CellType.DELETE_FAMILY_VERSION);
   }
 
   /** Lists the tombstones that mask {@code put} by timestamp. */

@@ -54,8 +54,19 @@ class CellResolverTest {
     var purge = new Operation.PurgeTombstones("t", KeyRange.ALL, NAME, 2);
     assertThat(
             describe(
-                CellResolver.resolve(sort(history), createSchema(3, false), List.of(purge), 0)))
+                CellResolver.resolve(
+                    sort(history), createSchema(3, false), List.of(new Purge(3, purge)), 0)))
         .containsExactly("PUT@50#3");
+  }
+
+  @Test
+  void purgeSparesLaterCellsThatReuseItsSequenceIds() throws IOException {
+    add(DELETE_COLUMN, 100).add(PUT, 60).add(PUT, 50).add(DELETE_VERSION, 40);
+    var purge = new Purge(2, new Operation.PurgeTombstones("t", KeyRange.ALL, NAME, 4));
+    assertThat(
+            describe(
+                CellResolver.resolve(sort(history), createSchema(3, false), List.of(purge), 0)))
+        .containsExactly("PUT@50#3", "DELETE_VERSION@40#4");
   }
 
   @Test
@@ -67,7 +78,8 @@ class CellResolverTest {
             "t", KeyRange.ALL, NAME, 3, new Operation.RetainedTombstones(3, 30));
     assertThat(
             describe(
-                CellResolver.resolve(sort(history), createSchema(3, false), List.of(purge), 0)))
+                CellResolver.resolve(
+                    sort(history), createSchema(3, false), List.of(new Purge(3, purge)), 0)))
         .containsExactly("DELETE_VERSION@30#2", "DELETE_VERSION@20#3", "PUT@10#4");
   }
 
@@ -117,6 +129,47 @@ class CellResolverTest {
             resolve(
                 createSchema(new TableSchema.Family(NAME, 2, 0, FOREVER, KeepDeleted.TRUE, false))))
         .containsExactly("DELETE_COLUMN@25#4", "PUT@20#3", "DELETE_COLUMN@15#2", "PUT@10#1");
+  }
+
+  @Test
+  void deletedPutsUnderNewVersionBehaviorPrecedeThePutsThatFollowedTheirTombstone()
+      throws IOException {
+    add(PUT, 3).add(DELETE_FAMILY, 10).add(PUT, 4).add(PUT, 12).add(DELETE_COLUMN, 2);
+    List<Cell> cells = drain(CellResolver.resolve(sort(history), createLayeredSchema(3), 0));
+    assertThat(
+            cells.stream()
+                .map(
+                    cell ->
+                        cell.type() + "@" + cell.timestamp() + " " + LayeredHistory.getLayer(cell)))
+        .containsExactly("PUT@12 0", "DELETE_COLUMN@10 -1", "PUT@4 0", "PUT@3 -1");
+  }
+
+  @Test
+  void putThatFollowsATombstoneUnderNewVersionBehaviorLeavesItsDeletedPuts() throws IOException {
+    add(PUT, 6).add(DELETE_COLUMN, 10).add(PUT, 4);
+    byte[] survivors = ColumnResets.encodeSurvivors(new long[] {4});
+    history.add(
+        new Cell(NAME, NAME, NAME, Long.MAX_VALUE, COLUMN_RESET, survivors, Cell.EMPTY, 3, 3));
+    assertThat(drain(CellResolver.resolve(sort(history), createLayeredSchema(3), 0)))
+        .extracting(Cell::timestamp)
+        .containsExactly(10L, 6L, 4L);
+  }
+
+  @Property(tries = 3000)
+  void layeredCellsContinueLikeTheLogThatTheyReplace(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    List<Cell> cells = generateHistory(random);
+    TableSchema schema = createLayeredSchema(100);
+    int cut = random.nextInt(cells.size());
+    List<Cell> chain = new ArrayList<>(cells.subList(cut, cells.size()));
+    chain.addAll(drain(CellResolver.resolve(sort(cells.subList(0, cut)), schema, 0)));
+    assertThat(drain(CellResolver.resolve(sort(chain), schema, 0)))
+        .isEqualTo(drain(CellResolver.resolve(sort(cells), schema, 0)));
+  }
+
+  private static TableSchema createLayeredSchema(int maxVersions) {
+    return createSchema(
+        new TableSchema.Family(NAME, maxVersions, 0, FOREVER, KeepDeleted.TRUE, true));
   }
 
   @Property(tries = 3000)

@@ -61,7 +61,8 @@ final class HFileSetWriter implements Closeable {
     clientConfiguration.setInt(HdfsClientConfigKeys.DFS_CLIENT_WRITE_PACKET_SIZE_KEY, PACKET_BYTES);
     clientConfiguration.setInt(
         HdfsClientConfigKeys.Write.MAX_PACKETS_IN_FLIGHT_KEY, MAX_PACKET_COUNT);
-    this.fileSystem = FileSystem.newInstance(directory.toUri(), clientConfiguration);
+    this.fileSystem =
+        new SyncingFileSystem(FileSystem.newInstance(directory.toUri(), clientConfiguration));
     this.directory = directory;
     this.table = table;
     Collections.addAll(this.regionStartKeys, regionStartKeys);

@@ -1,5 +1,7 @@
 package dev.tallow.hbase.restore;
 
+import com.google.common.io.Closer;
+import dev.tallow.core.image.LayeredHistory;
 import dev.tallow.core.image.VisibleRowCounter;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
@@ -9,6 +11,8 @@ import dev.tallow.hbase.NamespaceSettingsConverter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import org.apache.hadoop.conf.Configuration;
@@ -100,19 +104,31 @@ public final class TableLoader {
         Table table = connection.getTable(name);
         RegionLocator locator = connection.getRegionLocator(name)) {
       TableDescriptor descriptor = table.getDescriptor();
-      HFileSetWriter writer =
-          new HFileSetWriter(
-              site.getConfiguration(), directory, descriptor, locator.getStartKeys());
+      byte[][] startKeys = locator.getStartKeys();
+      Map<Long, HFileSetWriter> layers = new TreeMap<>();
       VisibleRowCounter rows = new VisibleRowCounter();
       long rawBytes = 0;
-      try (writer) {
+      try (Closer writers = Closer.create()) {
+        HFileSetWriter writer = null;
+        long layer = 0;
         for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
+          if (writer == null || LayeredHistory.getLayer(cell) != layer) {
+            layer = LayeredHistory.getLayer(cell);
+            writer = layers.get(layer);
+          }
+          if (writer == null) {
+            writer =
+                writers.register(
+                    new HFileSetWriter(site.getConfiguration(), directory, descriptor, startKeys));
+            layers.put(layer, writer);
+          }
           writer.append(cell);
           rows.add(cell);
           rawBytes += cell.rawSize();
         }
       }
-      if (rawBytes > 0) {
+      // Each load has a greater sequence id than the one before.
+      for (HFileSetWriter writer : layers.values()) {
         new BulkLoadHFilesTool(site.getConfiguration())
             .doBulkLoad(writer.getFiles(), admin, table, locator, false, false);
       }

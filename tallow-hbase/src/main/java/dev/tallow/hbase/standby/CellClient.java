@@ -40,7 +40,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the cells of one standby table. */
 final class CellClient {
-  /** Well under HBase's limit of 256 MB for a request. A larger row change is not atomic. */
+  /**
+   * A request holds less than twice this, and HBase's limit is 256 MB. A larger row change is not
+   * atomic.
+   */
   private static final int MAX_REQUEST_BYTES = 64 << 20;
 
   private static final Duration REJECTION_TIMEOUT = Duration.ofMinutes(1);
@@ -61,20 +64,24 @@ final class CellClient {
     List<Put> puts = new ArrayList<>();
     Put put = null;
     long requestBytes = 0;
+    long rowBytes = 0;
     for (Cell cell : cells) {
-      if (requestBytes >= MAX_REQUEST_BYTES) {
+      boolean startsRow = put == null || !Arrays.equals(put.getRow(), cell.row());
+      if ((startsRow ? requestBytes : rowBytes) >= MAX_REQUEST_BYTES) {
         sendPuts(puts);
         puts = new ArrayList<>();
         put = null;
         requestBytes = 0;
       }
-      if (put == null || !Arrays.equals(put.getRow(), cell.row())) {
+      if (put == null || startsRow) {
+        rowBytes = 0;
         // A Put carries tombstones too. Unlike a Delete, the server stores its cells as they are.
         put = new Put(cell.row()).setDurability(Durability.FSYNC_WAL);
         puts.add(put);
       }
       put.add(CellConverter.toHBase(cell));
       requestBytes += cell.rawSize();
+      rowBytes += cell.rawSize();
     }
     sendPuts(puts);
   }

@@ -76,9 +76,19 @@ public record ColumnReset(byte[] row, byte[] family, byte[] qualifier, List<Cell
 
   /** Adds the resets for {@code edit}. No other write to the region may be in progress. */
   static void addResets(WALEdit edit, HRegion region, Attribute resets) throws IOException {
+    readColumns(edit.getCells(), region, resets::add);
+  }
+
+  /** Receives one column at a time, so that a large batch is not held in memory. */
+  interface Consumer {
+    void accept(ColumnReset column) throws IOException;
+  }
+
+  /** Reads the columns that the version deletes among {@code cells} concern. */
+  static void readColumns(List<Cell> cells, HRegion region, Consumer consumer) throws IOException {
     TableDescriptor table = region.getTableDescriptor();
     Map<KeyValue, Integer> deleteCounts = new TreeMap<>(region.getCellComparator());
-    for (Cell cell : edit.getCells()) {
+    for (Cell cell : cells) {
       if (isVersionDelete(cell)
           && !table.getColumnFamily(CellUtil.cloneFamily(cell)).isNewVersionBehavior()) {
         for (Cell target : listTargets(cell, region)) {
@@ -94,7 +104,7 @@ public record ColumnReset(byte[] row, byte[] family, byte[] qualifier, List<Cell
       }
     }
     for (Map.Entry<KeyValue, Integer> column : deleteCounts.entrySet()) {
-      resets.add(readColumn(region, column.getKey(), column.getValue()));
+      consumer.accept(readColumn(region, column.getKey(), column.getValue()));
     }
   }
 
@@ -139,6 +149,18 @@ public record ColumnReset(byte[] row, byte[] family, byte[] qualifier, List<Cell
       RecordCodec.writeBytes(output, CellUtil.cloneValue(cell));
       RecordCodec.writeBytes(output, cloneLoggedTags(cell));
     }
+  }
+
+  /** Returns a survivor as a client would write it. */
+  Cell copySurvivor(Cell cell) {
+    return new KeyValue(
+        row,
+        family,
+        qualifier,
+        cell.getTimestamp(),
+        KeyValue.Type.Put,
+        CellUtil.cloneValue(cell),
+        cloneLoggedTags(cell));
   }
 
   /** A resolved MOB value keeps reference tags, which would make a reader resolve it again. */

@@ -197,7 +197,7 @@ final class OrderedColumns {
       }
       MatchCode code = matcher.match(cell);
       if (!CellUtil.isDelete(cell)
-          && cell.getTimestamp() > deletedTimestamp
+          && (cell.getTimestamp() > deletedTimestamp || qualifier.length == 0)
           && (wholeFamily || qualifiers.contains(qualifier))) {
         List<Cell> survivors = columns.computeIfAbsent(qualifier, key -> new ArrayList<>());
         if (code == MatchCode.INCLUDE || code == MatchCode.INCLUDE_AND_SEEK_NEXT_COL) {

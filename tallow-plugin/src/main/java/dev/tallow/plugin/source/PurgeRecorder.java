@@ -1,8 +1,8 @@
 package dev.tallow.plugin.source;
 
+import dev.tallow.plugin.ForwardingScanner;
 import dev.tallow.plugin.source.PendingChanges.PurgeIntent;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,10 +16,6 @@ import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.HStoreFile;
 import org.apache.hadoop.hbase.regionserver.InternalScanner;
-import org.apache.hadoop.hbase.regionserver.KeyValueScanner;
-import org.apache.hadoop.hbase.regionserver.NonReversedNonLazyKeyValueScanner;
-import org.apache.hadoop.hbase.regionserver.ScannerContext;
-import org.apache.hadoop.hbase.regionserver.Shipper;
 import org.apache.hadoop.hbase.regionserver.StoreFile;
 import org.apache.hadoop.hbase.regionserver.StripeStoreEngine;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequest;
@@ -29,12 +25,11 @@ import org.jspecify.annotations.Nullable;
  * Observes the output of a compaction of all of a store's files, and logs which tombstones it
  * dropped. The compaction's commit and the WAL marker are not atomic, so an intent covers both.
  */
-final class PurgeRecorder extends NonReversedNonLazyKeyValueScanner implements InternalScanner {
+final class PurgeRecorder extends ForwardingScanner {
   private static final long COMMIT_POLL_INTERVAL_MS = 50;
 
   private final HStore store;
   private final CompactionRequest request;
-  private final InternalScanner input;
   private final ServerRecorder recorder;
   private final long purgeLimit;
   private final long smallestReadPoint;
@@ -50,10 +45,10 @@ final class PurgeRecorder extends NonReversedNonLazyKeyValueScanner implements I
       InternalScanner input,
       ServerRecorder recorder,
       long purgeLimit) {
+    super(input);
     this.purgeLimit = purgeLimit;
     this.store = store;
     this.request = request;
-    this.input = input;
     this.recorder = recorder;
     this.smallestReadPoint = store.getSmallestReadPoint();
     long delayMs = store.getScanInfo().getTimeToPurgeDeletes();
@@ -75,11 +70,9 @@ final class PurgeRecorder extends NonReversedNonLazyKeyValueScanner implements I
   }
 
   @Override
-  public boolean next(List<Cell> cells, ScannerContext context) throws IOException {
-    int start = cells.size();
-    boolean hasMore = input.next(cells, context);
-    outputCellCount += cells.size() - start;
-    for (Cell cell : cells.subList(start, cells.size())) {
+  protected void processCells(List<Cell> cells, boolean hasMore) {
+    outputCellCount += cells.size();
+    for (Cell cell : cells) {
       if (CellUtil.isDelete(cell)) {
         trackRetainedTombstone(cell);
       }
@@ -88,7 +81,6 @@ final class PurgeRecorder extends NonReversedNonLazyKeyValueScanner implements I
     if (!hasMore && intent == null && outputCellCount != countInputCells()) {
       Hook.runGuarded(this::beginPurge, this::recordLoss);
     }
-    return hasMore;
   }
 
   /** HBase retains a tombstone that is younger than the purge delay or than an open scanner. */
@@ -192,42 +184,5 @@ final class PurgeRecorder extends NonReversedNonLazyKeyValueScanner implements I
     return request.getFiles().stream()
         .mapToLong(file -> ((HStoreFile) file).getReader().getEntries())
         .sum();
-  }
-
-  /** The MOB compactor releases the blocks that it has read only through a KeyValueScanner. */
-  @Override
-  public void shipped() throws IOException {
-    if (input instanceof Shipper shipper) {
-      shipper.shipped();
-    }
-  }
-
-  @Override
-  public Cell peek() {
-    return ((KeyValueScanner) input).peek();
-  }
-
-  @Override
-  public Cell next() throws IOException {
-    return ((KeyValueScanner) input).next();
-  }
-
-  @Override
-  public boolean seek(Cell key) throws IOException {
-    return ((KeyValueScanner) input).seek(key);
-  }
-
-  @Override
-  public boolean reseek(Cell key) throws IOException {
-    return ((KeyValueScanner) input).reseek(key);
-  }
-
-  @Override
-  public void close() {
-    try {
-      input.close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

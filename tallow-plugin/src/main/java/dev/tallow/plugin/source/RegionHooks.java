@@ -1,6 +1,7 @@
 package dev.tallow.plugin.source;
 
 import dev.tallow.plugin.CompactionOptions;
+import dev.tallow.plugin.VersionLimitObserver;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,7 +25,6 @@ import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.coprocessor.ObserverContext;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
-import org.apache.hadoop.hbase.coprocessor.RegionObserver;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.InternalScanner;
@@ -42,7 +42,7 @@ import org.apache.hadoop.hbase.wal.WALKey;
 import org.jspecify.annotations.Nullable;
 
 /** The hooks of one protected region. A hook's failure is recorded as the table's loss. */
-final class RegionHooks implements RegionObserver {
+final class RegionHooks extends VersionLimitObserver {
   private static final long LOCK_TIMEOUT_SECONDS = 30;
 
   private final HRegion region;
@@ -126,6 +126,10 @@ final class RegionHooks implements RegionObserver {
           if (needsResets(batch)) {
             batchLock.readLock().unlock();
             acquireLock(batchLock.writeLock());
+            // A rewrite could replace a cell of a running load.
+            if (!fileChanges.isLoading()) {
+              UncoveredVersions.addRewrites(batch, region);
+            }
           }
         });
   }
@@ -169,6 +173,12 @@ final class RegionHooks implements RegionObserver {
   }
 
   @Override
+  protected boolean limitsVersions(Store store) {
+    ServerRecorder current = recorder;
+    return current == null || !current.isDisabled();
+  }
+
+  @Override
   public void preCompactScannerOpen(
       ObserverContext<RegionCoprocessorEnvironment> context,
       Store store,
@@ -176,6 +186,7 @@ final class RegionHooks implements RegionObserver {
       ScanOptions options,
       CompactionLifeCycleTracker tracker,
       CompactionRequest request) {
+    liftLimits(store, type, options);
     runIfEnabled(
         () -> {
           if (!fileChanges.beginCompaction((HStore) store, request)) {
@@ -192,11 +203,12 @@ final class RegionHooks implements RegionObserver {
       ScanType type,
       CompactionLifeCycleTracker tracker,
       @Nullable CompactionRequest request) {
-    AtomicReference<InternalScanner> result = new AtomicReference<>(scanner);
+    InternalScanner limited = applyLimits(store, scanner);
+    AtomicReference<InternalScanner> result = new AtomicReference<>(limited);
     runIfEnabled(
         () -> {
           if (request != null) {
-            result.set(fileChanges.observeCompaction((HStore) store, request, scanner));
+            result.set(fileChanges.observeCompaction((HStore) store, request, limited));
           }
         });
     return Objects.requireNonNull(result.get());

@@ -91,6 +91,10 @@ final class StoreFileChanges {
     }
   }
 
+  boolean isLoading() {
+    return !loads.isEmpty();
+  }
+
   void trackEdit(WALEdit edit) {
     loads.values().forEach(load -> load.trackEdit(edit));
   }
@@ -138,7 +142,7 @@ final class StoreFileChanges {
       return !PurgeRecorder.mustKeepTombstones(store);
     }
     long limit = PurgeRecorder.computePurgeLimit(store, request);
-    if (!loads.isEmpty() || limit < Math.max(loadSequenceId, region.getOpenSeqNum())) {
+    if (isLoading() || limit < Math.max(loadSequenceId, region.getOpenSeqNum())) {
       return false;
     }
     purgeLimits.put(request, limit);

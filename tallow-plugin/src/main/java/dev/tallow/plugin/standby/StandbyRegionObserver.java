@@ -1,6 +1,7 @@
 package dev.tallow.plugin.standby;
 
 import dev.tallow.plugin.CompactionOptions;
+import dev.tallow.plugin.VersionLimitObserver;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,7 @@ import org.apache.hadoop.hbase.util.Pair;
  * Restricts the writes and bulk loads of a standby region to the holder of its {@link Fence}, and
  * keeps its tombstones: the source may still have them, and mask a later put with them.
  */
-public final class StandbyRegionObserver implements RegionCoprocessor, RegionObserver {
+public final class StandbyRegionObserver extends VersionLimitObserver implements RegionCoprocessor {
   private final RegionGate gate = new RegionGate();
 
   @Override
@@ -86,6 +87,12 @@ public final class StandbyRegionObserver implements RegionCoprocessor, RegionObs
     }
   }
 
+  /** Does not depend on the fence, which a flush must not wait for. */
+  @Override
+  protected boolean limitsVersions(Store store) {
+    return !store.getTableName().isSystemTable();
+  }
+
   @Override
   public void preCompactScannerOpen(
       ObserverContext<RegionCoprocessorEnvironment> context,
@@ -98,6 +105,7 @@ public final class StandbyRegionObserver implements RegionCoprocessor, RegionObs
     if (keepsTombstones(context, store, type)) {
       CompactionOptions.keepTombstones(options);
     }
+    liftLimits(store, type, options);
   }
 
   @Override
@@ -109,7 +117,8 @@ public final class StandbyRegionObserver implements RegionCoprocessor, RegionObs
       CompactionLifeCycleTracker tracker,
       CompactionRequest request)
       throws IOException {
-    return keepsTombstones(context, store, type) ? new PurgingScanner(scanner) : scanner;
+    InternalScanner limited = applyLimits(store, scanner);
+    return keepsTombstones(context, store, type) ? new PurgingScanner(limited) : limited;
   }
 
   /** Under NEW_VERSION_BEHAVIOR a tombstone masks no later put, so HBase may drop it. */

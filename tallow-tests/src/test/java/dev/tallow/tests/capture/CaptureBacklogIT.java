@@ -48,7 +48,7 @@ class CaptureBacklogIT {
               .withSetting("capture.shards", "2"));
 
   @Test
-  void aVersionThatReturnsAfterAFlushLostItsTombstoneIsRestored() throws Exception {
+  void aFlushKeepsTheTombstoneBehindAnExcessVersion() throws Exception {
     Connection source = FIXTURE.getConnection(Site.SOURCE);
     TallowCli cli = new TallowCli(FIXTURE.getCluster().getConfigFile());
     List<String> tenants = List.of("flushed");
@@ -69,15 +69,16 @@ class CaptureBacklogIT {
       cli.waitUntilCurrent(tenants, System.currentTimeMillis() + 1, TIMEOUT);
       admin.flush(name);
       table.delete(new Delete(key).addColumn(key, key, 4));
+      table.put(new Put(key).addColumn(key, key, 2, key));
     }
     long cut = System.currentTimeMillis() + 1;
     cli.waitUntilCurrent(tenants, cut, TIMEOUT);
 
     Connection remote = FIXTURE.getConnection(Site.REMOTE);
     TableName restored = TableName.valueOf(cli.restoreTime("flushed", cut), "t");
-    assertThat(readTimestamps(source, name, key)).as("source").containsExactly(1L);
-    assertThat(readTimestamps(remote, restored, key)).as("restore").containsExactly(1L);
-    assertThat(readTimestamps(remote, name, key)).as("standby").containsExactly(1L);
+    assertThat(readTimestamps(source, name, key)).as("source").isEmpty();
+    assertThat(readTimestamps(remote, restored, key)).as("restore").isEmpty();
+    assertThat(readTimestamps(remote, name, key)).as("standby").isEmpty();
   }
 
   private static List<Long> readTimestamps(Connection connection, TableName name, byte[] key)

@@ -17,6 +17,7 @@ import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.CellConverter;
 import dev.tallow.hbase.restore.TableLoader;
+import dev.tallow.tests.Compactions;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Durability;
+import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.util.Bytes;
@@ -194,6 +196,21 @@ class WalSourceIT {
             "v3",
             "v2",
             "v1");
+  }
+
+  @Test
+  void h6UncoveredVersionOutlivesACompactionThatDoesNotSeeTheDelete() throws IOException {
+    TableName table = rig.createTenant("uncovered", 1);
+    byte[] row = Bytes.toBytes("row");
+    try (Table client = rig.openTable(table)) {
+      for (int timestamp = 1; timestamp <= 2; timestamp++) {
+        client.put(createPut("row", timestamp, "v" + timestamp));
+        rig.admin.flush(table);
+      }
+      client.delete(new Delete(row).addColumn(FAMILY, QUALIFIER));
+      Compactions.compactTable(rig.admin, table);
+      assertThat(client.get(new Get(row)).value()).asString().isEqualTo("v1");
+    }
   }
 
   @Test

@@ -1,7 +1,5 @@
 package dev.tallow.tests.restore;
 
-import static org.awaitility.Awaitility.await;
-
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.SetMultimap;
@@ -10,6 +8,7 @@ import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.restore.TableLoader;
+import dev.tallow.tests.Compactions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,7 +25,6 @@ import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
-import org.apache.hadoop.hbase.client.CompactionState;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Mutation;
@@ -44,7 +42,7 @@ import org.apache.hadoop.hbase.util.Bytes;
  */
 final class RandomHistory {
   static final int TIMESTAMP_COUNT = 10;
-  private static final int ROW_COUNT = 120;
+  private static final int ROW_COUNT = Integer.getInteger("history.rows", 120);
   private static final List<String> QUALIFIERS = List.of("a", "b", "");
   private static final int TTL_SECONDS = (int) Duration.ofDays(1).toSeconds();
 
@@ -89,6 +87,13 @@ final class RandomHistory {
                     createFamily("two", 2),
                     createFamily("keep", TIMESTAMP_COUNT)
                         .setKeepDeletedCells(KeepDeletedCells.TRUE),
+                    createFamily("keep2", 2).setKeepDeletedCells(KeepDeletedCells.TRUE),
+                    createFamily("layered", TIMESTAMP_COUNT)
+                        .setKeepDeletedCells(KeepDeletedCells.TRUE)
+                        .setNewVersionBehavior(true),
+                    createFamily("layered2", 2)
+                        .setKeepDeletedCells(KeepDeletedCells.TRUE)
+                        .setNewVersionBehavior(true),
                     createFamily("ordered", 2).setNewVersionBehavior(true),
                     createFamily("ordered3", 3)
                         .setNewVersionBehavior(true)
@@ -101,7 +106,8 @@ final class RandomHistory {
                     createFamily("mob", 2).setMobEnabled(true).setMobThreshold(3),
                     createFamily("ttl", 3).setTimeToLive(TTL_SECONDS),
                     createFamily("minimum", 3).setTimeToLive(TTL_SECONDS).setMinVersions(1))
-                .map(ColumnFamilyDescriptorBuilder::build)
+                // Before a file's last block, HBase's scans can skip a family tombstone.
+                .map(family -> family.setBlocksize(8 << 20).build())
                 .toList())
         .build();
   }
@@ -197,6 +203,7 @@ final class RandomHistory {
     Scan past =
         new Scan()
             .addFamily(Bytes.toBytes("keep"))
+            .addFamily(Bytes.toBytes("layered"))
             .setTimeRange(0, baseTimestamp + TIMESTAMP_COUNT / 2);
     RestoreClient.scanCells(site, table, past).forEach(cell -> cells.add(cell + " (past)"));
     SetMultimap<String, String> result = HashMultimap.create();
@@ -221,11 +228,7 @@ final class RandomHistory {
   }
 
   void compact(Admin admin) throws IOException {
-    admin.majorCompact(name);
-    await()
-        .atMost(RestoreClient.TIMEOUT)
-        .during(Duration.ofMillis(500))
-        .until(() -> admin.getCompactionState(name) == CompactionState.NONE);
+    Compactions.compactTable(admin, name);
     recordStep("MAJOR");
     recordChangesWithoutWrite();
   }
@@ -237,9 +240,10 @@ final class RandomHistory {
   private Mutation createMutation(String rowText, ColumnFamilyDescriptor descriptor) {
     byte[] row = Bytes.toBytes(rowText);
     byte[] family = descriptor.getName();
+    int kind = random.nextInt(20);
     // Under NEW_VERSION_BEHAVIOR, HBase's own scans fail on the empty qualifier's tombstones.
-    int qualifierCount = QUALIFIERS.size() - (descriptor.isNewVersionBehavior() ? 1 : 0);
-    String column = QUALIFIERS.get(random.nextInt(qualifierCount));
+    boolean skipsEmpty = descriptor.isNewVersionBehavior() && kind >= 2 && kind <= 5;
+    String column = QUALIFIERS.get(random.nextInt(QUALIFIERS.size() - (skipsEmpty ? 1 : 0)));
     byte[] qualifier = Bytes.toBytes(column);
     int offset = random.nextInt(TIMESTAMP_COUNT);
     boolean expired =
@@ -248,7 +252,7 @@ final class RandomHistory {
             && offset < TIMESTAMP_COUNT / 2;
     long timestamp = baseTimestamp + offset - (expired ? 2000L * TTL_SECONDS : 0);
     Mutation mutation =
-        switch (random.nextInt(20)) {
+        switch (kind) {
           case 0 -> new Delete(row).addFamily(family, timestamp);
           case 1 -> new Delete(row).addFamilyVersion(family, timestamp);
           case 2 -> new Delete(row).addColumns(family, qualifier, timestamp);

@@ -17,6 +17,7 @@ import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.storage.config.SettingsFile;
+import dev.tallow.tests.Compactions;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -89,7 +90,9 @@ class RestoreDifferentialIT {
   }
 
   private void runHistory(Admin admin, HBaseSite sourceSite) throws Exception {
-    history.mutate(7);
+    history.mutate(4);
+    recordCut("early");
+    history.mutate(3);
     history.flush(admin);
     history.mutate(4);
     recordCut("flushed");
@@ -140,6 +143,13 @@ class RestoreDifferentialIT {
             () -> StandbyStatus.compute(catalog.refresh()).syncPoint(),
             syncPoint -> syncPoint >= cut.time());
     compare("standby", cut, scanTable(Site.REMOTE, TABLE));
+    try (Admin admin = FIXTURE.getConnection(Site.REMOTE).getAdmin()) {
+      admin.flush(TABLE);
+      if (cuts.size() % 2 == 0) {
+        Compactions.compactTable(admin, TABLE);
+      }
+    }
+    compare("flushed standby", cut, scanTable(Site.REMOTE, TABLE));
   }
 
   private void compareRestores() throws IOException {

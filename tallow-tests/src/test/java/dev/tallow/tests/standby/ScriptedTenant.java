@@ -8,11 +8,13 @@ import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.catalog.StandbyState;
 import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.config.Settings;
+import dev.tallow.core.image.LayeredHistory;
 import dev.tallow.core.image.TenantImage;
 import dev.tallow.core.image.TenantImages;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
+import dev.tallow.core.model.ColumnResets;
 import dev.tallow.core.model.Event;
 import dev.tallow.core.model.FullManifest;
 import dev.tallow.core.model.Gap;
@@ -45,8 +47,13 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.apache.hadoop.hbase.HRegionLocation;
+import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.Result;
@@ -113,17 +120,20 @@ final class ScriptedTenant implements Closeable {
     return TableName.valueOf(id.name(), TABLE);
   }
 
-  /** Family d has the default rules, k keeps deleted cells, and n has NEW_VERSION_BEHAVIOR. */
+  /**
+   * Family d has the default rules, s has them with one version, k keeps deleted cells, n has
+   * NEW_VERSION_BEHAVIOR, and h has both of those.
+   */
   TableDescriptorBuilder describeTable() {
     TableDescriptorBuilder table = TableDescriptorBuilder.newBuilder(getTableName());
-    for (String family : List.of("d", "k", "n")) {
+    for (String family : List.of("d", "s", "k", "n", "h")) {
       table.setColumnFamily(
           ColumnFamilyDescriptorBuilder.newBuilder(Bytes.toBytes(family))
-              .setMaxVersions(family.equals("n") ? 3 : 100)
+              .setMaxVersions(Map.of("s", 1, "n", 3, "h", 3).getOrDefault(family, 100))
               .setKeepDeletedCells(
                   org.apache.hadoop.hbase.KeepDeletedCells.valueOf(
-                      family.equals("k") ? "TRUE" : "FALSE"))
-              .setNewVersionBehavior(family.equals("n"))
+                      "kh".contains(family) ? "TRUE" : "FALSE"))
+              .setNewVersionBehavior("nh".contains(family))
               .build());
     }
     return table;
@@ -149,6 +159,42 @@ final class ScriptedTenant implements Closeable {
     time.incrementAndGet();
     sequenceId++;
     return addCell(type, row, column, timestamp);
+  }
+
+  /** Logs the delete of a column's newest version, as the plugin does. */
+  void logVersionDelete(String row, String column, long... survivors) {
+    Cell reset = logCell(CellType.COLUMN_RESET, row, column, Long.MAX_VALUE);
+    cells.set(
+        cells.size() - 1,
+        new Cell(
+            reset.row(),
+            reset.family(),
+            reset.qualifier(),
+            reset.timestamp(),
+            reset.type(),
+            ColumnResets.encodeSurvivors(survivors),
+            Cell.EMPTY,
+            reset.commitTime(),
+            reset.sequenceId()));
+    LongStream.of(survivors).forEach(timestamp -> addCell(CellType.PUT, row, column, timestamp));
+    addCell(CellType.DELETE_VERSION, row, column, survivors[0]);
+  }
+
+  void logRandomChange(Random random, long timestamp) {
+    String row = "r" + random.nextInt(4);
+    String column =
+        "ddknh".charAt(random.nextInt(5)) + ":" + List.of("a", "b", "").get(random.nextInt(3));
+    int choice = random.nextInt(100);
+    if (choice < 2) {
+      logPurge();
+    } else if (choice < 6) {
+      logCell(CellType.COLUMN_RESET, row, column, Long.MAX_VALUE);
+      addCell(CellType.PUT, row, column, timestamp);
+    } else if (choice < 22) {
+      logCell(CellType.values()[random.nextInt(CellType.PUT.ordinal())], row, column, timestamp);
+    } else {
+      logCell(CellType.PUT, row, column, timestamp);
+    }
   }
 
   /** Adds a cell to the last WAL entry. */
@@ -218,6 +264,18 @@ final class ScriptedTenant implements Closeable {
     assertThat(scanStandby()).isEqualTo(readImage());
   }
 
+  void moveRegions(Admin admin) throws IOException {
+    for (HRegionLocation location :
+        connection.getRegionLocator(getTableName()).getAllRegionLocations()) {
+      ServerName other =
+          admin.getRegionServers().stream()
+              .filter(server -> !server.equals(location.getServerName()))
+              .findAny()
+              .orElseThrow();
+      admin.move(location.getRegion().getEncodedNameAsBytes(), other);
+    }
+  }
+
   long getSyncPoint() throws IOException {
     return StandbyStatus.compute(catalog.refresh()).syncPoint();
   }
@@ -254,6 +312,9 @@ final class ScriptedTenant implements Closeable {
         CellCursor cursor = image.findTable(TABLE).orElseThrow().read(KeyRange.ALL, 0)) {
       for (Cell cell = cursor.next(); cell != null; cell = cursor.next()) {
         Cell put = cell;
+        if (LayeredHistory.getLayer(cell) < 0) {
+          continue;
+        }
         if (cell.type() != CellType.PUT) {
           tombstones.add(cell);
         } else if (tombstones.stream().noneMatch(tombstone -> isMasking(tombstone, put))) {

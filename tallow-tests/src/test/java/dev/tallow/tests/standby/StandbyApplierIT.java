@@ -1,235 +1,39 @@
 package dev.tallow.tests.standby;
 
-import static dev.tallow.core.model.CellType.COLUMN_RESET;
-import static dev.tallow.core.model.CellType.DELETE_COLUMN;
-import static dev.tallow.core.model.CellType.DELETE_FAMILY;
 import static dev.tallow.core.model.CellType.PUT;
 import static dev.tallow.tests.standby.ScriptedTenant.TABLE;
 import static dev.tallow.tests.standby.ScriptedTenant.formatCell;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import dev.tallow.core.catalog.StandbyState;
 import dev.tallow.core.catalog.StandbyState.Phase;
 import dev.tallow.core.config.Settings;
-import dev.tallow.core.config.SiteSettings;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
-import dev.tallow.core.model.CellType;
 import dev.tallow.core.model.NamespaceSettings;
 import dev.tallow.core.model.Operation;
-import dev.tallow.core.model.TenantId;
 import dev.tallow.core.standby.StandbyControl;
 import dev.tallow.core.standby.StandbyReplica;
 import dev.tallow.core.standby.StandbyStatus;
-import dev.tallow.devcluster.ClusterSpec;
-import dev.tallow.devcluster.Role;
-import dev.tallow.devcluster.Site;
-import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.restore.TableLoader;
-import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.hbase.standby.StandbyMarks;
-import dev.tallow.tests.harness.ClusterFixture;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import org.apache.hadoop.hbase.HRegionLocation;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
-import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
-import org.apache.hadoop.hbase.client.Admin;
-import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.Delete;
-import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.util.Bytes;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The applier and the plugin on a real remote cluster, fed with scripted logs. */
-class StandbyApplierIT {
-  @RegisterExtension
-  static final ClusterFixture FIXTURE =
-      new ClusterFixture(
-          new ClusterSpec()
-              .withAgents(0)
-              .withServers(0)
-              .withNodes(Site.REMOTE, Role.REGIONSERVER, 2));
-
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
-
-  @TempDir Path directory;
-  private final com.google.common.io.Closer resources = com.google.common.io.Closer.create();
-  private Connection connection;
-  private Admin admin;
-  private HBaseSite site;
-  private FailingCluster cluster;
-
-  @BeforeEach
-  void connect() throws IOException {
-    connection = FIXTURE.getConnection(Site.REMOTE);
-    admin = resources.register(connection.getAdmin());
-    Settings settings =
-        new Settings(
-            Map.of("remote.hbase-config", FIXTURE.getCluster().getDirectory() + "/conf/remote"));
-    site = resources.register(HBaseSite.load(settings, SiteSettings.REMOTE_HBASE_CONFIG));
-    cluster = new FailingCluster(resources.register(new HBaseStandby(site)));
-  }
-
-  @AfterEach
-  void disconnect() throws IOException {
-    resources.close();
-  }
-
-  private ScriptedTenant openTenant(String name, long incarnation) throws IOException {
-    return resources.register(
-        new ScriptedTenant(new TenantId(name, incarnation), directory, cluster, connection));
-  }
-
-  private ScriptedTenant createTenant(String name) throws Exception {
-    ScriptedTenant tenant = openTenant(name, 1);
-    tenant.logCreateTable(tenant.describeTable());
-    tenant.logCell(PUT, "r1", "d:base", 1);
-    tenant.applyAndCompare();
-    return tenant;
-  }
-
-  private void compactStandby(TableName table) throws IOException {
-    admin.flush(table);
-
-    admin.majorCompact(table, Bytes.toBytes("d"));
-    byte[] region =
-        connection
-            .getRegionLocator(table)
-            .getRegionLocation(Bytes.toBytes("r1"))
-            .getRegion()
-            .getRegionName();
-    await()
-        .atMost(TIMEOUT)
-        .until(
-            () ->
-                admin.getLastMajorCompactionTimestampForRegion(region) > 0
-                    && admin.getCompactionState(table)
-                        == org.apache.hadoop.hbase.client.CompactionState.NONE);
-  }
-
-  private void putAsClient(TableName name) throws IOException {
-    try (Table table = connection.getTable(name)) {
-      table.put(
-          new Put(Bytes.toBytes("r1"))
-              .addColumn(Bytes.toBytes("d"), Bytes.toBytes("client"), Bytes.toBytes("x")));
-    }
-  }
-
-  @Test
-  void h6BackdatedPutIsVisibleOnlyAfterTheSourcePurgedItsTombstone() throws Exception {
-    ScriptedTenant tenant = createTenant("purge");
-    tenant.logCell(PUT, "r1", "d:a", 90);
-    tenant.logCell(DELETE_FAMILY, "r1", "d:", 100);
-    tenant.applyAndCompare();
-    compactStandby(tenant.getTableName());
-    tenant.logCell(PUT, "r1", "d:a", 50);
-    tenant.applyAndCompare();
-    assertThat(tenant.scanStandby()).isEmpty();
-
-    tenant.logPurge();
-    tenant.logCell(DELETE_COLUMN, "r1", "d:b", 70);
-    tenant.applyAndCompare();
-    Cell visible = tenant.logCell(PUT, "r1", "d:a", 40);
-    tenant.logCell(PUT, "r1", "d:b", 60);
-    tenant.applyAndCompare();
-    assertThat(tenant.scanStandby()).containsExactly(formatCell(visible));
-  }
-
-  @Test
-  void h6ReplayAfterInterruptedRepairKeepsMaskedPutHidden() throws Exception {
-    ScriptedTenant tenant = createTenant("interrupted");
-    tenant.logCell(DELETE_FAMILY, "r1", "d:", 100);
-    tenant.applyAndCompare();
-    tenant.logCell(PUT, "r1", "d:masked", 50);
-    tenant.logPurge();
-    Cell visible = tenant.logCell(PUT, "r1", "d:visible", 50);
-    tenant.sealSegment();
-    // The target and the empty batch of decided rows succeed, and the response to the purge is
-    // lost.
-    cluster.failAfter(2);
-    assertThatThrownBy(tenant::runApplier).hasMessageContaining(FailingCluster.MESSAGE);
-    tenant.applyAndCompare();
-    assertThat(tenant.scanStandby()).containsExactly(formatCell(visible));
-  }
-
-  @Test
-  void h6ColumnResetRemovesVersionThatCanBeWrittenAgain() throws Exception {
-    ScriptedTenant tenant = createTenant("reset");
-    tenant.logCell(PUT, "r3", "d:a", 1);
-    tenant.logCell(PUT, "r3", "d:a", 2);
-    tenant.applyAndCompare();
-    tenant.logCell(COLUMN_RESET, "r3", "d:a", Long.MAX_VALUE);
-    Cell survivor = tenant.addCell(PUT, "r3", "d:a", 2);
-    tenant.applyAndCompare();
-    assertThat(tenant.scanStandby()).hasSize(2).endsWith(formatCell(survivor));
-    Cell rewritten = tenant.logCell(PUT, "r3", "d:a", 1);
-    tenant.applyAndCompare();
-    assertThat(tenant.scanStandby()).hasSize(3).endsWith(formatCell(rewritten));
-  }
-
-  /** Many small segments make a step divide into ranges that run in parallel. */
-  @ParameterizedTest
-  @CsvSource({"1, 1GB, 60", "2, 1B, 60", "3, 1GB, 60", "4, 1B, 60", "5, 4kB, 2", "6, 1B, 2"})
-  void randomLogConvergesDespiteLostResponses(int seed, String threshold, int changesPerSegment)
-      throws Exception {
-    ScriptedTenant tenant = createTenant("random" + seed);
-    tenant.settings.put("standby.bulk-load-threshold", threshold);
-    Random random = new Random(seed);
-    for (int round = 0; round < 12; round++) {
-      for (int count = 1; count <= 60; count++) {
-        logRandomChange(tenant, random, 3 * round + random.nextInt(12));
-        if (count % changesPerSegment == 0) {
-          tenant.sealSegment();
-        }
-      }
-      long syncPoint = tenant.getSyncPoint();
-      cluster.failAfter(random.nextInt(6));
-      try {
-        tenant.runApplier();
-      } catch (IOException e) {
-        assertThat(e).hasMessageContaining(FailingCluster.MESSAGE);
-        assertThat(tenant.getSyncPoint()).isEqualTo(syncPoint);
-      }
-      cluster.failAfter(-1);
-      tenant.applyAndCompare();
-    }
-    assertThat(tenant.listEventTypes()).isEmpty();
-  }
-
-  private static void logRandomChange(ScriptedTenant tenant, Random random, long timestamp) {
-    String row = "r" + random.nextInt(4);
-    String column = "ddkn".charAt(random.nextInt(4)) + ":" + "ab".charAt(random.nextInt(2));
-    int choice = random.nextInt(100);
-    if (choice < 2) {
-      tenant.logPurge();
-    } else if (choice < 6) {
-      tenant.logCell(COLUMN_RESET, row, column, Long.MAX_VALUE);
-      tenant.addCell(PUT, row, column, timestamp);
-    } else if (choice < 22) {
-      tenant.logCell(CellType.values()[random.nextInt(PUT.ordinal())], row, column, timestamp);
-    } else {
-      tenant.logCell(PUT, row, column, timestamp);
-    }
-  }
-
+class StandbyApplierIT extends StandbyRowCases {
   @Test
   void operationsApplyAtTheirPosition() throws Exception {
     ScriptedTenant tenant = createTenant("ddl");
@@ -292,7 +96,7 @@ class StandbyApplierIT {
       assertThatThrownBy(() -> putAsClient(table)).hasStackTraceContaining("read-only");
       assertThatThrownBy(() -> new TableLoader(site).load(table, CellCursor.of(cells)))
           .hasStackTraceContaining("read-only");
-      moveRegions(table);
+      tenant.moveRegions(admin);
     }
     assertThatThrownBy(() -> cluster.claim(tenant.id, 100)).hasStackTraceContaining("fenced off");
     assertThatThrownBy(() -> admin.disableTable(table)).hasStackTraceContaining("read-only");
@@ -304,17 +108,6 @@ class StandbyApplierIT {
     tenant.logCell(PUT, "r3", "d:moved", 1);
     tenant.applyAndCompare();
     assertThat(tenant.getState().epoch()).isEqualTo(epoch);
-  }
-
-  private void moveRegions(TableName table) throws IOException {
-    for (HRegionLocation location : connection.getRegionLocator(table).getAllRegionLocations()) {
-      ServerName other =
-          admin.getRegionServers().stream()
-              .filter(server -> !server.equals(location.getServerName()))
-              .findAny()
-              .orElseThrow();
-      admin.move(location.getRegion().getEncodedNameAsBytes(), other);
-    }
   }
 
   @Test

@@ -103,8 +103,8 @@ final class HistoryTable {
   }
 
   /**
-   * Checks a copy. While {@code writersRunning} is true, unresolved rows are first read from the
-   * source.
+   * Checks a copy. While {@code writersRunning} is true, unresolved and differing rows are first
+   * read from the source, where a compaction may have changed them since their last read.
    */
   CheckResult check(Connection connection, String namespace, Cut cut, boolean writersRunning)
       throws IOException {
@@ -120,7 +120,10 @@ final class HistoryTable {
           requestLock.writeLock().lock();
           try {
             for (Map.Entry<String, SerialRow> entry : serialRows.entrySet()) {
-              if (writersRunning && entry.getValue().isUnresolved()) {
+              SerialRow row = entry.getValue();
+              String state = states.getOrDefault(entry.getKey(), "");
+              if (writersRunning
+                  && (row.isUnresolved() || row.findViolation(state, scannedCut).isPresent())) {
                 readRow(entry.getKey(), entry.getValue());
               }
             }

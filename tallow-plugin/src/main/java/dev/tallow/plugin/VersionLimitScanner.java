@@ -1,0 +1,187 @@
+package dev.tallow.plugin;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.KeepDeletedCells;
+import org.apache.hadoop.hbase.KeyValueUtil;
+import org.apache.hadoop.hbase.PrivateCellUtil;
+import org.apache.hadoop.hbase.regionserver.HStore;
+import org.apache.hadoop.hbase.regionserver.InternalScanner;
+import org.apache.hadoop.hbase.regionserver.querymatcher.DeleteTracker.DeleteResult;
+import org.apache.hadoop.hbase.regionserver.querymatcher.NewVersionBehaviorTracker;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drops the puts beyond a family's version limits, and keeps every tombstone that can still mask a
+ * put. As in HBase, cells that an open scanner cannot see yet are kept and not counted.
+ */
+final class VersionLimitScanner extends ForwardingScanner {
+  private static final long NONE = -1;
+
+  private final int minVersions;
+  private final int maxVersions;
+  private final long oldestTimestamp;
+  private final long smallestReadPoint;
+  private final boolean keepsDeletedCells;
+
+  /** Present under NEW_VERSION_BEHAVIOR, where the input is all of the store's files. */
+  private final @Nullable NewVersionBehaviorTracker tracker;
+
+  /** The greatest sequence id of the row's family version tombstones, by timestamp. */
+  private final Map<Long, Long> deletedFamilyVersions = new HashMap<>();
+
+  private @Nullable Cell column;
+  private long deletedVersion;
+  private long deletedVersionSequenceId;
+  private long putTimestamp;
+  private long columnTombstoneTimestamp;
+  private long storedCount;
+  private long visibleCount;
+
+  VersionLimitScanner(
+      InternalScanner input, HStore store, int minVersions, int maxVersions, long oldestTimestamp) {
+    super(input);
+    this.minVersions = minVersions;
+    this.maxVersions = maxVersions;
+    this.oldestTimestamp = oldestTimestamp;
+    this.smallestReadPoint = store.getSmallestReadPoint();
+    this.keepsDeletedCells = store.getScanInfo().getKeepDeletedCells() != KeepDeletedCells.FALSE;
+    this.tracker =
+        store.getScanInfo().isNewVersionBehavior()
+            ? new NewVersionBehaviorTracker(
+                null, store.getComparator(), minVersions, maxVersions, maxVersions, oldestTimestamp)
+            : null;
+  }
+
+  @Override
+  protected void processCells(List<Cell> cells, boolean hasMore) {
+    int keptCount = 0;
+    for (int index = 0; index < cells.size(); index++) {
+      Cell cell = cells.get(index);
+      if (cell.getSequenceId() > smallestReadPoint || acceptCell(cell)) {
+        cells.set(keptCount++, cell);
+      }
+    }
+    if (keptCount < cells.size()) {
+      cells.subList(keptCount, cells.size()).clear();
+    }
+  }
+
+  private boolean acceptCell(Cell cell) {
+    trackColumn(cell);
+    trackVersionTombstone(cell);
+    // HBase's tracker fails on the version tombstones of the empty qualifier, and ignores its puts.
+    if (tracker != null && (cell.getQualifierLength() > 0 || isFamilyTombstone(cell))) {
+      return acceptOrderedCell(cell, tracker);
+    }
+    return CellUtil.isDelete(cell) ? acceptTombstone(cell) : acceptPut(cell);
+  }
+
+  private static boolean isFamilyTombstone(Cell cell) {
+    return PrivateCellUtil.isDeleteFamily(cell) || PrivateCellUtil.isDeleteFamilyVersion(cell);
+  }
+
+  private void trackColumn(Cell cell) {
+    if (column == null || !CellUtil.matchingRows(column, cell)) {
+      deletedFamilyVersions.clear();
+      if (tracker != null) {
+        tracker.reset();
+      }
+    } else if (CellUtil.matchingQualifier(column, cell)) {
+      return;
+    }
+    column = cell;
+    deletedVersion = NONE;
+    putTimestamp = NONE;
+    columnTombstoneTimestamp = NONE;
+    storedCount = 0;
+    visibleCount = 0;
+  }
+
+  private void trackVersionTombstone(Cell cell) {
+    if (PrivateCellUtil.isDeleteFamilyVersion(cell)) {
+      deletedFamilyVersions.putIfAbsent(cell.getTimestamp(), cell.getSequenceId());
+    } else if (PrivateCellUtil.isDeleteType(cell) && cell.getTimestamp() != deletedVersion) {
+      deletedVersion = cell.getTimestamp();
+      deletedVersionSequenceId = cell.getSequenceId();
+    }
+  }
+
+  /** Returns the greatest sequence id of the version tombstones at the put's timestamp. */
+  private long findVersionTombstone(Cell put) {
+    long sequenceId = put.getTimestamp() == deletedVersion ? deletedVersionSequenceId : NONE;
+    return deletedFamilyVersions.isEmpty()
+        ? sequenceId
+        : Math.max(sequenceId, deletedFamilyVersions.getOrDefault(put.getTimestamp(), NONE));
+  }
+
+  private boolean acceptTombstone(Cell tombstone) {
+    if (isFamilyTombstone(tombstone)) {
+      return true;
+    }
+    // KEEP_DELETED_CELLS purges no tombstone, so a covered one ends with the versions that it
+    // masks.
+    boolean covered = columnTombstoneTimestamp != NONE;
+    if (PrivateCellUtil.isDeleteColumns(tombstone)) {
+      columnTombstoneTimestamp = tombstone.getTimestamp();
+    }
+    return !(keepsDeletedCells && tracker == null && covered && storedCount >= maxVersions);
+  }
+
+  private boolean acceptPut(Cell put) {
+    long timestamp = put.getTimestamp();
+    if (timestamp == putTimestamp) {
+      return false;
+    }
+    putTimestamp = timestamp;
+    // No scan counts a deleted version, so it must not displace a visible one.
+    if (findVersionTombstone(put) != NONE) {
+      return isWithinLimits(storedCount + 1, timestamp);
+    }
+    // Under NEW_VERSION_BEHAVIOR, a put below a tombstone may be visible or not.
+    if (tracker != null && columnTombstoneTimestamp != NONE) {
+      return isWithinLimits(storedCount + 1, timestamp);
+    }
+    return isWithinLimits(++storedCount, timestamp);
+  }
+
+  /** Keeps the visible puts, and the deleted ones that a time-range scan can return. */
+  private boolean acceptOrderedCell(Cell cell, NewVersionBehaviorTracker versions) {
+    long timestamp = cell.getTimestamp();
+    if (CellUtil.isDelete(cell)) {
+      versions.add(cell);
+      if (PrivateCellUtil.isDeleteColumns(cell)) {
+        boolean duplicate = timestamp == columnTombstoneTimestamp;
+        columnTombstoneTimestamp = timestamp;
+        return !duplicate && isWithinLimits(storedCount + 1, timestamp);
+      }
+      return PrivateCellUtil.isDeleteFamily(cell) && isWithinLimits(1, timestamp);
+    }
+    DeleteResult result = versions.isDeleted(cell);
+    if (result == DeleteResult.NOT_DELETED) {
+      storedCount++;
+      return isWithinLimits(++visibleCount, timestamp);
+    }
+    // The tracker reports only the first tombstone after a put.
+    return result == DeleteResult.COLUMN_DELETED
+        && findVersionTombstone(cell) < cell.getSequenceId()
+        && isWithinLimits(++storedCount, timestamp);
+  }
+
+  private boolean isWithinLimits(long versionCount, long timestamp) {
+    return versionCount <= maxVersions
+        && (versionCount <= minVersions || timestamp >= oldestTimestamp);
+  }
+
+  @Override
+  public void shipped() throws IOException {
+    if (column != null) {
+      column = KeyValueUtil.toNewKeyCell(column);
+    }
+    super.shipped();
+  }
+}

@@ -1,0 +1,102 @@
+package dev.tallow.plugin.source;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.HConstants.OperationStatusCode;
+import org.apache.hadoop.hbase.NotServingRegionException;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
+import org.apache.hadoop.hbase.client.Mutation;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.regionserver.MiniBatchOperationInProgress;
+import org.apache.hadoop.hbase.util.Bytes;
+
+/**
+ * Writes each excess version that a version delete makes visible again, unchanged, with that
+ * delete.
+ *
+ * <p>A flush or compaction whose input lacks the delete still counts the deleted put, and drops
+ * that version. The source would then lose a cell that it had shown, and no log would say so.
+ */
+final class UncoveredVersions {
+  private UncoveredVersions() {}
+
+  /** No other write to the region, and no bulk load, may be in progress. */
+  static void addRewrites(MiniBatchOperationInProgress<Mutation> batch, HRegion region)
+      throws IOException {
+    Map<byte[], List<Cell>> cellsByRow = new TreeMap<>(Bytes.BYTES_COMPARATOR);
+    Map<byte[], Integer> deleteIndexes = new TreeMap<>(Bytes.BYTES_COMPARATOR);
+    for (int index = 0; index < batch.size(); index++) {
+      if (batch.getOperationStatus(index).getOperationStatusCode() == OperationStatusCode.NOT_RUN) {
+        Mutation mutation = batch.getOperation(index);
+        for (List<Cell> cells : mutation.getFamilyCellMap().values()) {
+          cellsByRow.computeIfAbsent(mutation.getRow(), row -> new ArrayList<>()).addAll(cells);
+          if (cells.stream().anyMatch(ColumnReset::isVersionDelete)) {
+            deleteIndexes.putIfAbsent(mutation.getRow(), index);
+          }
+        }
+      }
+    }
+    try {
+      for (Map.Entry<byte[], Integer> row : deleteIndexes.entrySet()) {
+        Put rewrite = new Put(row.getKey());
+        List<Cell> written = cellsByRow.getOrDefault(row.getKey(), List.of());
+        ColumnReset.readColumns(
+            written, region, column -> addVersions(column, written, region, rewrite));
+        addOperation(batch, row.getValue(), rewrite);
+      }
+    } catch (NotServingRegionException expected) {
+      // The region is closing, so the read for the batch's resets refuses the batch too.
+    }
+  }
+
+  private static void addVersions(
+      ColumnReset column, List<Cell> written, HRegion region, Put rewrite) throws IOException {
+    Set<Long> deleted = new HashSet<>();
+    Set<Long> overwritten = new HashSet<>();
+    for (Cell cell : written) {
+      if (cell.getType() == Cell.Type.DeleteFamilyVersion
+          ? CellUtil.matchingFamily(cell, column.family())
+          : CellUtil.matchingColumn(cell, column.family(), column.qualifier())) {
+        (ColumnReset.isVersionDelete(cell) ? deleted : overwritten).add(cell.getTimestamp());
+      }
+    }
+    ColumnFamilyDescriptor family = region.getTableDescriptor().getColumnFamily(column.family());
+    long oldestTimestamp =
+        System.currentTimeMillis() - region.getStore(column.family()).getScanInfo().getTtl();
+    int deletedCount = 0;
+    for (int index = 0; index < column.survivors().size(); index++) {
+      Cell version = column.survivors().get(index);
+      int limit =
+          version.getTimestamp() < oldestTimestamp
+              ? family.getMinVersions()
+              : family.getMaxVersions();
+      if (deleted.contains(version.getTimestamp())) {
+        deletedCount++;
+      } else if (index >= limit
+          && index - deletedCount < limit
+          && !overwritten.contains(version.getTimestamp())) {
+        rewrite.add(column.copySurvivor(version));
+      }
+    }
+  }
+
+  private static void addOperation(
+      MiniBatchOperationInProgress<Mutation> batch, int index, Put put) {
+    if (!put.isEmpty()) {
+      Mutation[] others = batch.getOperationsFromCoprocessors(index);
+      Mutation[] operations =
+          others == null ? new Mutation[1] : Arrays.copyOf(others, others.length + 1);
+      operations[operations.length - 1] = put;
+      batch.addOperationsFromCP(index, operations);
+    }
+  }
+}

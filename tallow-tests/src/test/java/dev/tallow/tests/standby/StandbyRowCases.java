@@ -1,0 +1,241 @@
+package dev.tallow.tests.standby;
+
+import static dev.tallow.core.model.CellType.COLUMN_RESET;
+import static dev.tallow.core.model.CellType.DELETE_COLUMN;
+import static dev.tallow.core.model.CellType.DELETE_FAMILY;
+import static dev.tallow.core.model.CellType.PUT;
+import static dev.tallow.tests.standby.ScriptedTenant.TABLE;
+import static dev.tallow.tests.standby.ScriptedTenant.formatCell;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.config.SiteSettings;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.CellType;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.standby.StandbyReplica;
+import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.devcluster.Role;
+import dev.tallow.devcluster.Site;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.standby.HBaseStandby;
+import dev.tallow.tests.Compactions;
+import dev.tallow.tests.harness.ClusterFixture;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The cluster of {@link StandbyApplierIT}, and its tests of what rows show. */
+abstract class StandbyRowCases {
+  @RegisterExtension
+  static final ClusterFixture FIXTURE =
+      new ClusterFixture(
+          new ClusterSpec()
+              .withAgents(0)
+              .withServers(0)
+              .withNodes(Site.REMOTE, Role.REGIONSERVER, 2));
+
+  @TempDir Path directory;
+  final com.google.common.io.Closer resources = com.google.common.io.Closer.create();
+  Connection connection;
+  Admin admin;
+  HBaseSite site;
+  FailingCluster cluster;
+
+  @BeforeEach
+  void connect() throws IOException {
+    connection = FIXTURE.getConnection(Site.REMOTE);
+    admin = resources.register(connection.getAdmin());
+    Settings settings =
+        new Settings(
+            Map.of("remote.hbase-config", FIXTURE.getCluster().getDirectory() + "/conf/remote"));
+    site = resources.register(HBaseSite.load(settings, SiteSettings.REMOTE_HBASE_CONFIG));
+    cluster = new FailingCluster(resources.register(new HBaseStandby(site)));
+  }
+
+  @AfterEach
+  void disconnect() throws IOException {
+    resources.close();
+  }
+
+  ScriptedTenant openTenant(String name, long incarnation) throws IOException {
+    return resources.register(
+        new ScriptedTenant(new TenantId(name, incarnation), directory, cluster, connection));
+  }
+
+  ScriptedTenant createTenant(String name) throws Exception {
+    ScriptedTenant tenant = openTenant(name, 1);
+    tenant.logCreateTable(tenant.describeTable());
+    tenant.logCell(PUT, "r1", "d:base", 1);
+    tenant.applyAndCompare();
+    return tenant;
+  }
+
+  void putAsClient(TableName name) throws IOException {
+    try (Table table = connection.getTable(name)) {
+      table.put(
+          new Put(Bytes.toBytes("r1"))
+              .addColumn(Bytes.toBytes("d"), Bytes.toBytes("client"), Bytes.toBytes("x")));
+    }
+  }
+
+  @Test
+  void h6BackdatedPutIsVisibleOnlyAfterTheSourcePurgedItsTombstone() throws Exception {
+    ScriptedTenant tenant = createTenant("purge");
+    tenant.logCell(PUT, "r1", "d:a", 90);
+    tenant.logCell(DELETE_FAMILY, "r1", "d:", 100);
+    tenant.applyAndCompare();
+    admin.flush(tenant.getTableName());
+    Compactions.compactTable(admin, tenant.getTableName());
+    tenant.logCell(PUT, "r1", "d:a", 50);
+    tenant.applyAndCompare();
+    assertThat(tenant.scanStandby()).isEmpty();
+
+    tenant.logPurge();
+    tenant.logCell(DELETE_COLUMN, "r1", "d:b", 70);
+    tenant.applyAndCompare();
+    Cell visible = tenant.logCell(PUT, "r1", "d:a", 40);
+    tenant.logCell(PUT, "r1", "d:b", 60);
+    tenant.applyAndCompare();
+    assertThat(tenant.scanStandby()).containsExactly(formatCell(visible));
+  }
+
+  @Test
+  void h6ReplayAfterInterruptedRepairKeepsMaskedPutHidden() throws Exception {
+    ScriptedTenant tenant = createTenant("interrupted");
+    tenant.logCell(DELETE_FAMILY, "r1", "d:", 100);
+    tenant.applyAndCompare();
+    tenant.logCell(PUT, "r1", "d:masked", 50);
+    tenant.logPurge();
+    Cell visible = tenant.logCell(PUT, "r1", "d:visible", 50);
+    tenant.sealSegment();
+    // The target and the empty batch of decided rows succeed, and the response to the purge is
+    // lost.
+    cluster.failAfter(2);
+    assertThatThrownBy(tenant::runApplier).hasMessageContaining(FailingCluster.MESSAGE);
+    tenant.applyAndCompare();
+    assertThat(tenant.scanStandby()).containsExactly(formatCell(visible));
+  }
+
+  @Test
+  void h6ColumnResetRemovesVersionThatCanBeWrittenAgain() throws Exception {
+    ScriptedTenant tenant = createTenant("reset");
+    tenant.logCell(PUT, "r3", "d:a", 1);
+    tenant.logCell(PUT, "r3", "d:a", 2);
+    tenant.applyAndCompare();
+    tenant.logCell(COLUMN_RESET, "r3", "d:a", Long.MAX_VALUE);
+    Cell survivor = tenant.addCell(PUT, "r3", "d:a", 2);
+    tenant.applyAndCompare();
+    assertThat(tenant.scanStandby()).hasSize(2).endsWith(formatCell(survivor));
+    Cell rewritten = tenant.logCell(PUT, "r3", "d:a", 1);
+    tenant.applyAndCompare();
+    assertThat(tenant.scanStandby()).hasSize(3).endsWith(formatCell(rewritten));
+  }
+
+  @Test
+  void h6VersionThatTheSourceUncoveredByLosingATombstoneAppears() throws Exception {
+    ScriptedTenant tenant = createTenant("uncovered");
+    tenant.logCell(PUT, "r1", "s:a", 1);
+    tenant.logCell(DELETE_COLUMN, "r1", "s:a", 2);
+    tenant.applyAndCompare();
+    admin.flush(tenant.getTableName());
+    // These versions are in the memstore when the repair flushes its marked tombstone.
+    tenant.logCell(PUT, "r1", "s:a", 3);
+    tenant.logCell(PUT, "r1", "s:a", 4);
+    tenant.applyAndCompare();
+    tenant.logVersionDelete("r1", "s:a", 4, 1);
+    tenant.applyAndCompare();
+    assertThat(tenant.scanStandby()).last().asString().startsWith("r1/s:a/1=");
+  }
+
+  @Test
+  void h6FlushDoesNotCountAPutUnderAStoredVersionTombstone() throws Exception {
+    ScriptedTenant tenant = createTenant("counted");
+    tenant.logCell(CellType.DELETE_VERSION, "r1", "s:a", 5);
+    tenant.applyAndCompare();
+    admin.flush(tenant.getTableName());
+    tenant.logCell(PUT, "r1", "s:a", 5);
+    Cell visible = tenant.logCell(PUT, "r1", "s:a", 3);
+    tenant.applyAndCompare();
+    admin.flush(tenant.getTableName());
+    assertThat(tenant.scanStandby()).endsWith(formatCell(visible));
+  }
+
+  @Test
+  void rowWithOrderedDeletesChangesInOneWrite() throws Exception {
+    ScriptedTenant tenant = createTenant("atomic");
+    LongStream.of(1, 2).forEach(timestamp -> tenant.logCell(PUT, "r1", "n:a", timestamp));
+    tenant.logCell(PUT, "r1", "n:b", 1);
+    tenant.applyAndCompare();
+    tenant.logCell(CellType.DELETE_VERSION, "r1", "n:a", 2);
+    tenant.addCell(DELETE_COLUMN, "r1", "n:b", 1);
+    tenant.addCell(PUT, "r1", "n:b", 2);
+    tenant.addCell(PUT, "r1", "d:a", 1);
+    tenant.sealSegment();
+    cluster.failAfter(1);
+    assertThatThrownBy(tenant::runApplier).hasMessageContaining(FailingCluster.MESSAGE);
+    List<String> afterFirstWrite = tenant.scanStandby();
+    tenant.applyAndCompare();
+    assertThat(afterFirstWrite).isEqualTo(tenant.scanStandby());
+  }
+
+  /** Many small segments make a step divide into ranges that run in parallel. */
+  @ParameterizedTest
+  @CsvSource({"1, 1GB, 60", "2, 1B, 60", "3, 1GB, 60", "4, 1B, 60", "5, 4kB, 2", "6, 1B, 2"})
+  void randomLogConvergesDespiteLostResponses(int seed, String threshold, int changesPerSegment)
+      throws Exception {
+    ScriptedTenant tenant = createTenant("random" + seed);
+    tenant.settings.put("standby.bulk-load-threshold", threshold);
+    Random random = new Random(seed);
+    for (int round = 0; round < 12; round++) {
+      for (int count = 1; count <= 60; count++) {
+        tenant.logRandomChange(random, 3 * round + random.nextInt(12));
+        if (count % changesPerSegment == 0) {
+          tenant.sealSegment();
+        }
+      }
+      long syncPoint = tenant.getSyncPoint();
+      cluster.failAfter(random.nextInt(6));
+      try {
+        tenant.runApplier();
+      } catch (IOException e) {
+        assertThat(e).hasMessageContaining(FailingCluster.MESSAGE);
+        assertThat(tenant.getSyncPoint()).isEqualTo(syncPoint);
+      }
+      cluster.failAfter(-1);
+      tenant.applyAndCompare();
+      if (round % 4 == seed % 4) {
+        admin.flush(tenant.getTableName());
+      }
+    }
+    assertThat(tenant.listEventTypes()).isEmpty();
+  }
+
+  @Test
+  void loadedFilesAreSyncedToDisk() throws Exception {
+    ScriptedTenant tenant = createTenant("synced");
+    StandbyReplica replica = resources.register(cluster.claim(tenant.id, 100));
+    long syncCount = DataNodeMetrics.countDiskSyncs(site.getConfiguration());
+    replica.loadCells(TABLE, CellCursor.of(List.of(tenant.logCell(PUT, "r1", "d:a", 1))));
+    await().until(() -> DataNodeMetrics.countDiskSyncs(site.getConfiguration()) > syncCount);
+  }
+}
