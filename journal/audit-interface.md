@@ -30,9 +30,13 @@ No restore or standby returned wrong rows. Not run: `demo`, `init`, `standby fai
 | `gap_from` preceded `restorable_to` by the tenant's idle time | The source knows only its last sealed segment | `events` starts an eviction at the end of the log that the remote site received |
 | `restore --time` just after a write was refused | Its log was in transit | The command waits until 30 s after the cut |
 | Appending a second `tenants:` block made the file invalid | Strict detection of repeated YAML keys | Blocks are merged; a second value for one key is still an error |
+| An illegal `--to-namespace` exited with 1 | It was reported as a refusal | It is bad usage, and exits with 2 |
+| The time that `backup drops` prints restores a disabled table, with no next step | HBase disables before it drops | The warning gives the cause and the `enable` command |
 
 ## Left as it is
 
-- The time that `backup drops` prints restores a disabled table, because HBase disables before it drops.
-- An illegal `--to-namespace` exits with 1 rather than 2.
-- With the remote site unreachable, `gap_from` can still be too early.
+- `backup drops` does not print a time before the disable. The table's last writes and its disable are
+  stamped by different clocks, so that time could silently lack them.
+- With the remote site unreachable, `gap_from` can still be too early. Only the remote site knows which
+  idle ranges it has stored, and recording them at the source would make idle tenants write. The error
+  overstates the loss, never the restorable window.

@@ -15,8 +15,8 @@ shipped or accepts before it is fenced. Both must be kept, and neither may be re
 
 The branch gets snapshot fulls only. Capturing the remote cluster's WALs would give exact cuts, but
 needs the source plugin, a spool and agents at the remote site. Pausing writes during each snapshot
-would too, but lets Tallow block tenants. So the cut is a lower bound, and restores say so. The full
-that a failback sends is exact, because the copy is frozen first.
+would too, but lets Tallow block tenants. Release 0.1.0 therefore made the cut a lower bound, which
+broke P1; [disaster-exact-cuts.md](disaster-exact-cuts.md) has the fix.
 
 ## Making the source equal
 

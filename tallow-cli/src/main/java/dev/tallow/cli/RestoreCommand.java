@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
     description = "Restore a tenant into new tables. Existing tables are never overwritten.",
     sortOptions = false)
 final class RestoreCommand extends Subcommand {
-  private static final Duration SUBMIT_TIMEOUT = Duration.ofMinutes(5);
+  static final Duration SUBMIT_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration LOG_TIMEOUT = Duration.ofSeconds(30);
   private static final Logger LOG = LoggerFactory.getLogger(RestoreCommand.class);
 

@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code tallow restores}. */
-@Command(description = "List, show and cancel restore jobs.")
+@Command(description = "List, show, cancel and resume restore jobs.")
 final class RestoresCommand extends Subcommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -46,14 +46,25 @@ final class RestoresCommand extends Subcommand {
   @Command(name = "cancel", description = "Cancel a running job.")
   void cancelJob(@Parameters(paramLabel = "ID") String id)
       throws IOException, InterruptedException {
-    RestoreView job =
-        getRemoteApi()
-            .post(
-                ApiClient.formatPath("/v1/restores/%s/cancel", id),
-                Map.of(),
-                ApiClient.DEFAULT_TIMEOUT,
-                RestoreView.class);
+    RestoreView job = changeJob(id, "cancel");
     print(job, () -> formatJob(job));
+  }
+
+  @Command(
+      name = "resume",
+      description =
+          "Wait for a running job, or restore the cut of a failed or cancelled one again.")
+  int resumeJob(@Parameters(paramLabel = "ID") String id) throws IOException, InterruptedException {
+    return reportJob(this, waitForJob(getRemoteApi(), changeJob(id, "resume").id()));
+  }
+
+  private RestoreView changeJob(String id, String action) throws IOException, InterruptedException {
+    return getRemoteApi()
+        .post(
+            ApiClient.formatPath("/v1/restores/%s/%s", id, action),
+            Map.of(),
+            RestoreCommand.SUBMIT_TIMEOUT,
+            RestoreView.class);
   }
 
   static RestoreView waitForJob(ApiClient api, String id) throws IOException, InterruptedException {

@@ -2,6 +2,7 @@ package dev.tallow.cli;
 
 import com.google.common.base.Throwables;
 import dev.tallow.core.status.RemoteReport;
+import dev.tallow.core.status.Times;
 import dev.tallow.core.work.TaskRunner;
 import dev.tallow.rpc.api.ApiClient;
 import dev.tallow.rpc.api.ApiException;
@@ -73,9 +74,14 @@ final class StandbyCommand {
                 },
                 () -> describePending(pending));
       }
-      TextTable table = new TextTable("TENANT", "STATE", "HOLDS WRITES UP TO");
+      TextTable table = new TextTable("TENANT", "STATE", "HOLDS WRITES UP TO", "DATA LOSS AT MOST");
       for (Promotion promotion : promotions.values()) {
-        table.addRow(promotion.tenant(), "promoted", promotion.recoveryPoint());
+        Long loss = promotion.lossSeconds();
+        table.addRow(
+            promotion.tenant(),
+            "promoted",
+            promotion.recoveryPoint(),
+            loss == null ? null : Times.formatDuration(loss));
       }
       print(promotions.values(), () -> dryRun.getPrefix() + table);
       refusals.forEach(refusal -> System.err.println("tallow: " + refusal));

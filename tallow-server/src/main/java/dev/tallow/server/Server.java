@@ -5,6 +5,7 @@ import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.RepositorySettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SiteSettings;
+import dev.tallow.core.link.ReturnBudget;
 import dev.tallow.core.link.SealRequests;
 import dev.tallow.core.store.Storage;
 import dev.tallow.core.work.Ownership;
@@ -65,13 +66,14 @@ public final class Server {
         () -> store.keyHolders().publishKeys(ownership.getSelf(), MasterKeys.read(keyFile)));
     ChainService.start(context, repository);
     HBaseStandby standby = daemon.register(StandbyService.start(context)).getCluster();
-    RestoreService restores = daemon.register(RestoreService.start(context));
+    ReturnBudget returnBudget = new ReturnBudget(file, () -> ownership.getMembers().size());
+    RestoreService restores = daemon.register(RestoreService.start(context, returnBudget));
     LinkHandlers handlers = daemon.register(LinkServer.start(context)).getHandlers();
     FullReceiver.start(context, handlers);
     SealRequests seals = new SealRequests();
     handlers.register(ServerLink.LIST_SEAL_REQUESTS, (poll, payload) -> seals.listTenants());
 
-    BranchService.start(context, repository, standby, handlers);
+    BranchService.start(context, repository, standby, handlers, returnBudget);
     List<Route> recoveryRoutes =
         RecoveryService.start(context, repository, store.keys(), standby, restores.getRestores());
     daemon.register(ServerApi.start(context, repository, restores, seals, recoveryRoutes));

@@ -36,7 +36,8 @@ record LinkFailbackRemote(LinkClient link) implements FailbackRemote {
     int failureCount = 0;
     while (true) {
       try {
-        return link.call(method, branch.name(), TrafficClass.CONTROL, request, Cell.EMPTY);
+        // A handler waits for link.return-bandwidth, so it must not be one of the log's.
+        return link.call(method, branch.name(), TrafficClass.BASELINE, request, Cell.EMPTY);
       } catch (IOException e) {
         if (link.isUp() && ++failureCount == MAX_FAILURE_COUNT) {
           throw e;

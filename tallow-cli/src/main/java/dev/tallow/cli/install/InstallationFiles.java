@@ -2,16 +2,15 @@ package dev.tallow.cli.install;
 
 import dev.tallow.core.access.Tokens;
 import dev.tallow.core.config.ApiSettings;
-import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.LinkSettings;
 import dev.tallow.core.config.RepositorySettings;
 import dev.tallow.core.config.Setting;
 import dev.tallow.core.config.Settings;
+import dev.tallow.rpc.link.ApiCertificateDirectory;
 import dev.tallow.rpc.link.Certificates;
 import dev.tallow.storage.config.SettingsFile;
 import dev.tallow.storage.crypto.MasterKeys;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -25,8 +24,8 @@ import java.util.stream.Stream;
 
 /** Generates an installation's files. It never changes one that exists. */
 public final class InstallationFiles {
-  private static final String SOURCE_API = "api-source";
-  private static final String REMOTE_API = "api-remote";
+  private static final String SOURCE_API = ApiCertificateDirectory.SOURCE;
+  private static final String REMOTE_API = ApiCertificateDirectory.REMOTE;
 
   /**
    * What an agent's host gets. It has neither the master key nor a token that can delete backups.
@@ -118,16 +117,7 @@ public final class InstallationFiles {
     if (given.find(ApiSettings.TLS_CERTIFICATE).isPresent()) {
       return List.of();
     }
-    try {
-      return given.get(urls).stream()
-          .map(URI::create)
-          .filter(url -> "https".equalsIgnoreCase(url.getScheme()) && url.getHost() != null)
-          .map(url -> url.getHost().replaceAll("[\\[\\]]", ""))
-          .distinct()
-          .toList();
-    } catch (IllegalArgumentException e) {
-      throw new ConfigException(urls.key() + " has an invalid URL: " + e.getMessage());
-    }
+    return ApiCertificateDirectory.listHttpsHosts(given, urls);
   }
 
   private void createSecrets(Settings settings) throws IOException {

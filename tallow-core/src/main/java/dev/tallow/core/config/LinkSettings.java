@@ -11,6 +11,13 @@ public final class LinkSettings {
           null,
           Units::parseBandwidth,
           "rate that all agents together may send, such as 800Mbps");
+  public static final Setting<Long> RETURN_BANDWIDTH =
+      new Setting<>(
+          "link.return-bandwidth",
+          null,
+          Units::parseBandwidth,
+          "rate at which all servers together restore or fail back to the source; by default half of link.bandwidth");
+
   public static final Setting<List<String>> SERVERS =
       Setting.ofList("link.servers", null, "host:port of each server, as the agents reach it");
   public static final Setting<String> LISTEN =

@@ -10,6 +10,7 @@ import dev.tallow.core.catalog.Failover;
 import dev.tallow.core.catalog.RestorePlan;
 import dev.tallow.core.image.TenantImage;
 import dev.tallow.core.image.TenantImages;
+import dev.tallow.core.link.ReturnBudget;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.store.RunFormat;
@@ -22,20 +23,20 @@ import java.util.List;
 
 /** Serves the full of a frozen copy. Any server may answer any request. Thread-safe. */
 public final class FailbackSource implements FailbackRemote {
-  /** Bounds how long a response delays the link's acknowledgements. */
-  private static final long PAGE_RAW_BYTES = 1 << 20;
 
   private static final int CACHED_RANGE_COUNT = 4;
 
   private final Storage storage;
   private final Catalog catalog;
+  private final ReturnBudget budget;
   private final Cache<Range, Rows> cachedRows =
       CacheBuilder.newBuilder()
           .maximumSize(CACHED_RANGE_COUNT)
           .expireAfterAccess(Duration.ofMinutes(2))
           .build();
 
-  public FailbackSource(Storage storage, Catalog catalog) {
+  public FailbackSource(Storage storage, Catalog catalog, ReturnBudget budget) {
+    this.budget = budget;
     this.storage = storage;
     this.catalog = catalog;
   }
@@ -73,7 +74,7 @@ public final class FailbackSource implements FailbackRemote {
               .formatted(request.from(), request.to(), ids.length));
     }
     long[] symbols = new RowSketch(ids).nextSymbols(request.to());
-    return new Page(
+    return pacePage(
         RowSketch.packSymbols(Arrays.copyOfRange(symbols, request.from(), request.to())), false);
   }
 
@@ -89,14 +90,20 @@ public final class FailbackSource implements FailbackRemote {
     List<Cell> cells =
         rowIds == null ? rows.getCells() : rows.selectRows(RowSketch.unpackIds(rowIds)::contains);
     int end = request.cellIndex();
-    for (long rawBytes = 0; end < cells.size() && rawBytes < PAGE_RAW_BYTES; end++) {
+    int pageBytes = budget.getSliceBytes();
+    for (long rawBytes = 0; end < cells.size() && rawBytes < pageBytes; end++) {
       rawBytes += cells.get(end).rawSize();
     }
     RunFormat format = storage.getRunFormat(request.range().full().tenant());
-    return new Page(
+    return pacePage(
         Rows.encode(format, request.range().table(), cells.subList(request.cellIndex(), end))
             .content(),
         end < cells.size());
+  }
+
+  private Page pacePage(byte[] content, boolean continues) throws IOException {
+    budget.acquireBytes(content.length);
+    return new Page(content, continues);
   }
 
   private Rows getRows(Range range) throws IOException {

@@ -7,23 +7,23 @@ import dev.tallow.core.config.Settings;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.FullManifest;
 import dev.tallow.core.model.KeyRange;
-import dev.tallow.core.model.NamespaceSettings;
 import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.store.RunFormat;
 import dev.tallow.core.store.Storage;
 import java.io.IOException;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Supplier;
 
-/**
- * Stores snapshots of a promoted copy as a full. There is no log to align the regions, so the full
- * holds every write acknowledged before its cut, and may hold writes that ran during its snapshots.
- */
-public record LocalFullWriter(
-    Storage storage, SnapshotSource source, Supplier<Settings> settings, InstantSource clock) {
+/** Stores a cut of a promoted copy as a full. */
+public record LocalFullWriter(Storage storage, CutSource source, Supplier<Settings> settings) {
+  private static final String MANIFEST_PREFIX = "exact-manifest-";
+
+  /** Whether a promoted copy's full is exact. Those of release 0.1.0 may hold later writes. */
+  public static boolean isExact(Backup.Stored stored) {
+    return stored.manifest().startsWith(MANIFEST_PREFIX);
+  }
 
   /** The durable content and its size. */
   public record Result(Backup.Stored stored, long storedBytes) {}
@@ -32,17 +32,14 @@ public record LocalFullWriter(
       throws IOException, InterruptedException {
     String tenant = catalog.getTenant().name();
     String directory = catalog.getFullDirectory(backupId);
-    long cut = Math.max(clock.millis(), catalog.getState().logEnd() + 1);
     try {
-      NamespaceSettings namespace = source.readSettings(tenant);
-      List<TableSnapshot> snapshots = new ArrayList<>();
-      for (String table : source.listTables(tenant)) {
-        source.takeSnapshot(tenant, table, source.newSnapshotName()).ifPresent(snapshots::add);
-      }
+      CutSource.Cut content = source.takeCut(tenant, catalog.getState().logEnd() + 1);
+      long cut = content.time();
       List<FullManifest.TableBaseline> tables = new ArrayList<>();
-      for (TableSnapshot snapshot : snapshots) {
+      for (CutSource.Table table : content.tables()) {
+        TableSnapshot snapshot = table.snapshot();
         List<FullManifest.Chunk> chunks =
-            writeChunks(storage.getRunFormat(catalog.getTenant()), directory, snapshot, cut);
+            writeChunks(storage.getRunFormat(catalog.getTenant()), directory, table);
         tables.add(
             new FullManifest.TableBaseline(
                 snapshot.schema(),
@@ -53,8 +50,9 @@ public record LocalFullWriter(
                 List.of(),
                 chunks));
       }
-      String name = "manifest-" + UUID.randomUUID();
-      byte[] manifest = storage.documents().encode(new FullManifest(cut, cut, namespace, tables));
+      String name = MANIFEST_PREFIX + UUID.randomUUID();
+      byte[] manifest =
+          storage.documents().encode(new FullManifest(cut, cut, content.settings(), tables));
       storage.objects().create(directory + "/" + name, manifest);
       long runBytes =
           tables.stream()
@@ -64,15 +62,16 @@ public record LocalFullWriter(
               .sum();
       return new Result(new Backup.Stored(name, cut, cut), runBytes + manifest.length);
     } finally {
-      SnapshotReader.deleteSnapshots(source, tenant);
+      source.deleteSnapshots(tenant);
     }
   }
 
   private List<FullManifest.Chunk> writeChunks(
-      RunFormat format, String directory, TableSnapshot snapshot, long cut) throws IOException {
+      RunFormat format, String directory, CutSource.Table table) throws IOException {
+    TableSnapshot snapshot = table.snapshot();
     List<FullManifest.Chunk> chunks = new ArrayList<>();
     List<ObjectRef> runs = new ArrayList<>();
-    try (CellCursor cells = new SnapshotReader(source, snapshot, KeyRange.ALL, cut)) {
+    try (CellCursor cells = new SnapshotReader(table.opener(), snapshot, KeyRange.ALL)) {
       ChunkCutter cutter =
           new ChunkCutter(cells, KeyRange.ALL, settings.get().get(FullSettings.CHUNK_SIZE));
       for (ChunkCutter.Piece piece = cutter.nextPiece();

@@ -11,17 +11,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads any key range of a table's snapshot, across its regions. */
 public final class SnapshotReader implements CellCursor {
-  private final SnapshotSource source;
-  private final String snapshotName;
-  private final long ttlTime;
+  private final RangeOpener opener;
   private final Iterator<KeyRange> ranges;
   private CellCursor current = () -> null;
 
+  /** Opens a key range that lies inside one region. */
+  @FunctionalInterface
+  public interface RangeOpener {
+    CellCursor openRange(KeyRange keys) throws IOException;
+  }
+
   public SnapshotReader(
       SnapshotSource source, TableSnapshot snapshot, KeyRange keys, long ttlTime) {
-    this.source = source;
-    this.snapshotName = snapshot.name();
-    this.ttlTime = ttlTime;
+    this(range -> source.readSnapshot(snapshot.name(), range, ttlTime), snapshot, keys);
+  }
+
+  public SnapshotReader(RangeOpener opener, TableSnapshot snapshot, KeyRange keys) {
+    this.opener = opener;
     this.ranges =
         snapshot.ranges().stream()
             .map(TableSnapshot.Range::keys)
@@ -44,7 +50,7 @@ public final class SnapshotReader implements CellCursor {
     Cell cell = current.next();
     while (cell == null && ranges.hasNext()) {
       current.close();
-      current = source.readSnapshot(snapshotName, ranges.next(), ttlTime);
+      current = opener.openRange(ranges.next());
       cell = current.next();
     }
     return cell == null ? null : CellResolver.clearPosition(cell);

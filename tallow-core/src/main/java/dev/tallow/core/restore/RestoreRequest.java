@@ -1,6 +1,7 @@
 package dev.tallow.core.restore;
 
 import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.TenantId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,5 +40,19 @@ public record RestoreRequest(
     if (!rows.endsAfter(rows.start())) {
       throw new IllegalArgumentException("the row range " + rows + " must end after its start");
     }
+  }
+
+  /** Returns this request with its tenant's name, and "latest", resolved. */
+  RestoreRequest withCut(TenantId tenantId, long cut) {
+    return new RestoreRequest(
+        tenantId.toString(),
+        backupId,
+        backupId == null ? Long.valueOf(cut) : null,
+        toNamespace,
+        table,
+        toTable,
+        rows,
+        keepTtl,
+        site);
   }
 }

@@ -6,6 +6,7 @@ import dev.tallow.core.catalog.Controls;
 import dev.tallow.core.catalog.Failover;
 import dev.tallow.core.catalog.RestorePlan;
 import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.full.LocalFullWriter;
 import dev.tallow.core.image.TenantImage;
 import dev.tallow.core.image.TenantImages;
 import dev.tallow.core.model.RefusedException;
@@ -63,6 +64,12 @@ public final class Restores {
     return getStatus(requireSpec(id));
   }
 
+  /** Returns the request that restores the cut of job {@code id} again. */
+  public RestoreRequest getRequest(String id) throws IOException {
+    RestoreSpec spec = requireSpec(id);
+    return spec.request().withCut(spec.tenant(), spec.cut());
+  }
+
   /** Lists the running jobs and the most recent finished ones, oldest first. */
   public List<RestoreStatus> listJobs() throws IOException {
     List<String> all = context.store().listAll();
@@ -103,6 +110,19 @@ public final class Restores {
           "restore %s is %s and cannot be cancelled".formatted(id, state.toLowerCase(Locale.ROOT)));
     }
     return job.toStatus(spec, now);
+  }
+
+  /**
+   * Returns a running or complete job as it is. A failed or cancelled one has lost its staging
+   * tables, so a new job restores the same cut.
+   */
+  public RestoreStatus resume(String id) throws IOException {
+    RestoreStatus status = getJob(id);
+    if (status.state() == RestoreStatus.State.RUNNING
+        || status.state() == RestoreStatus.State.COMPLETE) {
+      return status;
+    }
+    return submit(getRequest(id));
   }
 
   public List<DestructiveOperation> listDestructiveOperations(String tenant) throws IOException {
@@ -237,9 +257,10 @@ public final class Restores {
       warnings.add(
           "the standby was promoted before this cut; the tables hold the source's writes, not those of the promoted copy");
     }
-    if (controls.failover() != null) {
+    if (controls.failover() != null
+        && plan.anchor().findStored().filter(LocalFullWriter::isExact).isEmpty()) {
       warnings.add(
-          "this full of a promoted copy may also hold writes that ran during its snapshots");
+          "release 0.1.0 took this full of a promoted copy, so it may also hold writes that ran during its snapshots");
     }
     if (tables.isEmpty()) {
       warnings.add("the tenant had no tables at the cut; after a drop, restore an earlier time");
@@ -256,7 +277,9 @@ public final class Restores {
   private static void addWarnings(
       TenantImage.TableImage image, String target, RestoreRequest request, List<String> warnings) {
     if (!image.isEnabled()) {
-      warnings.add("table " + target + " was disabled at the cut, and is restored disabled");
+      warnings.add(
+          "table %s was disabled at the cut, as it is before any drop or truncation, and is restored disabled; run enable '%s:%1$s' in the HBase shell"
+              .formatted(target, request.toNamespace()));
     }
     for (TableSchema.Family family : image.getSchema().families()) {
       String subject =

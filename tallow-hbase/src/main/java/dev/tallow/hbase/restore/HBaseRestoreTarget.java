@@ -1,7 +1,9 @@
 package dev.tallow.hbase.restore;
 
+import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.SelectionSettings;
 import dev.tallow.core.image.TenantImage;
+import dev.tallow.core.link.ReturnBudget;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.NamespaceSettings;
 import dev.tallow.core.model.RefusedException;
@@ -34,6 +36,7 @@ import org.apache.hadoop.hbase.constraint.ConstraintException;
 import org.apache.hadoop.hbase.quotas.QuotaExceededException;
 import org.apache.hadoop.hbase.security.AccessDeniedException;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds each table in a staging namespace and clones its snapshot to the target name, because
@@ -53,8 +56,14 @@ public final class HBaseRestoreTarget implements RestoreTarget {
 
   /** Runs the DDL of a job's tables in parallel on {@code executor}. */
   public HBaseRestoreTarget(HBaseSite site, ExecutorService executor) {
+    this(site, executor, null);
+  }
+
+  /** Writes files within {@code budget}, for a site that is across the link. */
+  public HBaseRestoreTarget(
+      HBaseSite site, ExecutorService executor, @Nullable ReturnBudget budget) {
     this.site = site;
-    this.loader = new TableLoader(site);
+    this.loader = new TableLoader(site, budget);
     this.executor = executor;
   }
 
@@ -62,14 +71,14 @@ public final class HBaseRestoreTarget implements RestoreTarget {
   public boolean checkTarget(String namespace, List<String> tables) throws IOException {
     if (namespace.equals(NamespaceDescriptor.SYSTEM_NAMESPACE_NAME_STR)
         || namespace.startsWith(SelectionSettings.STAGING_PREFIX)) {
-      throw new RefusedException("the namespace " + namespace + " is reserved; choose another");
+      throw new ConfigException("the namespace " + namespace + " is reserved; choose another");
     }
     List<TableName> names;
     try {
       TableName.isLegalNamespaceName(Bytes.toBytes(namespace));
       names = tables.stream().map(table -> TableName.valueOf(namespace, table)).toList();
     } catch (IllegalArgumentException e) {
-      throw new RefusedException(
+      throw new ConfigException(
           "cannot restore %s to the namespace '%s': %s"
               .formatted(tables, namespace, e.getMessage()));
     }

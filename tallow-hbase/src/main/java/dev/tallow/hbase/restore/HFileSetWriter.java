@@ -1,6 +1,7 @@
 package dev.tallow.hbase.restore;
 
 import com.google.common.io.Closer;
+import dev.tallow.core.link.ReturnBudget;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.hbase.CellConverter;
@@ -54,15 +55,20 @@ final class HFileSetWriter implements Closeable {
   private @Nullable StoreFileWriter currentWriter;
 
   HFileSetWriter(
-      Configuration configuration, Path directory, TableDescriptor table, byte[][] regionStartKeys)
+      Configuration configuration,
+      Path directory,
+      TableDescriptor table,
+      byte[][] regionStartKeys,
+      @Nullable ReturnBudget budget)
       throws IOException {
     this.configuration = configuration;
     Configuration clientConfiguration = HdfsClients.deriveConfiguration(configuration);
     clientConfiguration.setInt(HdfsClientConfigKeys.DFS_CLIENT_WRITE_PACKET_SIZE_KEY, PACKET_BYTES);
     clientConfiguration.setInt(
         HdfsClientConfigKeys.Write.MAX_PACKETS_IN_FLIGHT_KEY, MAX_PACKET_COUNT);
-    this.fileSystem =
+    FileSystem client =
         new SyncingFileSystem(FileSystem.newInstance(directory.toUri(), clientConfiguration));
+    this.fileSystem = budget == null ? client : new PacedFileSystem(client, budget);
     this.directory = directory;
     this.table = table;
     Collections.addAll(this.regionStartKeys, regionStartKeys);

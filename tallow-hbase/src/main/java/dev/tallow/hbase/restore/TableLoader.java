@@ -3,6 +3,7 @@ package dev.tallow.hbase.restore;
 import com.google.common.io.Closer;
 import dev.tallow.core.image.LayeredHistory;
 import dev.tallow.core.image.VisibleRowCounter;
+import dev.tallow.core.link.ReturnBudget;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.KeyRange;
@@ -26,10 +27,12 @@ import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.tool.BulkLoadHFilesTool;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.jspecify.annotations.Nullable;
 
 /** Writes cells as HFiles and bulk-loads them. Thread-safe. */
 public final class TableLoader {
   private final HBaseSite site;
+  private final @Nullable ReturnBudget budget;
 
   /**
    * What was loaded.
@@ -45,7 +48,13 @@ public final class TableLoader {
   }
 
   public TableLoader(HBaseSite site) {
+    this(site, null);
+  }
+
+  /** Writes files within {@code budget}, for a site that is across the link. */
+  TableLoader(HBaseSite site, @Nullable ReturnBudget budget) {
     this.site = site;
+    this.budget = budget;
   }
 
   public void createTable(TableDescriptor descriptor, List<byte[]> splitKeys) throws IOException {
@@ -119,7 +128,8 @@ public final class TableLoader {
           if (writer == null) {
             writer =
                 writers.register(
-                    new HFileSetWriter(site.getConfiguration(), directory, descriptor, startKeys));
+                    new HFileSetWriter(
+                        site.getConfiguration(), directory, descriptor, startKeys, budget));
             layers.put(layer, writer);
           }
           writer.append(cell);

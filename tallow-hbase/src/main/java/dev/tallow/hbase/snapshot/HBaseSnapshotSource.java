@@ -140,12 +140,19 @@ public final class HBaseSnapshotSource implements SnapshotSource {
   @Override
   public CellCursor readSnapshot(String snapshotName, KeyRange keys, long ttlTime)
       throws IOException {
+    return readSnapshot(snapshotName, keys, ttlTime, Long.MAX_VALUE);
+  }
+
+  /** Ignores the cells whose sequence ids exceed {@code readPoint}. */
+  CellCursor readSnapshot(String snapshotName, KeyRange keys, long ttlTime, long readPoint)
+      throws IOException {
     SnapshotFiles files = getFiles(snapshotName);
     // MOB values are read last, because the files of superseded and expired ones may be gone.
     return new MobCursor(
         CellResolver.resolveKeepingPositions(
-            RegionCursor.open(files, keys), files.getSchema(), ttlTime),
-        files);
+            RegionCursor.open(files, keys, readPoint), files.getSchema(), ttlTime),
+        files,
+        readPoint);
   }
 
   @Override

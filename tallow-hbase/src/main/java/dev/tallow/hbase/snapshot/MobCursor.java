@@ -27,9 +27,11 @@ final class MobCursor implements CellCursor {
 
   private final CellCursor input;
   private final SnapshotFiles files;
+  private final long readPoint;
   private final Map<String, HStoreFile> openFiles = new LinkedHashMap<>(16, 0.75f, true);
 
-  MobCursor(CellCursor input, SnapshotFiles files) {
+  MobCursor(CellCursor input, SnapshotFiles files, long readPoint) {
+    this.readPoint = readPoint;
     this.input = input;
     this.files = files;
   }
@@ -63,7 +65,7 @@ final class MobCursor implements CellCursor {
 
   private byte[] readValue(KeyValue reference, Cell cell) throws IOException {
     HStoreFile file = getFile(reference, cell.family());
-    try (StoreFileScanner scanner = file.getPreadScanner(false, Long.MAX_VALUE, 0, false)) {
+    try (StoreFileScanner scanner = file.getPreadScanner(false, readPoint, 0, false)) {
       org.apache.hadoop.hbase.Cell found = scanner.seek(reference) ? scanner.peek() : null;
       if (found == null || !CellUtil.matchingRowColumn(found, reference)) {
         throw new IOException("MOB file " + file.getPath() + " has no value for cell " + cell);

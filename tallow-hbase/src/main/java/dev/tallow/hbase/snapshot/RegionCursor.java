@@ -21,6 +21,7 @@ final class RegionCursor implements CellCursor {
       new PriorityQueue<>(
           Comparator.comparing((FileScan scan) -> Objects.requireNonNull(scan.cell), Cell.ORDER)
               .thenComparingLong(scan -> -scan.fileSequenceId));
+  private final long readPoint;
   private @Nullable Cell previous;
 
   private static final class FileScan {
@@ -43,10 +44,12 @@ final class RegionCursor implements CellCursor {
     }
   }
 
-  private RegionCursor() {}
+  private RegionCursor(long readPoint) {
+    this.readPoint = readPoint;
+  }
 
-  static RegionCursor open(SnapshotFiles files, KeyRange keys) throws IOException {
-    RegionCursor cursor = new RegionCursor();
+  static RegionCursor open(SnapshotFiles files, KeyRange keys, long readPoint) throws IOException {
+    RegionCursor cursor = new RegionCursor(readPoint);
     try {
       for (SnapshotFiles.StoreFile file : files.getRegion(keys.start()).files()) {
         if (file.keys().overlaps(keys)) {
@@ -78,9 +81,10 @@ final class RegionCursor implements CellCursor {
       if (scan.advance()) {
         scans.add(scan);
       }
-      if (previous == null
-          || previous.sequenceId() != cell.sequenceId()
-          || Cell.compareKeys(previous, cell) != 0) {
+      if (cell.sequenceId() <= readPoint
+          && (previous == null
+              || previous.sequenceId() != cell.sequenceId()
+              || Cell.compareKeys(previous, cell) != 0)) {
         previous = cell;
         return cell;
       }

@@ -15,11 +15,13 @@ import org.apache.hadoop.hbase.coprocessor.ObserverContext;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessor;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
 import org.apache.hadoop.hbase.coprocessor.RegionObserver;
+import org.apache.hadoop.hbase.regionserver.FlushLifeCycleTracker;
 import org.apache.hadoop.hbase.regionserver.InternalScanner;
 import org.apache.hadoop.hbase.regionserver.MiniBatchOperationInProgress;
 import org.apache.hadoop.hbase.regionserver.ScanOptions;
 import org.apache.hadoop.hbase.regionserver.ScanType;
 import org.apache.hadoop.hbase.regionserver.Store;
+import org.apache.hadoop.hbase.regionserver.StoreFile;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionLifeCycleTracker;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequest;
 import org.apache.hadoop.hbase.util.Bytes;
@@ -31,6 +33,7 @@ import org.apache.hadoop.hbase.util.Pair;
  */
 public final class StandbyRegionObserver extends VersionLimitObserver implements RegionCoprocessor {
   private final RegionGate gate = new RegionGate();
+  private final CutPin cut = new CutPin();
 
   @Override
   public Optional<RegionObserver> getRegionObserver() {
@@ -43,6 +46,7 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
       MiniBatchOperationInProgress<Mutation> batch)
       throws IOException {
     gate.beginWrite(context.getEnvironment());
+    cut.pinIfDue(context.getEnvironment().getRegion());
   }
 
   @Override
@@ -58,6 +62,7 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
       ObserverContext<RegionCoprocessorEnvironment> context, List<Pair<byte[], String>> files)
       throws IOException {
     gate.beginWrite(context.getEnvironment());
+    cut.beginBulkLoad(context.getEnvironment().getRegion());
   }
 
   @Override
@@ -65,18 +70,31 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
       ObserverContext<RegionCoprocessorEnvironment> context,
       List<Pair<byte[], String>> stagedFiles,
       Map<byte[], List<Path>> loadedFiles) {
+    cut.endBulkLoad(
+        loadedFiles == null
+            || loadedFiles.values().stream()
+                .flatMap(List::stream)
+                .allMatch(file -> file.getName().contains("_SeqId_")));
     gate.endWrite();
   }
 
   /**
    * Answers a reload with one cell whose qualifier is the attribute and whose value is the fence's
-   * session.
+   * session, and a {@link CutRequest} likewise.
    */
   @Override
   public void preGetOp(
       ObserverContext<RegionCoprocessorEnvironment> context, Get get, List<Cell> result)
       throws IOException {
-    if (get.getAttribute(Fence.RELOAD_ATTRIBUTE) != null) {
+    byte[] cutRequest = get.getAttribute(CutRequest.ATTRIBUTE);
+    if (cutRequest != null) {
+      long reply =
+          cut.answerRequest(
+              context.getEnvironment().getRegion(), CutRequest.parse(Bytes.toString(cutRequest)));
+      byte[] name = Bytes.toBytes(CutRequest.ATTRIBUTE);
+      result.add(new KeyValue(get.getRow(), name, name, Bytes.toBytes(reply)));
+      context.bypass();
+    } else if (get.getAttribute(Fence.RELOAD_ATTRIBUTE) != null) {
       gate.reloadAndDrain(context.getEnvironment());
       Fence fence = gate.getFence(context.getEnvironment());
       byte[] name = Bytes.toBytes(Fence.RELOAD_ATTRIBUTE);
@@ -94,6 +112,38 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
   }
 
   @Override
+  public void postClose(ObserverContext<RegionCoprocessorEnvironment> context, boolean aborted) {
+    cut.releaseAnyCut();
+  }
+
+  @Override
+  public InternalScanner preFlush(
+      ObserverContext<RegionCoprocessorEnvironment> context,
+      Store store,
+      InternalScanner scanner,
+      FlushLifeCycleTracker tracker) {
+    return cut.protectFlush(store, super.preFlush(context, store, scanner, tracker));
+  }
+
+  @Override
+  public InternalScanner preMemStoreCompactionCompact(
+      ObserverContext<RegionCoprocessorEnvironment> context, Store store, InternalScanner scanner) {
+    return cut.protectFlush(store, super.preMemStoreCompactionCompact(context, store, scanner));
+  }
+
+  @Override
+  public void preCompactSelection(
+      ObserverContext<RegionCoprocessorEnvironment> context,
+      Store store,
+      List<? extends StoreFile> candidates,
+      CompactionLifeCycleTracker tracker) {
+    if (cut.defersCompaction(store)) {
+      candidates.clear();
+      context.bypass();
+    }
+  }
+
+  @Override
   public void preCompactScannerOpen(
       ObserverContext<RegionCoprocessorEnvironment> context,
       Store store,
@@ -102,6 +152,7 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
       CompactionLifeCycleTracker tracker,
       CompactionRequest request)
       throws IOException {
+
     if (keepsTombstones(context, store, type)) {
       CompactionOptions.keepTombstones(options);
     }

@@ -25,7 +25,7 @@ import javax.net.ssl.TrustManagerFactory;
 
 /** HTTPS for the API. Tokens leave a host unencrypted only with {@code api.allow-plaintext}. */
 final class ApiTls {
-  private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
 
   private ApiTls() {}
 

@@ -15,12 +15,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 
-/**
- * One host's link certificates, and the three steps that replace them by a new set while the link
- * stays up. Each step must be done on every host before the next starts on any.
- */
-public record CertificateDirectory(Path path) {
+/** One host's link certificates. */
+public record CertificateDirectory(Path path) implements CertificateRotation {
   private static final String AUTHORITY_FILE = Certificates.AUTHORITY + ".pem";
 
   /** Lists the roles, {@code agent} and {@code server}, whose private key this host has. */
@@ -36,12 +34,7 @@ public record CertificateDirectory(Path path) {
    * @throws IOException if a file is unusable, or no trusted authority signed the certificate
    */
   public Instant readExpiry(String role) throws IOException {
-    Path keyFile = path.resolve(role + ".key");
-    try (InputStream input = Files.newInputStream(keyFile)) {
-      CertificateUtils.getPrivateKey(input);
-    } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
-      throw new IOException("cannot read a PKCS #8 private key from " + keyFile + ": " + e, e);
-    }
+    requirePrivateKey(path.resolve(role + ".key"));
     X509Certificate authority =
         findAuthority(this, role)
             .orElseThrow(
@@ -54,21 +47,23 @@ public record CertificateDirectory(Path path) {
         .toInstant();
   }
 
-  /** Step 1: trusts the authorities of {@code next} besides the current ones. */
-  public void trustAuthorities(CertificateDirectory next) throws IOException {
-    if (!readCertificates(AUTHORITY_FILE).containsAll(next.readCertificates(AUTHORITY_FILE))) {
-      Path staged = stageCopy(this, AUTHORITY_FILE);
-      Files.writeString(
-          staged,
-          Files.readString(staged) + "\n" + Files.readString(next.path.resolve(AUTHORITY_FILE)));
-      commitCopy(staged, AUTHORITY_FILE);
+  static void requirePrivateKey(Path keyFile) throws IOException {
+    try (InputStream input = Files.newInputStream(keyFile)) {
+      CertificateUtils.getPrivateKey(input);
+    } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
+      throw new IOException("cannot read a PKCS #8 private key from " + keyFile + ": " + e, e);
     }
   }
 
-  /**
-   * Step 2: replaces the certificate and key of each of this host's roles by those of {@code next}.
-   */
-  public void replaceIdentities(CertificateDirectory next) throws IOException {
+  @Override
+  public void trustAuthorities(Path next) throws IOException {
+    writeUnion(
+        AUTHORITY_FILE, readCertificates(AUTHORITY_FILE), readFile(next.resolve(AUTHORITY_FILE)));
+  }
+
+  @Override
+  public void replaceIdentities(Path nextPath) throws IOException {
+    CertificateDirectory next = new CertificateDirectory(nextPath);
     for (String role : listRoles()) {
       next.readExpiry(role);
       if (findAuthority(next, role).isEmpty()) {
@@ -79,13 +74,14 @@ public record CertificateDirectory(Path path) {
     }
     for (String role : listRoles()) {
       for (String name : List.of(role + ".key", role + ".pem")) {
-        commitCopy(stageCopy(next, name), name);
+        replaceFile(nextPath, name);
       }
     }
   }
 
-  /** Step 3: trusts only the authorities of {@code next}. */
-  public void retainAuthorities(CertificateDirectory next) throws IOException {
+  @Override
+  public void retainAuthorities(Path nextPath) throws IOException {
+    CertificateDirectory next = new CertificateDirectory(nextPath);
     for (String role : listRoles()) {
       if (next.findAuthority(this, role).isEmpty()) {
         throw new RefusedException(
@@ -93,7 +89,7 @@ public record CertificateDirectory(Path path) {
                 .formatted(path, role, next.path));
       }
     }
-    commitCopy(stageCopy(next, AUTHORITY_FILE), AUTHORITY_FILE);
+    replaceFile(nextPath, AUTHORITY_FILE);
   }
 
   /** Finds the authority of this directory that signed the role's chain in {@code holder}. */
@@ -131,9 +127,26 @@ public record CertificateDirectory(Path path) {
     }
   }
 
-  private Path stageCopy(CertificateDirectory source, String name) throws IOException {
+  /** Replaces file {@code name} by the distinct certificates of both lists, in order. */
+  void writeUnion(String name, List<X509Certificate> first, List<X509Certificate> second)
+      throws IOException {
+    Path staged = stageCopy(path, name);
+    try (JcaPEMWriter writer = new JcaPEMWriter(Files.newBufferedWriter(staged))) {
+      for (X509Certificate certificate :
+          Stream.concat(first.stream(), second.stream()).distinct().toList()) {
+        writer.writeObject(certificate);
+      }
+    }
+    commitCopy(staged, name);
+  }
+
+  void replaceFile(Path source, String name) throws IOException {
+    commitCopy(stageCopy(source, name), name);
+  }
+
+  private Path stageCopy(Path source, String name) throws IOException {
     return Files.copy(
-        source.path.resolve(name), path.resolve("." + name), StandardCopyOption.REPLACE_EXISTING);
+        source.resolve(name), path.resolve("." + name), StandardCopyOption.REPLACE_EXISTING);
   }
 
   /** Keeps the replaced file's owner, who must be able to read it after root has run the step. */

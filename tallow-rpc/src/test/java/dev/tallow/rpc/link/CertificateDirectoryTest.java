@@ -21,14 +21,14 @@ class CertificateDirectoryTest {
     CertificateDirectory next = generateSet("next");
     Files.delete(host.path().resolve("server.key"));
 
-    assertThatThrownBy(() -> host.replaceIdentities(next))
+    assertThatThrownBy(() -> host.replaceIdentities(next.path()))
         .hasMessageContaining("certificates trust");
-    host.trustAuthorities(next);
+    host.trustAuthorities(next.path());
     assertThat(host.readExpiry("agent")).isAfter(Instant.now());
-    assertThatThrownBy(() -> host.retainAuthorities(next))
+    assertThatThrownBy(() -> host.retainAuthorities(next.path()))
         .hasMessageContaining("certificates activate");
-    host.replaceIdentities(next);
-    host.retainAuthorities(next);
+    host.replaceIdentities(next.path());
+    host.retainAuthorities(next.path());
 
     for (String name : List.of("ca.pem", "agent.pem", "agent.key")) {
       assertThat(host.path().resolve(name)).hasSameBinaryContentAs(next.path().resolve(name));

@@ -40,6 +40,7 @@ record RestoreRoutes(RestoreService restores, Catalog catalog) {
             Route.ofPost(
                 "/v1/restores/{id}/cancel",
                 request -> RestoreView.of(restores.cancel(getJob(request).id()))),
+            Route.ofPost("/v1/restores/{id}/resume", this::resumeRestore),
             Route.ofGet(
                 "/v1/tenants/{tenant}/drops",
                 request ->
@@ -48,6 +49,17 @@ record RestoreRoutes(RestoreService restores, Catalog catalog) {
                         .toList()))
         .map(route -> route.withAccess(Route.Access.TENANT))
         .toList();
+  }
+
+  private RestoreView resumeRestore(ApiRequest request) throws IOException {
+    String id = getJob(request).id();
+    RestoreRequest restore = restores.getRestores().getRequest(id);
+    // An operator may have restored another tenant, or to the source, under this tenant's prefix.
+    TenantId scope = request.findScope().orElse(null);
+    if (scope != null) {
+      confineRestore(restore, scope);
+    }
+    return RestoreView.of(restores.getRestores().resume(id));
   }
 
   private RestoreStatus getJob(ApiRequest request) throws IOException {

@@ -50,7 +50,7 @@ public final class ServerApi {
                 settings,
                 context.clock())
             .listRoutes());
-    routes.addAll(new StandbyRoutes(repository).listRoutes());
+    routes.addAll(new StandbyRoutes(repository, context.clock()).listRoutes());
     routes.addAll(MonitoringRoutes.start(context, reporter).listRoutes());
     routes.addAll(recoveryRoutes);
     return site.start(

@@ -12,17 +12,16 @@ import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.standby.StandbyControl;
 import dev.tallow.core.standby.StandbyStatus;
-import dev.tallow.core.status.Times;
 import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.ApiRequest;
 import dev.tallow.rpc.api.Promotion;
 import dev.tallow.rpc.api.Route;
 import java.io.IOException;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 
 /** Promotes standby copies. The request is idempotent, so a client polls by repeating it. */
-record StandbyRoutes(Repository catalog) {
+record StandbyRoutes(Repository catalog, InstantSource clock) {
   List<Route> listRoutes() {
     return List.of(
         Route.ofPost("/v1/tenants/{tenant}/standby/promote", this::promoteTenant, "dry_run"));
@@ -43,12 +42,13 @@ record StandbyRoutes(Repository catalog) {
                 .formatted(tenant, tenant.name()));
       }
       failover = request.isSet("dry_run") ? failover : branches.revertFailback(tenant);
-      Instant syncPoint = Times.toInstant(failover.syncPoint());
-      return new Promotion(
+      // A branch's incarnation is the time of its promotion.
+      return Promotion.of(
           tenant.name(),
           failover.phase() == Failover.Phase.PROMOTED,
-          syncPoint,
-          syncPoint,
+          failover.syncPoint(),
+          failover.syncPoint(),
+          tenant.incarnation(),
           failover.error());
     }
     branches.reconcileOrigin(tenant);
@@ -60,11 +60,12 @@ record StandbyRoutes(Repository catalog) {
     boolean promoted = state.standby().phase() == StandbyState.Phase.PROMOTED;
     long syncPoint = StandbyStatus.compute(state).syncPoint();
     long windowEnd = Chains.findNewestWindow(state).map(Window::to).orElse(0L);
-    return new Promotion(
+    return Promotion.of(
         tenant.name(),
         promoted,
-        Times.toInstant(syncPoint),
-        Times.toInstant(promoted ? syncPoint : Math.max(syncPoint, windowEnd)),
+        syncPoint,
+        promoted ? syncPoint : Math.max(syncPoint, windowEnd),
+        clock.millis(),
         state.standby().error());
   }
 }

@@ -12,12 +12,12 @@ import dev.tallow.core.catalog.Window;
 import dev.tallow.core.config.FullSettings;
 import dev.tallow.core.full.FailbackSource;
 import dev.tallow.core.full.LocalFullWriter;
-import dev.tallow.core.full.SnapshotSource;
+import dev.tallow.core.link.ReturnBudget;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.work.Ownership;
 import dev.tallow.core.work.TaskRunner;
-import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
+import dev.tallow.hbase.snapshot.HBaseCutSource;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.rpc.LinkHandlers;
 import dev.tallow.rpc.full.FailoverMethods;
@@ -43,16 +43,21 @@ public final class BranchService {
     this.context = context;
     this.branches = new Branches(repository);
     this.standby = standby;
-    SnapshotSource snapshots =
-        new HBaseSnapshotSource(context.site(), context.settings(), "tallow-promoted-");
     this.fulls =
-        new LocalFullWriter(context.storage(), snapshots, context.settings(), context.clock());
+        new LocalFullWriter(
+            context.storage(),
+            new HBaseCutSource(context.site(), context.settings(), context.clock()),
+            context.settings());
   }
 
   public static void start(
-      ServerContext context, Repository repository, HBaseStandby standby, LinkHandlers handlers) {
+      ServerContext context,
+      Repository repository,
+      HBaseStandby standby,
+      LinkHandlers handlers,
+      ReturnBudget budget) {
     BranchService service = new BranchService(context, repository, standby);
-    FailbackSource source = new FailbackSource(context.storage(), repository);
+    FailbackSource source = new FailbackSource(context.storage(), repository, budget);
     handlers.register(FailoverMethods.POLL, (poll, payload) -> service.listTasks(poll));
     handlers.register(FailoverMethods.REPORT, (report, payload) -> service.judgeReport(report));
     handlers.register(

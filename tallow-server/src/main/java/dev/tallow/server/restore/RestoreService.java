@@ -2,6 +2,7 @@ package dev.tallow.server.restore;
 
 import dev.tallow.core.config.RestoreSettings;
 import dev.tallow.core.config.SiteSettings;
+import dev.tallow.core.link.ReturnBudget;
 import dev.tallow.core.restore.DestructiveOperation;
 import dev.tallow.core.restore.RestoreContext;
 import dev.tallow.core.restore.RestoreRequest;
@@ -41,7 +42,7 @@ public final class RestoreService implements Closeable {
   }
 
   /** Starts the service. Only a restore to the source site reads that site's configuration. */
-  public static RestoreService start(ServerContext context) {
+  public static RestoreService start(ServerContext context, ReturnBudget budget) {
     TaskRunner tasks = context.tasks();
     ExecutorService ddl = tasks.newExecutor("restore-ddl", DDL_THREADS);
     Map<RestoreRequest.Site, HBaseSite> sites = new ConcurrentHashMap<>();
@@ -56,11 +57,9 @@ public final class RestoreService implements Closeable {
             context.catalog(),
             new RestoreStore(context.storage()),
             site ->
-                new HBaseRestoreTarget(
-                    site == RestoreRequest.Site.REMOTE
-                        ? context.site()
-                        : sites.computeIfAbsent(site, loadSource),
-                    ddl));
+                site == RestoreRequest.Site.REMOTE
+                    ? new HBaseRestoreTarget(context.site(), ddl)
+                    : new HBaseRestoreTarget(sites.computeIfAbsent(site, loadSource), ddl, budget));
     RestoreRunner runner =
         new RestoreRunner(restoreContext, tasks.newExecutor("restore-index", INDEX_THREADS));
     Supplier<Duration> interval = () -> runner.isBusy() ? BUSY_INTERVAL : IDLE_INTERVAL;

@@ -227,6 +227,13 @@ class MonitoringIT {
       assertThat(tenants.findValues("compliance_percent"))
           .extracting(JsonNode::asDouble)
           .containsExactly(0.0, 100.0, 100.0);
+
+      alerts.clear();
+      cluster.killNode(AGENT);
+      waitUntil(() -> alerts.contains("source_silent FIRING []"));
+      cluster.startNode(AGENT);
+      waitUntil(() -> alerts.contains("source_silent RESOLVED []"));
+      assertThat(alerts).containsOnlyOnce("source_silent FIRING []");
     } finally {
       receiver.stop(0);
     }

@@ -22,7 +22,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -61,8 +63,12 @@ class DisasterIT {
   private static final TableName ORDERS = TableName.valueOf("shop", "orders");
   private static final TableName NOTES = TableName.valueOf("blog", "notes");
   private static final TableName DEPARTED = TableName.valueOf("departed", "t");
+  private static final TableName ARCHIVE = TableName.valueOf("blog", "archive");
+  private static final int ARCHIVE_ROW_COUNT = 2000;
   private static final int ORDER_COUNT = 4000;
   private static final int VALUE_BYTES = 1000;
+  private static final int RETURN_BYTES_PER_SECOND = 400_000;
+  private static final int BURST_SECONDS = 2;
 
   private static HistoryWorkload sourceHistory;
   private static HistoryWorkload promotedHistory;
@@ -85,7 +91,7 @@ class DisasterIT {
     sourceHistory.addTable("shop", "history");
     sourceHistory.start();
     for (TableName table : List.of(ORDERS, NOTES, DEPARTED)) {
-      createTable(table);
+      createTable(Site.SOURCE, table);
       putRows(Site.SOURCE, table, 0, table.equals(ORDERS) ? ORDER_COUNT : 3);
     }
     waitUntilCurrent("shop", "blog", "departed");
@@ -109,10 +115,46 @@ class DisasterIT {
     assertThat(FIXTURE.runJson("drill", "shop").path("passed").asBoolean()).isTrue();
     assertThat(FIXTURE.runJson("events", "--tenant", "shop").findValuesAsText("type"))
         .contains("drill_passed");
-    FIXTURE.runJson(
-        "restore", "departed", "--latest", "--to-namespace", "copy", "--site", "source");
-    assertThat(scanCells(Site.SOURCE, TableName.valueOf("copy", "t")))
-        .isEqualTo(scanCells(Site.SOURCE, DEPARTED));
+    FIXTURE.getCluster().updateSetting("tenants.blog.drill-interval", "2s");
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(FIXTURE.runJson("events", "--tenant", "blog").findValuesAsText("type"))
+                    .contains("drill_passed"));
+    FIXTURE.getCluster().updateSetting("tenants.blog.drill", "false");
+    FIXTURE.getCluster().updateSetting("link.return-bandwidth", "8kbps");
+    assertThat(
+            FIXTURE
+                .runCommand("restore", "shop", "--latest", "--to-namespace", "no/name")
+                .exitCode())
+        .isEqualTo(2);
+
+    String cancelled =
+        FIXTURE
+            .runJson(
+                "restore",
+                "shop",
+                "--latest",
+                "--table",
+                "orders",
+                "--to-namespace",
+                "copy",
+                "--site",
+                "source",
+                "--detach")
+            .path("id")
+            .asText();
+    JsonNode cut = FIXTURE.runJson("restores", "cancel", cancelled).path("cut");
+    FIXTURE.getCluster().updateSetting("link.return-bandwidth", RETURN_BYTES_PER_SECOND + "B/s");
+    JsonNode job = FIXTURE.runJson("restores", "resume", cancelled);
+    assertThat(job.path("cut")).isEqualTo(cut);
+    assertThat(scanCells(Site.SOURCE, TableName.valueOf("copy", "orders")))
+        .isEqualTo(scanCells(Site.SOURCE, ORDERS));
+    assertThat(TallowCli.parseTime(job, "finished") - TallowCli.parseTime(job, "started"))
+        .as("milliseconds that link.return-bandwidth imposes")
+        .isGreaterThan(
+            1000L * (ORDER_COUNT * VALUE_BYTES / RETURN_BYTES_PER_SECOND - BURST_SECONDS));
     await()
         .atMost(TIMEOUT)
         .untilAsserted(
@@ -167,6 +209,8 @@ class DisasterIT {
     FIXTURE.runJson("standby", "promote", "--all");
     JsonNode promotion = FIXTURE.runJson("standby", "promote", "shop").get(0);
     long syncPoint = Instant.parse(promotion.path("sync_point").asText()).toEpochMilli();
+    assertThat(syncPoint + 1000 * promotion.path("loss_seconds").asLong())
+        .isGreaterThan(unshippedTime);
     Connection remote = FIXTURE.getConnection(Site.REMOTE);
     sourceHistory.check("shop", remote, "shop", Cut.at(syncPoint)).requireValid();
     assertThat(scanCells(Site.REMOTE, ORDERS)).hasSize(ORDER_COUNT);
@@ -182,7 +226,7 @@ class DisasterIT {
                 FIXTURE.runJson("backup", "start", "shop", "--full", "--wait").path("cut").asText())
             .toEpochMilli();
     String restored = getCli().restoreTime("shop", promotedCut);
-    promotedHistory.check("shop", remote, restored, Cut.atLeast(promotedCut)).requireValid();
+    promotedHistory.check("shop", remote, restored, Cut.at(promotedCut)).requireValid();
     assertThat(scanCells(Site.REMOTE, TableName.valueOf(restored, "orders")))
         .isEqualTo(scanCells(Site.REMOTE, ORDERS));
     JsonNode status = getStatus("shop");
@@ -194,6 +238,38 @@ class DisasterIT {
 
   @Test
   @Order(5)
+  void fullsOfAPromotedCopyAreExactThroughFlushesAndAReopenedRegion() throws Exception {
+    Connection remote = FIXTURE.getConnection(Site.REMOTE);
+    createTable(Site.REMOTE, ARCHIVE);
+    putRows(Site.REMOTE, ARCHIVE, 0, ARCHIVE_ROW_COUNT);
+    try (Admin admin = remote.getAdmin();
+        OverwrittenTable table =
+            new OverwrittenTable(remote, TableName.valueOf("blog:overwritten"))) {
+      admin.disableTable(ARCHIVE);
+      for (boolean reopensRegion : List.of(false, true)) {
+        FutureTask<JsonNode> full =
+            new FutureTask<>(() -> FIXTURE.runJson("backup", "start", "blog", "--full", "--wait"));
+        new Thread(full).start();
+        if (reopensRegion) {
+          // The first table's snapshot shows that the cut has passed.
+          await()
+              .atMost(TIMEOUT)
+              .pollInterval(Duration.ofMillis(20))
+              .until(
+                  () ->
+                      full.isDone()
+                          || !admin.listSnapshots(Pattern.compile("tallow-promoted-.*")).isEmpty());
+          table.reopenRegion();
+        }
+        long cut = TallowCli.parseTime(full.get(), "cut");
+        table.assertCopyMatches(getCli().restoreTime("blog", cut), cut);
+      }
+      admin.enableTable(ARCHIVE);
+    }
+  }
+
+  @Test
+  @Order(6)
   void returningSourceIsFencedAndKeepsItsUnshippedWrites() throws Exception {
     DevCluster cluster = FIXTURE.getCluster();
     cluster.setLinkUp(true);
@@ -219,7 +295,7 @@ class DisasterIT {
   }
 
   @Test
-  @Order(6)
+  @Order(7)
   void failbackSendsOnlyDifferencesAndResumesProtection() throws Exception {
     DevCluster cluster = FIXTURE.getCluster();
     List<String> expected = scanShop(Site.REMOTE, "shop");
@@ -263,7 +339,7 @@ class DisasterIT {
   }
 
   @Test
-  @Order(7)
+  @Order(8)
   void failbackCanBeAbandonedAndRebuildsASourceThatLostTheNamespace() throws Exception {
     dropNamespace(NOTES);
     FIXTURE.runCommand("standby", "failback", "blog", "--timeout", "1s");
@@ -279,7 +355,22 @@ class DisasterIT {
     FIXTURE.getCluster().setLinkUp(true);
 
     List<String> expected = scanCells(Site.REMOTE, NOTES);
-    FIXTURE.runJson("standby", "failback", "blog", "--timeout", "4m");
+    FutureTask<JsonNode> failback =
+        new FutureTask<>(() -> FIXTURE.runJson("standby", "failback", "blog", "--timeout", "4m"));
+    new Thread(failback).start();
+    while (!failback.isDone()) {
+      long startTime = System.currentTimeMillis();
+      long startBytes = FIXTURE.getCluster().getLinkStatus().bytesToSource();
+      Thread.sleep(1000);
+      long sentBytes = FIXTURE.getCluster().getLinkStatus().bytesToSource() - startBytes;
+      assertThat(sentBytes)
+          .isLessThan(
+              RETURN_BYTES_PER_SECOND
+                  * (System.currentTimeMillis() - startTime + 1000L * BURST_SECONDS)
+                  / 1000);
+    }
+    failback.get();
+    assertThat(scanCells(Site.SOURCE, ARCHIVE)).hasSize(ARCHIVE_ROW_COUNT);
     assertThat(scanCells(Site.SOURCE, NOTES)).hasSize(5).isEqualTo(expected);
 
     putRows(Site.SOURCE, NOTES, 5, 6);
@@ -336,9 +427,9 @@ class DisasterIT {
     return getRepositoryPath("").getFileSystem(FIXTURE.getCluster().loadConfiguration(Site.REMOTE));
   }
 
-  private static void createTable(TableName name) throws IOException {
-    try (Admin admin = FIXTURE.getConnection(Site.SOURCE).getAdmin()) {
-      if (!listNamespaces(Site.SOURCE).contains(name.getNamespaceAsString())) {
+  private static void createTable(Site site, TableName name) throws IOException {
+    try (Admin admin = FIXTURE.getConnection(site).getAdmin()) {
+      if (!listNamespaces(site).contains(name.getNamespaceAsString())) {
         admin.createNamespace(NamespaceDescriptor.create(name.getNamespaceAsString()).build());
       }
       admin.createTable(

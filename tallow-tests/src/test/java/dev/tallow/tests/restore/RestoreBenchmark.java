@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.RateLimiter;
+import dev.tallow.core.link.ReturnBudget;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.FullManifest;
@@ -160,7 +161,8 @@ class RestoreBenchmark {
               tasks,
               client.getSite(),
               context.storage(),
-              context.catalog()));
+              context.catalog()),
+          new ReturnBudget(context.settings(), () -> 1));
     }
   }
 

@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tallow.core.catalog.Chains;
+import dev.tallow.core.catalog.Controls;
+import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellType;
 import dev.tallow.core.model.FullManifest;
@@ -36,7 +39,9 @@ import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.io.compress.Compression;
@@ -151,8 +156,35 @@ class RestoreJobIT {
     assertThat(status.tables()).containsExactly("part");
     assertThat(scanCells(TableName.valueOf("part"))).containsExactly(listCells(70, 120));
     assertThatThrownBy(() -> client.submit(createRequest("ranged", null, "bad name")))
-        .isInstanceOf(RefusedException.class)
+        .isInstanceOf(ConfigException.class)
         .hasMessageContaining("'bad name'");
+  }
+
+  @Test
+  void drillFailsWhenTheRestoredTableDiffersFromTheChain() throws Exception {
+    TenantCatalog catalog =
+        buildChain("drilled", createDescriptor(family -> family), 2, NamespaceSettings.DEFAULT)
+            .getCatalog();
+    RestoreStatus job = client.restore(createRequest("drilled", null, "altered"));
+    try (Table table = remote.getTable(TableName.valueOf("altered:t"))) {
+      table.put(
+          new Put(toBytes(formatRow(70)))
+              .addColumn(toBytes("f"), toBytes("q"), 1, toBytes("wrong")));
+    }
+
+    catalog.updateControls(
+        controls ->
+            controls.withDrill(new Controls.Drill(job.started(), job.id(), null, null, false)));
+
+    Controls.Drill drill =
+        await()
+            .atMost(RestoreClient.TIMEOUT)
+            .until(() -> catalog.refresh().controls().drill(), Controls.Drill::finished);
+    assertThat(drill.passed()).isFalse();
+    assertThat(drill.message()).contains("of table t have digest", "tallow verify drilled");
+    assertThat(FIXTURE.runJson("events", "--tenant", "drilled").findValuesAsText("type"))
+        .contains("drill_failed")
+        .doesNotContain("drill_passed");
   }
 
   @Test

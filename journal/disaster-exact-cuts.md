@@ -1,0 +1,37 @@
+# Exact fulls of a promoted copy
+
+## Problem
+
+A promoted copy has no log. Its snapshots are taken table by table and region by region, so a full held
+writes from after its cut, and each region from another moment.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Capture the remote WALs | Exact at any time, but needs a spool and agents at the remote site. |
+| Hold writes until the snapshots end | A snapshot takes from a second to minutes, and waiting writes occupy the handlers of all tenants. |
+| Hold writes only while every region's sequence id is read | A short stall, but a server that dies in it leaves tenants waiting for a lease. |
+| Each region pins its read point at a scheduled time | Chosen. |
+
+The barrier was the first plan. It is not needed: a cut is defined by the RegionServers' clocks anyway,
+so regions need not coordinate. The first write after the scheduled time opens a scanner before it
+gets its sequence id. The snapshot is then read up to that scanner's read point.
+
+## What HBase's source showed
+
+- A sequence id alone is not enough. The snapshot's own flush drops a version that a later write has
+  replaced. An open scanner prevents that, and also keeps compactions from zeroing later ids.
+- `NewVersionBehaviorTracker` ignores open scanners. Lifting the version limit was the first fix, and
+  the test still lost a cell: a later put with the same timestamp masks it under every scan option. While
+  pinned, such a family is flushed from the scanner's unfiltered heap, and is not compacted.
+- A MOB value is looked up by key, which finds a later put with the same timestamp. Using the read point
+  in Tallow's lookup was not enough, since HBase's MOB compaction makes the same mistake and stores the
+  result. MOB families are not compacted while pinned either. A store that nears its blocking file count
+  gives up the cut instead.
+- Opening the scanner under a monitor could deadlock with a writer that holds the region's fair lock,
+  so racing threads each open one and a compare-and-set keeps the first.
+- A reopened region has lost its scanner. The server asks again after the snapshot, and discards the
+  cut if a pin is gone. A tenant whose DDL never pauses for the length of its snapshots gets no full.
+
+Fulls of release 0.1.0 are told apart by the manifest's name, so no format changed.

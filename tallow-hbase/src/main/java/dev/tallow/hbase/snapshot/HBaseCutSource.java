@@ -1,0 +1,273 @@
+package dev.tallow.hbase.snapshot;
+
+import dev.tallow.core.config.FullSettings;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.full.CutSource;
+import dev.tallow.core.full.SnapshotReader;
+import dev.tallow.core.full.TableSnapshot;
+import dev.tallow.core.model.NamespaceSettings;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.plugin.standby.CutRequest;
+import dev.tallow.plugin.standby.CutRequest.Action;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.LocatedFileStatus;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RemoteIterator;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.RegionLocator;
+import org.apache.hadoop.hbase.client.Result;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Cuts a promoted copy. The standby plugin pins each region's read point at a scheduled time, and
+ * the later snapshots are read up to those read points. What has no read point (the table list,
+ * schemas, settings and disabled tables) must be equal before the cut and after it.
+ */
+public final class HBaseCutSource implements CutSource {
+  private static final Logger LOG = LoggerFactory.getLogger(HBaseCutSource.class);
+  private static final long MIN_LEAD_MILLIS = 500;
+  private static final long MAX_LEAD_MILLIS = 120_000;
+  private static final long POLL_MILLIS = 50;
+  private static final byte[] ATTRIBUTE = Bytes.toBytes(CutRequest.ATTRIBUTE);
+
+  private final HBaseSite site;
+  private final Supplier<Settings> settings;
+  private final InstantSource clock;
+  private final HBaseSnapshotSource snapshots;
+
+  /**
+   * A table's state apart from the cells of its open regions.
+   *
+   * @param files of a disabled table; any opening of a region changes them
+   */
+  private record TableState(TableDescriptor descriptor, boolean enabled, Set<Path> files) {}
+
+  /** The directory's time reveals a table that was both created and dropped. */
+  private record NamespaceState(long directoryTime, List<String> tables) {}
+
+  public HBaseCutSource(HBaseSite site, Supplier<Settings> settings, InstantSource clock) {
+    this.site = site;
+    this.settings = settings;
+    this.clock = clock;
+    this.snapshots = new HBaseSnapshotSource(site, settings, "tallow-promoted-");
+  }
+
+  @Override
+  public Cut takeCut(String tenant, long minimumTime) throws IOException, InterruptedException {
+    for (long lead = MIN_LEAD_MILLIS; lead <= MAX_LEAD_MILLIS; lead *= 2) {
+      try (Attempt attempt = new Attempt(tenant)) {
+        if (attempt.scheduleCut(Math.max(minimumTime, clock.millis() + lead))) {
+          return attempt.completeCut();
+        }
+      }
+    }
+    throw new IOException(
+        "the regions of %s could not be reached within %d ms; check the RegionServers and their clocks"
+            .formatted(tenant, MAX_LEAD_MILLIS));
+  }
+
+  @Override
+  public void deleteSnapshots(String tenant) throws IOException {
+    SnapshotReader.deleteSnapshots(snapshots, tenant);
+  }
+
+  private FileSystem getFileSystem() throws IOException {
+    return CommonFSUtils.getRootDirFileSystem(site.getConfiguration());
+  }
+
+  private Path getRoot() throws IOException {
+    return CommonFSUtils.getRootDir(site.getConfiguration());
+  }
+
+  private NamespaceState readNamespaceState(String tenant) throws IOException {
+    Path directory = CommonFSUtils.getNamespaceDir(getRoot(), tenant);
+    FileSystem fileSystem = getFileSystem();
+    return new NamespaceState(
+        fileSystem.exists(directory)
+            ? fileSystem.getFileStatus(directory).getModificationTime()
+            : 0,
+        snapshots.listTables(tenant).stream().sorted().toList());
+  }
+
+  private TableState readTableState(TableName table) throws IOException {
+    try (Admin admin = site.getConnection().getAdmin()) {
+      boolean enabled = admin.isTableEnabled(table);
+      Set<Path> files = new HashSet<>();
+      if (!enabled) {
+        for (RemoteIterator<LocatedFileStatus> listing =
+                getFileSystem().listFiles(CommonFSUtils.getTableDir(getRoot(), table), true);
+            listing.hasNext(); ) {
+          files.add(listing.next().getPath());
+        }
+      }
+      return new TableState(admin.getDescriptor(table), enabled, files);
+    }
+  }
+
+  /** One cut's progress. Closing it releases the regions that are still pinned. */
+  private final class Attempt implements Closeable {
+    private final String tenant;
+    private final long id = ThreadLocalRandom.current().nextLong(1L << 59);
+    private final NamespaceState namespace;
+    private final NamespaceSettings namespaceSettings;
+    private final Map<TableName, TableState> tables = new TreeMap<>();
+    private final Map<TableName, List<byte[]>> startKeys = new TreeMap<>();
+    private long time;
+
+    Attempt(String tenant) throws IOException {
+      this.tenant = tenant;
+      namespace = readNamespaceState(tenant);
+      namespaceSettings = snapshots.readSettings(tenant);
+      for (String qualifier : namespace.tables()) {
+        TableName table = TableName.valueOf(tenant, qualifier);
+        TableState state = readTableState(table);
+        tables.put(table, state);
+        if (state.enabled()) {
+          try (RegionLocator locator = site.getConnection().getRegionLocator(table)) {
+            startKeys.put(table, List.of(locator.getStartKeys()));
+          }
+        }
+      }
+    }
+
+    /** Returns false if a region was reached after {@code cutTime}. */
+    boolean scheduleCut(long cutTime) throws IOException {
+      time = cutTime;
+      for (TableName table : startKeys.keySet()) {
+        if (sendRequest(table, Action.SCHEDULE).containsValue(CutRequest.LATE)) {
+          return false;
+        }
+      }
+      return clock.millis() <= time;
+    }
+
+    Cut completeCut() throws IOException, InterruptedException {
+      Thread.sleep(Math.max(0, time + 1 - clock.millis()));
+      NamespaceSettings current = snapshots.readSettings(tenant);
+      requireUnchanged(
+          "its table list or settings",
+          readNamespaceState(tenant).equals(namespace)
+              && current.properties().equals(namespaceSettings.properties())
+              && Arrays.equals(current.quotas(), namespaceSettings.quotas())
+              && Arrays.equals(current.permissions(), namespaceSettings.permissions()));
+      List<Table> result = new ArrayList<>();
+      for (TableName table : tables.keySet()) {
+        result.add(takeSnapshot(table));
+      }
+      return new Cut(time, namespaceSettings, result);
+    }
+
+    private Table takeSnapshot(TableName table) throws IOException, InterruptedException {
+      NavigableMap<byte[], Long> readPoints = waitForReadPoints(table);
+      TableSnapshot snapshot =
+          snapshots
+              .takeSnapshot(tenant, table.getQualifierAsString(), snapshots.newSnapshotName())
+              .orElseThrow(() -> new IOException("table " + table + " was dropped after the cut"));
+      requireUnchanged("table " + table, readTableState(table).equals(tables.get(table)));
+      if (startKeys.containsKey(table)) {
+        // A region that still has its pin was open from before the cut until after the snapshot.
+        requireUnchanged(
+            "a region of table " + table,
+            sendRequest(table, Action.RELEASE).equals(readPoints)
+                && readPoints.values().stream().allMatch(readPoint -> readPoint >= 0)
+                && snapshot.splitKeys().size() == readPoints.size() - 1
+                && snapshot.splitKeys().stream().allMatch(readPoints::containsKey));
+        startKeys.remove(table);
+      }
+      return new Table(
+          snapshot,
+          keys ->
+              snapshots.readSnapshot(
+                  snapshot.name(),
+                  keys,
+                  time,
+                  readPoints.isEmpty()
+                      ? Long.MAX_VALUE
+                      : readPoints.floorEntry(keys.start()).getValue()));
+    }
+
+    private NavigableMap<byte[], Long> waitForReadPoints(TableName table)
+        throws IOException, InterruptedException {
+      Duration timeout = settings.get().get(FullSettings.SNAPSHOT_TIMEOUT);
+      long deadline = clock.millis() + timeout.toMillis();
+      NavigableMap<byte[], Long> readPoints = sendRequest(table, Action.READ);
+      while (readPoints.containsValue(CutRequest.PENDING)) {
+        if (clock.millis() > deadline) {
+          throw new IOException(
+              "table %s did not reach the cut within full.snapshot-timeout=%ds; check its bulk loads and the clocks"
+                  .formatted(table, timeout.toSeconds()));
+        }
+        Thread.sleep(POLL_MILLIS);
+        readPoints = sendRequest(table, Action.READ);
+      }
+      requireUnchanged("a region of table " + table, !readPoints.containsValue(CutRequest.LOST));
+      return readPoints;
+    }
+
+    /** Returns each region's reply by start key; none for a disabled table. */
+    private NavigableMap<byte[], Long> sendRequest(TableName table, Action action)
+        throws IOException {
+      List<byte[]> keys = startKeys.getOrDefault(table, List.of());
+      byte[] request = Bytes.toBytes(new CutRequest(action, id, time).format());
+      List<Get> gets =
+          keys.stream()
+              .map(
+                  key ->
+                      new Get(key.length == 0 ? new byte[1] : key)
+                          .setAttribute(CutRequest.ATTRIBUTE, request))
+              .toList();
+      NavigableMap<byte[], Long> replies = new TreeMap<>(Arrays::compareUnsigned);
+      try (var client = site.getConnection().getTable(table)) {
+        for (Result result : client.get(gets)) {
+          if (!result.containsColumn(ATTRIBUTE, ATTRIBUTE)) {
+            throw new IOException(
+                "a region of table %s cannot pin a cut; install this release's plugin on the remote RegionServers"
+                    .formatted(table));
+          }
+          replies.put(
+              keys.get(replies.size()), Bytes.toLong(result.getValue(ATTRIBUTE, ATTRIBUTE)));
+        }
+      }
+      return replies;
+    }
+
+    private void requireUnchanged(String subject, boolean unchanged) throws IOException {
+      if (!unchanged) {
+        throw new IOException(
+            "the cut of promoted tenant %s at %d is discarded, because %s changed meanwhile"
+                .formatted(tenant, time, subject));
+      }
+    }
+
+    @Override
+    public void close() {
+      for (TableName table : startKeys.keySet()) {
+        try {
+          sendRequest(table, Action.RELEASE);
+        } catch (IOException e) {
+          LOG.debug("the pins of table {} end with their lease or the next cut", table, e);
+        }
+      }
+    }
+  }
+}
