@@ -25,7 +25,7 @@ public final class ExternalProgram {
   public static String runCommand(Path directory, String input, List<String> command)
       throws IOException, InterruptedException {
     assumeTrue(
-        isInstalled(command.get(0)) || System.getenv("CI") != null,
+        command.get(0).contains("/") || isInstalled(command.get(0)) || System.getenv("CI") != null,
         command.get(0) + " is not installed");
     Path stdout = directory.resolve("stdout");
     Path stderr = directory.resolve("stderr");
@@ -36,7 +36,7 @@ public final class ExternalProgram {
             .redirectError(stderr.toFile())
             .start();
     try {
-      assertThat(process.waitFor(2, TimeUnit.MINUTES)).as("%s ended", command.get(0)).isTrue();
+      assertThat(process.waitFor(5, TimeUnit.MINUTES)).as("%s ended", command.get(0)).isTrue();
     } finally {
       process.descendants().forEach(ProcessHandle::destroyForcibly);
       process.destroyForcibly();

@@ -3,12 +3,15 @@ package dev.tallow.tests.install;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.tests.harness.CommandResult;
+import dev.tallow.tests.harness.ExternalProgram;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -17,25 +20,25 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** Runs the commands of docs/install.md from an archive, with its example values replaced. */
+/**
+ * Runs the commands of docs/install.md and other pages from an archive, with their example values
+ * replaced.
+ */
 final class InstallGuide {
   private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(10);
   private static final Pattern SCRIPT = Pattern.compile("(?s)```sh\n(.*?)```");
 
+  private final Path checkout;
   private final Path directory;
   private final Map<String, String> pendingScripts = new TreeMap<>();
   private final Map<String, String> replacements = new LinkedHashMap<>();
 
   /** Installs under {@code directory}, which stands for the host's root. */
   InstallGuide(Path checkout, Path directory) throws IOException {
+    this.checkout = checkout;
     this.directory = directory;
     for (String section : Files.readString(checkout.resolve("docs/install.md")).split("\n## ")) {
-      String script =
-          SCRIPT
-              .matcher(section)
-              .results()
-              .map(match -> match.group(1))
-              .collect(Collectors.joining());
+      String script = String.join("", parseScripts(section));
       if (!script.isEmpty()) {
         pendingScripts.put(section.lines().findFirst().orElseThrow(), script);
       }
@@ -43,6 +46,34 @@ final class InstallGuide {
     replaceValue("/opt", Files.createDirectory(directory.resolve("opt")));
     replaceValue("/etc/tallow", getConfigDirectory());
     replaceValue("-xzf ", "-xzf " + checkout.resolve("tallow-dist/target") + "/");
+  }
+
+  private static List<String> parseScripts(String text) {
+    return SCRIPT.matcher(text).results().map(match -> match.group(1)).toList();
+  }
+
+  List<String> listScripts(String page) throws IOException {
+    return parseScripts(Files.readString(checkout.resolve(page)));
+  }
+
+  /** Runs every command of another page, which must succeed, and returns their output. */
+  String runPage(String page) throws IOException, InterruptedException {
+    return runExample(String.join("", listScripts(page)));
+  }
+
+  String runExample(String script) throws IOException, InterruptedException {
+    return runScript(replaceExamples(script), 0).stdout();
+  }
+
+  /** Has systemd check the archive's units, with this installation's paths. */
+  void verifyUnits() throws IOException, InterruptedException {
+    List<String> command =
+        new ArrayList<>(List.of("systemd-analyze", "verify", "--man=no", "--recursive-errors=no"));
+    for (String name : List.of("tallow-agent.service", "tallow-server.service")) {
+      String unit = Files.readString(directory.resolve("opt/tallow/systemd").resolve(name));
+      command.add(Files.writeString(directory.resolve(name), replaceExamples(unit)).toString());
+    }
+    ExternalProgram.runCommand(directory, "", command);
   }
 
   Path getConfigDirectory() {
@@ -59,7 +90,7 @@ final class InstallGuide {
 
   /** Runs a section's commands, which must succeed, and returns their output. */
   String runSection(String heading) throws IOException, InterruptedException {
-    return runScript(replaceExamples(pendingScripts.remove(heading)), 0).stdout();
+    return runExample(pendingScripts.remove(heading));
   }
 
   CommandResult runScript(String script, int expectedExitCode)

@@ -77,6 +77,13 @@ class InstallationIT {
   }
 
   @Test
+  void systemdAcceptsTheUnits() throws Exception {
+    guide = new InstallGuide(Installation.getCurrent().home(), directory);
+    guide.runSection("Unpack");
+    guide.verifyUnits();
+  }
+
+  @Test
   void theGuideInstallsOperatesAndUninstalls() throws Exception {
     guide = new InstallGuide(Installation.getCurrent().home(), directory);
     guide.runSection("Unpack");
@@ -100,6 +107,12 @@ class InstallationIT {
 
     rotateKeys();
     guide.runSection("Rotate the link's certificates");
+    Files.copy(
+        guide.getConfigDirectory().resolve("api/api-remote.pem"), directory.resolve("old-api.pem"));
+    guide.runSection("Rotate the API's certificates");
+    assertThat(
+            guide.runScript("tallow backup list acme --set api.tls-trust=old-api.pem", 1).stderr())
+        .contains("certif");
     stopAgent();
     includeEveryNamespace();
     writeRows();
