@@ -23,6 +23,11 @@ public interface WalSource {
   /** Lists the namespaces that exist now, without {@code hbase}. */
   Set<String> listTenants() throws IOException;
 
+  /** Whether the namespace exists now. */
+  default boolean hasTenant(String tenant) throws IOException {
+    return listTenants().contains(tenant);
+  }
+
   /**
    * Returns how far the server's streams are durable. The result covers every change acknowledged
    * before this call.

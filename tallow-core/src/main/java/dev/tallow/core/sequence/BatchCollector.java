@@ -191,7 +191,7 @@ public final class BatchCollector {
       if (state.tenant() == null) {
         // Losses and repeated drops of a namespace that is gone are never sealed.
         Timeline timeline = new Timeline(shards.refresh().listSlices(tenant));
-        if (!timeline.hasContentAfter(state.sealedTo()) && !source.listTenants().contains(tenant)) {
+        if (!timeline.hasContentAfter(state.sealedTo()) && !source.hasTenant(tenant)) {
           return Math.max(state.sealedTo(), timeline.getLastTime());
         }
       }

@@ -218,7 +218,7 @@ public final class Sequencer implements CaptureClock {
             && timeline.findDropTime(sealedTo, Long.MAX_VALUE).isPresent();
     boolean mayExist = namespaces.contains(tenant) || !timeline.listSlices().isEmpty();
     // A listing from before the drop was sealed would bring the namespace back.
-    return (droppedLater || (mayExist && source.listTenants().contains(tenant)))
+    return (droppedLater || (mayExist && source.hasTenant(tenant)))
         && queue.refresh().sealedTo() == sealedTo
         && queue.register().tenant() != null;
   }

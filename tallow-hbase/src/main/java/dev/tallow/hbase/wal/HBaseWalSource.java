@@ -100,7 +100,11 @@ public final class HBaseWalSource implements WalSource, Closeable {
   }
 
   @Override
-  public Set<String> listTenantsOn(String server) throws IOException {
+  public boolean hasTenant(String tenant) throws IOException {
+    return cluster.hasTenant(tenant);
+  }
+
+  @Override public Set<String> listTenantsOn(String server) throws IOException {
     return server.equals(JOURNAL_SERVER) ? listTenants() : cluster.listTenantsOn(server);
   }
 

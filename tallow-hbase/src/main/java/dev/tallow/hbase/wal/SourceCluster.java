@@ -49,14 +49,24 @@ record SourceCluster(
 
   /** Lists directories, which unlike table hbase:namespace need no RegionServer. */
   Set<String> listTenants() throws IOException {
-    Path data = new Path(CommonFSUtils.getRootDir(configuration), HConstants.BASE_NAMESPACE_DIR);
+    Path data = getDataDirectory();
     return Stream.of(data.getFileSystem(configuration).listStatus(data))
         .map(status -> status.getPath().getName())
-        .filter(
-            name ->
-                !name.startsWith(".")
-                    && !name.equals(NamespaceDescriptor.SYSTEM_NAMESPACE_NAME_STR))
+        .filter(SourceCluster::isTenantName)
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  boolean hasTenant(String name) throws IOException {
+    Path data = getDataDirectory();
+    return isTenantName(name) && data.getFileSystem(configuration).exists(new Path(data, name));
+  }
+
+  private Path getDataDirectory() throws IOException {
+    return new Path(CommonFSUtils.getRootDir(configuration), HConstants.BASE_NAMESPACE_DIR);
+  }
+
+  private static boolean isTenantName(String name) {
+    return !name.isEmpty() && !name.startsWith(".") && !name.equals(NamespaceDescriptor.SYSTEM_NAMESPACE_NAME_STR);
   }
 
   /** Without complete presence records, the answer is every tenant. */
