@@ -2,6 +2,7 @@ package dev.tallow.agent.capture;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
+import com.google.common.primitives.Ints;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.core.capture.CaptureClock;
 import dev.tallow.core.capture.CaptureStatus;
@@ -13,6 +14,7 @@ import dev.tallow.core.capture.WalSource;
 import dev.tallow.core.config.CaptureSettings;
 import dev.tallow.core.link.SealRequests;
 import dev.tallow.core.sequence.BatchCollector;
+import dev.tallow.core.sequence.SealExecutors;
 import dev.tallow.core.sequence.Sequencer;
 import dev.tallow.core.sequence.ShardWorker;
 import dev.tallow.core.work.TaskRunner;
@@ -29,7 +31,9 @@ public final class CaptureService implements CaptureClock {
   private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(500);
   private static final int SEALER_THREADS = 16;
   private static final Duration SEAL_POLL_INTERVAL = Duration.ofSeconds(1);
-  private static final int ENCODER_THREADS = 4;
+  private static final int ENCODER_THREADS =
+      Ints.constrainToRange(Runtime.getRuntime().availableProcessors(), 2, 7);
+  private static final int WRITER_THREADS = 7;
   private static final int READER_THREADS = 48;
   private static final int SHARD_READER_THREADS = 24;
   private static final int SOURCE_THREADS = 128;
@@ -56,8 +60,10 @@ public final class CaptureService implements CaptureClock {
             context.settings(),
             context.ownership(),
             context.clock(),
-            createEncoders(context.tasks()),
-            context.tasks().newExecutor("slice-reader", READER_THREADS));
+            new SealExecutors(
+                context.tasks().newExecutor("slice-reader", READER_THREADS),
+                createUnqueuedExecutor("segment-encoder", ENCODER_THREADS),
+                createUnqueuedExecutor("part-writer", WRITER_THREADS)));
   }
 
   /** Starts the tasks, which stop with the context's {@link TaskRunner}. */
@@ -107,9 +113,9 @@ public final class CaptureService implements CaptureClock {
   }
 
   /** Returns an executor that runs a task on the calling thread when all its threads are busy. */
-  private static Executor createEncoders(TaskRunner tasks) {
-    Executor threads = tasks.newExecutor("segment-encoder", ENCODER_THREADS);
-    Semaphore idleThreads = new Semaphore(ENCODER_THREADS);
+  private Executor createUnqueuedExecutor(String name, int threadCount) {
+    Executor threads = context.tasks().newExecutor(name, threadCount);
+    Semaphore idleThreads = new Semaphore(threadCount);
     return task -> {
       if (!idleThreads.tryAcquire()) {
         task.run();

@@ -4,35 +4,30 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellType;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the cells of a slice in arrival order, with the fastest entropy-coding zstd level.
  *
  * <p>The content is a series of records, so contents can be concatenated. A record starts with a
  * tag. Tag 1 is an epoch key: length and UTF-8. Tag 2 is an entry of the last epoch: time, sequence
- * id and cell count, then per cell the timestamp, the type, and row, family, qualifier, value and
- * tags, each with its length. Length -1 repeats the field of the entry's previous cell. Tag 3,
- * added in version 2, is a frame: the raw length, the compressed length, and records with the other
- * tags as a zstd frame. Another version of the format uses other tags.
+ * id, cell count, and the cells as in {@link CellCodec}. Tag 3, added in version 2, is a frame: the
+ * raw length, the compressed length, and records with the other tags as a zstd frame. Another
+ * version of the format uses other tags.
  */
 public final class SliceCodec {
   private static final byte EPOCH = 1;
   private static final byte ENTRY = 2;
   private static final byte FRAME = 3;
   private static final int FRAME_HEADER_BYTES = 9;
-  private static final int FRAME_BYTES = 256 << 10;
-  private static final int REPEATED = -1;
+  private static final int FRAME_BYTES = 192 << 10;
+
   private static final int ENTRY_HEADER_BYTES = 21;
-  private static final int FIELD_COUNT = 5;
-  private static final CellType[] TYPES = CellType.values();
 
   private static final ThreadLocal<ZstdCompressCtx> COMPRESSORS =
       ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(1));
@@ -66,13 +61,8 @@ public final class SliceCodec {
     buffer.put(ENTRY).putLong(time).putLong(sequenceId).putInt(cells.size());
     Cell previous = null;
     for (Cell cell : cells) {
-      reserve(cell.rawSize() + 9);
-      buffer.putLong(cell.timestamp()).put((byte) cell.type().ordinal());
-      putField(cell.row(), previous == null ? null : previous.row());
-      putField(cell.family(), previous == null ? null : previous.family());
-      putField(cell.qualifier(), null);
-      putField(cell.value(), null);
-      putField(cell.tags(), null);
+      reserve(CellCodec.computeMaxBytes(cell));
+      CellCodec.writeCell(buffer, cell, previous);
       previous = cell;
     }
     if (buffer.position() >= FRAME_BYTES) {
@@ -114,14 +104,6 @@ public final class SliceCodec {
     return frames;
   }
 
-  private void putField(byte[] field, byte @Nullable [] previous) {
-    if (Arrays.equals(field, previous)) {
-      buffer.putInt(REPEATED);
-    } else {
-      buffer.putInt(field.length).put(field);
-    }
-  }
-
   private void reserve(int byteCount) {
     if (buffer.remaining() < byteCount) {
       int capacity = Math.max(buffer.capacity() * 2, buffer.position() + byteCount);
@@ -136,7 +118,7 @@ public final class SliceCodec {
     while (input.hasRemaining()) {
       byte tag = input.get();
       if (tag == EPOCH) {
-        String key = new String(getField(input, Cell.EMPTY), StandardCharsets.UTF_8);
+        String key = new String(CellCodec.readField(input, Cell.EMPTY), StandardCharsets.UTF_8);
         int separator = key.indexOf('/');
         floor = visitor.beginEpoch(key, separator < 0 ? key : key.substring(0, separator));
       } else if (tag == ENTRY) {
@@ -160,46 +142,19 @@ public final class SliceCodec {
     return records;
   }
 
-  private static void skipCells(ByteBuffer input) {
-    for (int remaining = input.getInt(); remaining > 0; remaining--) {
-      input.position(input.position() + Long.BYTES + 1);
-      for (int field = 0; field < FIELD_COUNT; field++) {
-        int length = Math.max(0, input.getInt());
-        input.position(input.position() + length);
-      }
-    }
-  }
-
   private static void decodeEntry(ByteBuffer input, long floor, Visitor visitor)
       throws IOException {
     long time = Math.max(input.getLong(), floor);
     long sequenceId = input.getLong();
-    if (!visitor.includesTime(time)) {
-      skipCells(input);
-      return;
-    }
-    byte[] row = Cell.EMPTY;
-    byte[] family = Cell.EMPTY;
+    boolean included = visitor.includesTime(time);
+    Cell cell = null;
     for (int remaining = input.getInt(); remaining > 0; remaining--) {
-      long timestamp = input.getLong();
-      CellType type = TYPES[input.get()];
-      row = getField(input, row);
-      family = getField(input, family);
-      byte[] qualifier = getField(input, Cell.EMPTY);
-      byte[] value = getField(input, Cell.EMPTY);
-      byte[] tags = getField(input, Cell.EMPTY);
-      visitor.visitCell(
-          new Cell(row, family, qualifier, timestamp, type, value, tags, time, sequenceId));
+      if (included) {
+        cell = CellCodec.readCell(input, cell, time, sequenceId);
+        visitor.visitCell(cell);
+      } else {
+        CellCodec.skipCell(input);
+      }
     }
-  }
-
-  private static byte[] getField(ByteBuffer input, byte[] previous) {
-    int length = input.getInt();
-    if (length <= 0) {
-      return length == REPEATED ? previous : Cell.EMPTY;
-    }
-    byte[] field = new byte[length];
-    input.get(field);
-    return field;
   }
 }

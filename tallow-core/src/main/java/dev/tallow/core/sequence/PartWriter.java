@@ -1,5 +1,7 @@
 package dev.tallow.core.sequence;
 
+import dev.tallow.core.spool.CapBudget;
+import java.util.concurrent.Semaphore;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.spool.TenantSpool;
@@ -8,9 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -18,47 +18,43 @@ import java.util.concurrent.Executor;
 /** Sorts cells into the parts of one segment, with a bounded number of them in memory. */
 final class PartWriter {
   private static final long MAX_HEAP_BYTES = 48L << 20;
-  private static final int CELL_OVERHEAD_BYTES = 110;
 
   private final TenantSpool spool;
   private final RunFormat format;
   private final long maxRawBytes;
-  private final Executor encoders;
+  private final SealExecutors executors;
   private final List<CompletableFuture<Optional<ObjectRef>>> parts = new ArrayList<>();
-  private Map<String, List<Cell>> cellsByTable = new TreeMap<>();
-  private List<Cell> cells = new ArrayList<>();
+  private final Semaphore writePermits = new Semaphore(CapBudget.UNRESERVED_PART_COUNT);
+private CellSorter cells = new CellSorter();
   private String table = "";
   private long rawBytes;
-  private long heapBytes;
 
-  /** {@code encoders} bounds memory: it runs a task on the calling thread when it is busy. */
-  PartWriter(TenantSpool spool, RunFormat format, long maxRawBytes, Executor encoders) {
+  PartWriter(TenantSpool spool, RunFormat format, long maxRawBytes, SealExecutors executors) {
     this.spool = spool;
     this.format = format;
     this.maxRawBytes = maxRawBytes;
-    this.encoders = encoders;
+    this.executors = executors;
   }
 
   /** Selects the table of the cells that follow. */
   void setTable(String name) {
     table = name;
-    cells = cellsByTable.computeIfAbsent(name, key -> new ArrayList<>());
+    cells.setTable(name);
   }
 
   void add(Cell cell) {
     int size = cell.rawSize();
-    if (rawBytes > 0 && (rawBytes + size > maxRawBytes || heapBytes > MAX_HEAP_BYTES)) {
-      flush(encoders);
+    if (rawBytes > 0 && (rawBytes + size > maxRawBytes || cells.getHeapBytes() > MAX_HEAP_BYTES)) {
+      flush(executors.encoders(), executors.writers());
     }
     cells.add(cell);
     rawBytes += size;
-    heapBytes += size + CELL_OVERHEAD_BYTES;
   }
 
   /** Returns the stored parts; empty if the spool refused one. */
   Optional<List<ObjectRef>> finish() throws IOException {
     if (rawBytes > 0) {
-      flush(Runnable::run);
+      flush(Runnable::run, Runnable::run);
     }
     List<ObjectRef> stored = new ArrayList<>();
     try {
@@ -81,28 +77,27 @@ final class PartWriter {
     spool.deleteParts(stored);
   }
 
-  private void flush(Executor executor) {
-    Map<String, List<Cell>> content = cellsByTable;
-    cellsByTable = new TreeMap<>();
+  private void flush(Executor encoders, Executor writers) {
+    CellSorter content = cells;
+    cells = new CellSorter();
     setTable(table);
     rawBytes = 0;
-    heapBytes = 0;
-    parts.add(CompletableFuture.supplyAsync(() -> storePart(content), executor));
+
+    parts.add(
+        CompletableFuture.supplyAsync(() -> encodePart(content), encoders)
+            .thenApplyAsync(this::storePart, writers));
   }
 
-  private Optional<ObjectRef> storePart(Map<String, List<Cell>> content) {
+  private RunFormat.Encoded encodePart(CellSorter content) {
     RunFormat.Writer writer = format.newWriter(RunFormat.Effort.LINK);
-    content.forEach(
-        (name, tableCells) -> {
-          tableCells.sort(Cell.ORDER);
-          tableCells.forEach(cell -> writer.append(name, cell));
-        });
-    content.clear();
-    RunFormat.Encoded part = writer.finish();
-    try {
-      return spool.storePart(part) ? Optional.of(part.object()) : Optional.empty();
+    content.drainTo(writer);
+    return writer.finish();
+  }
+
+  private Optional<ObjectRef> storePart(RunFormat.Encoded part) {
+    writePermits.acquireUninterruptibly();
+try { return spool.storePart(part) ? Optional.of(part.object()) : Optional.empty();
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+      throw new UncheckedIOException(e); } finally { writePermits.release(); }
   }
 }

@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 
 /** Turns a range of a tenant's timeline into a segment with stored parts. Thread-safe. */
@@ -35,8 +34,7 @@ final class SegmentBuilder {
   private final Storage storage;
   private final Shards shards;
   private final WalSource source;
-  private final Executor encoders;
-  private final Executor readers;
+  private final SealExecutors executors;
   private final SliceReader reader;
 
   /** Captured changes that can never be read again. */
@@ -48,13 +46,11 @@ final class SegmentBuilder {
     }
   }
 
-  SegmentBuilder(
-      Storage storage, Shards shards, WalSource source, Executor encoders, Executor readers) {
-    this.readers = readers;
+  SegmentBuilder(Storage storage, Shards shards, WalSource source, SealExecutors executors) {
     this.storage = storage;
     this.shards = shards;
     this.source = source;
-    this.encoders = encoders;
+    this.executors = executors;
     this.reader = new SliceReader(storage.objects());
   }
 
@@ -62,7 +58,8 @@ final class SegmentBuilder {
   Optional<Segment> build(
       TenantSpool spool, TenantId tenant, Timeline timeline, long from, long to, long maxPartBytes)
       throws IOException {
-    PartWriter writer = new PartWriter(spool, storage.getRunFormat(tenant), maxPartBytes, encoders);
+    PartWriter writer =
+        new PartWriter(spool, storage.getRunFormat(tenant), maxPartBytes, executors);
     Optional<List<ObjectRef>> parts = Optional.empty();
     List<TimedOperation> operations = new ArrayList<>();
     try {
@@ -94,7 +91,7 @@ final class SegmentBuilder {
     for (Slice slice : timeline.listSlices()) {
       Slice.Extent extent = slice.extent();
       if (extent != null && timeline.getFirstTimeAfter(slice, from) <= to) {
-        reads.add(Futures.submit(() -> readSlice(slice, extent), readers));
+        reads.add(Futures.submit(() -> readSlice(slice, extent), executors.readers()));
         prefetchedBytes += extent.length();
       }
       while (reads.size() >= MAX_PREFETCH_COUNT || prefetchedBytes > MAX_PREFETCH_BYTES) {

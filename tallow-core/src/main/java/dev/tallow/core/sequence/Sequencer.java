@@ -29,7 +29,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -42,7 +41,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class Sequencer implements CaptureClock {
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
-  private static final int PARTS_PER_SEGMENT = 4;
+  private static final int MIN_PARTS_FOR_EARLY_SEAL = 2;
+
+  /** The last part's encoding and the commit overlap nothing, so a backlog has long segments. */
+  private static final int PARTS_PER_SEGMENT = 8;
 
   private final Shards shards;
   private final Spool spool;
@@ -63,10 +65,6 @@ public final class Sequencer implements CaptureClock {
     boolean lossReported;
   }
 
-  /**
-   * Parts of large segments are encoded on {@code encoders}; see {@link PartWriter}. Slices are
-   * read on {@code readers}.
-   */
   public Sequencer(
       Storage storage,
       Shards shards,
@@ -75,15 +73,14 @@ public final class Sequencer implements CaptureClock {
       Supplier<Settings> settings,
       Ownership ownership,
       InstantSource clock,
-      Executor encoders,
-      Executor readers) {
+      SealExecutors executors) {
     this.shards = shards;
     this.spool = spool;
     this.source = source;
     this.settings = settings;
     this.ownership = ownership;
     this.clock = clock;
-    this.builder = new SegmentBuilder(storage, shards, source, encoders, readers);
+    this.builder = new SegmentBuilder(storage, shards, source, executors);
   }
 
   /** Finds namespaces that have no captured change. Sealing does not wait for this call. */
@@ -242,7 +239,8 @@ public final class Sequencer implements CaptureClock {
     boolean ready =
         (due && (firstTime <= limit || state.isDiscarding()))
             || limit - firstTime >= 2 * interval
-            || SealPlan.findSizeLimit(timeline, from, segmentBytes / 2) <= limit;
+            || SealPlan.findSizeLimit(timeline, from, MIN_PARTS_FOR_EARLY_SEAL * partBytes)
+                <= limit;
     if (!ready) {
       if (firstTime > from + 1) {
         queue.reportIdle(Segment.ofIdle(from, Math.min(limit, firstTime - 1)));

@@ -5,7 +5,8 @@ package dev.tallow.core.spool;
  * the cap whatever is down. The remaining 5% is for commit logs and breach records.
  */
 public record CapBudget(long capBytes) {
-  private static final int UNRESERVED_PART_COUNT = 4;
+  /** The parts of one tenant that an agent may write at once. */
+public static final int UNRESERVED_PART_COUNT = 4;
 
   /** WALs and bulk-loaded files whose deletion the plugin vetoes. */
   public long getHeldFileBytes() {

@@ -104,7 +104,8 @@ public final class HBaseWalSource implements WalSource, Closeable {
     return cluster.hasTenant(tenant);
   }
 
-  @Override public Set<String> listTenantsOn(String server) throws IOException {
+  @Override
+  public Set<String> listTenantsOn(String server) throws IOException {
     return server.equals(JOURNAL_SERVER) ? listTenants() : cluster.listTenantsOn(server);
   }
 

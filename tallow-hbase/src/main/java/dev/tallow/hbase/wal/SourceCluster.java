@@ -66,7 +66,9 @@ record SourceCluster(
   }
 
   private static boolean isTenantName(String name) {
-    return !name.isEmpty() && !name.startsWith(".") && !name.equals(NamespaceDescriptor.SYSTEM_NAMESPACE_NAME_STR);
+    return !name.isEmpty()
+        && !name.startsWith(".")
+        && !name.equals(NamespaceDescriptor.SYSTEM_NAMESPACE_NAME_STR);
   }
 
   /** Without complete presence records, the answer is every tenant. */

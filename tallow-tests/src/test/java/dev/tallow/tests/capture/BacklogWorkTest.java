@@ -8,6 +8,7 @@ import dev.tallow.core.capture.Shards;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SpoolSettings;
 import dev.tallow.core.sequence.BatchCollector;
+import dev.tallow.core.sequence.SealExecutors;
 import dev.tallow.core.sequence.Sequencer;
 import dev.tallow.core.spool.CapBudget;
 import dev.tallow.core.spool.CappedSpool;
@@ -84,8 +85,7 @@ class BacklogWorkTest {
               () -> SETTINGS,
               ownership,
               clock,
-              Runnable::run,
-              Runnable::run);
+              SealExecutors.DIRECT);
       for (Shard shard : shards.listShards()) {
         shardSteps.add(
             new ShardSteps(

@@ -12,6 +12,7 @@ import dev.tallow.core.full.WorkPoller;
 import dev.tallow.core.link.Priorities;
 import dev.tallow.core.link.Shipper;
 import dev.tallow.core.sequence.BatchCollector;
+import dev.tallow.core.sequence.SealExecutors;
 import dev.tallow.core.sequence.Sequencer;
 import dev.tallow.core.sequence.ShardWorker;
 import dev.tallow.core.spool.BacklogMerger;
@@ -46,15 +47,7 @@ final class SimulatedAgent {
     }
     Sequencer sequencer =
         new Sequencer(
-            storage,
-            shards,
-            spool,
-            source,
-            settings,
-            process,
-            process,
-            Runnable::run,
-            Runnable::run);
+            storage, shards, spool, source, settings, process, process, SealExecutors.DIRECT);
     process.repeat(2, sequencer::refreshNamespaces);
     process.repeat(1, () -> process.runForEach(sequencer.listTenantsToSeal(), sequencer::runOnce));
     repeatForOwned(simulation.getMaintenanceTicks(), new SpoolCollector(spool)::runOnce);
