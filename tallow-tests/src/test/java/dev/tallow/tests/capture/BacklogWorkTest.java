@@ -1,5 +1,6 @@
 package dev.tallow.tests.capture;
 
+import dev.tallow.workload.Zipf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.core.capture.Shard;
@@ -71,7 +72,7 @@ class BacklogWorkTest {
       InstantSource clock = () -> Instant.ofEpochMilli(time);
       Ownership ownership = FixedOwnership.of(0, 1);
       store = new MeteredStore(new FileObjectStore(directory), NetworkModel.NONE);
-      source = new SyntheticWalSource(40, 24, 1_000_000, START_TIME, clock, NetworkModel.NONE);
+      source = new SyntheticWalSource(Zipf.computeShares(40), 24, 1_000_000, START_TIME, clock, NetworkModel.NONE);
       source.stopWriting(END_TIME);
       Storage storage = Storages.open(store);
       spool = new CappedSpool(storage, () -> SETTINGS, clock);

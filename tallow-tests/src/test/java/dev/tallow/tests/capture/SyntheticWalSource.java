@@ -23,7 +23,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
- * WALs of Zipf tenants on unevenly busy servers, computed from the clock. Every entry has one cell
+ * WALs of tenants on unevenly busy servers, computed from the clock. Every entry has one cell
  * that compresses to about half.
  */
 final class SyntheticWalSource implements WalSource {
@@ -31,10 +31,11 @@ final class SyntheticWalSource implements WalSource {
   private static final int VALUE_BYTES = ENTRY_BYTES - 38;
   private static final String STREAM = "wal";
   private static final byte[] COLUMN = {'d'};
+private static final byte[] VALUES = generateValues();
 
   private final Map<String, Server> servers = new TreeMap<>();
   private final Set<String> tenants = new TreeSet<>();
-  private final byte[] values = new byte[16 << 20];
+  
   private final long startTime;
   private final InstantSource clock;
   private final NetworkModel network;
@@ -48,7 +49,7 @@ final class SyntheticWalSource implements WalSource {
   }
 
   SyntheticWalSource(
-      int tenantCount,
+      double[] tenantShares,
       int serverCount,
       long bytesPerSecond,
       long startTime,
@@ -58,10 +59,8 @@ final class SyntheticWalSource implements WalSource {
     this.clock = clock;
     this.network = network;
     SplittableRandom random = new SplittableRandom(1);
-    for (int index = 0; index < values.length; index++) {
-      values[index] = (byte) ('a' + random.nextInt(16));
-    }
-    for (double share : Zipf.computeShares(tenantCount)) {
+    
+    for (double share : tenantShares) {
       String tenant = "tenant" + tenants.size();
       tenants.add(tenant);
       int regionCount = Math.max(2, (int) (share * serverCount / 3));
@@ -75,7 +74,13 @@ final class SyntheticWalSource implements WalSource {
     }
   }
 
-  /** No entry is written after {@code time}. */
+  private static byte[] generateValues() {
+ byte[] digits = new byte[8 << 20];
+ new SplittableRandom(1).nextBytes(digits);
+ return HexFormat.of().formatHex(digits).getBytes(StandardCharsets.UTF_8);
+}
+
+/** No entry is written after {@code time}. */
   void stopWriting(long time) {
     endTime = time;
   }
@@ -134,8 +139,8 @@ final class SyntheticWalSource implements WalSource {
         server.regionsByRate.floorEntry(random.nextDouble(server.entriesPerMilli)).getValue();
     long time = startTime + (long) (sequenceId / server.entriesPerMilli);
     byte[] row = HexFormat.of().toHexDigits(random.nextLong()).getBytes(StandardCharsets.UTF_8);
-    int offset = random.nextInt(values.length - VALUE_BYTES);
-    byte[] value = Arrays.copyOfRange(values, offset, offset + VALUE_BYTES);
+    int offset = random.nextInt(VALUES.length - VALUE_BYTES);
+    byte[] value = Arrays.copyOfRange(VALUES, offset, offset + VALUE_BYTES);
     Cell cell = new Cell(row, COLUMN, COLUMN, time, CellType.PUT, value, Cell.EMPTY, 0, sequenceId);
     return new WalEntry(
         region.tenant(),

@@ -1,0 +1,72 @@
+package dev.tallow.tests.capture;
+
+import dev.tallow.agent.AgentContext;
+import dev.tallow.agent.capture.CaptureService;
+import dev.tallow.core.capture.WalSource;
+import dev.tallow.core.config.Settings;
+import dev.tallow.core.model.Segment;
+import dev.tallow.core.spool.CappedSpool;
+import dev.tallow.core.spool.SpoolState;
+import dev.tallow.core.spool.TenantSpool;
+import dev.tallow.core.store.ObjectStore;
+import dev.tallow.core.store.Storage;
+import dev.tallow.core.work.Ownership;
+import dev.tallow.core.work.TaskRunner;
+import dev.tallow.storage.Storages;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The production capture and sequencer of one agent. Segments are released in place of shipping. */
+final class SyntheticAgent {
+  final CaptureService capture;
+  final AtomicLong sealedBytes = new AtomicLong();
+  final AtomicLong gapCount = new AtomicLong();
+  private final CappedSpool spool;
+  private final List<String> tenants;
+
+  SyntheticAgent(
+      Settings settings, Ownership ownership, TaskRunner tasks, ObjectStore store, WalSource source)
+      throws IOException {
+    Storage storage = Storages.open(store);
+    InstantSource clock = InstantSource.system();
+    spool = new CappedSpool(storage, () -> settings, clock);
+    tenants = source.listTenants().stream().filter(ownership::owns).toList();
+    capture =
+        CaptureService.start(
+            new AgentContext(() -> settings, clock, ownership, tasks, null, storage, spool), source);
+    tasks.repeatForEach(
+        "release", () -> Duration.ofMillis(500), 16, () -> tenants, this::releaseSegments);
+  }
+
+  private void releaseSegments(String tenant) throws IOException {
+    TenantSpool queue = spool.open(tenant);
+    SpoolState state = queue.getState();
+    for (SpoolState.Queued queued : state.queue()) {
+      sealedBytes.addAndGet(queued.segment().getRawBytes());
+      gapCount.addAndGet(queued.segment().gap() == null ? 0 : 1); }
+if (!state.queue().isEmpty()) { queue.release(state.tenant(), state.sealedTo()); } }
+
+/** Whether {@link #sealedBytes} includes every sealed segment. */
+boolean isReleased() throws IOException {
+ for (String tenant : tenants) { if (!spool.open(tenant).getState().queue().isEmpty()) { return false; } }
+ return true; }
+
+  /** Returns the time up to which the log of all its tenants is sealed or idle. */
+  long findSealedTime() {
+    long oldestTime = Long.MAX_VALUE;
+    try {
+      for (String tenant : tenants) {
+        TenantSpool queue = spool.open(tenant);
+        long time = queue.findIdleRange().map(Segment::to).orElse(queue.getState().sealedTo());
+        oldestTime = Math.min(oldestTime, time);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return oldestTime;
+  }
+}
