@@ -27,6 +27,7 @@ final class BatchBuilder implements AutoCloseable {
   private final ShardState base;
   private final Shard shard;
   private final List<String> members;
+  private final int version;
   private final ShardBudget budget;
   private final long freeBytes;
   private final Executor writers;
@@ -41,13 +42,14 @@ final class BatchBuilder implements AutoCloseable {
   BatchBuilder(
       ShardState base,
       Shard shard,
-      List<String> members,
+      Ownership ownership,
       ShardBudget budget,
       long usedBytes,
       Executor writers) {
     this.base = base;
     this.shard = shard;
-    this.members = members;
+    this.members = ownership.getMembers();
+    this.version = ownership.getLowestVersion();
     this.budget = budget;
     this.freeBytes = budget.getCaptureBytes() - usedBytes;
     this.writers = writers;
@@ -82,6 +84,11 @@ final class BatchBuilder implements AutoCloseable {
             (tenant, entries) ->
                 tenants.computeIfAbsent(tenant, name -> new ArrayList<>()).add(entries));
     return true;
+  }
+
+  /** Returns the format version of the batches, which every live agent reads. */
+  int getVersion() {
+    return version;
   }
 
   /** Returns the size of all added reads before compression. */

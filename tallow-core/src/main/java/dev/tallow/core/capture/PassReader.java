@@ -137,7 +137,9 @@ final class PassReader {
     // A compressed WAL, or a large last entry, can yield more than a batch holds.
     for (long limit = maxBytes; ; limit = Math.max(1, limit / 8)) {
       StreamRead read =
-          previous == null ? new StreamRead(base, stream, latestTime) : new StreamRead(previous);
+          previous == null
+              ? new StreamRead(base, stream, latestTime, batches.getVersion())
+              : new StreamRead(previous);
       long walLimit = read.getWalBytes() + limit;
       boolean advanced;
       do {

@@ -66,8 +66,8 @@ public final class Shard {
     for (Content content : contents) {
       int length = content.pieces().stream().mapToInt(piece -> piece.length).sum();
       long checksum = Checksums.compute(batch, offset, length);
-      extents.add(
-          new Slice.Extent(name, batch.length, offset, length, checksum, content.rawLength()));
+      Long rawLength = content.rawLength() == length ? null : content.rawLength();
+      extents.add(new Slice.Extent(name, batch.length, offset, length, checksum, rawLength));
       offset += length;
     }
     return extents;

@@ -69,7 +69,7 @@ public final class ShardCapture {
     CapturePass pass;
     ShardChange.Capture change;
     try (BatchBuilder batches =
-        new BatchBuilder(base, shard, ownership.getMembers(), budget, usedBytes, executor)) {
+        new BatchBuilder(base, shard, ownership, budget, usedBytes, executor)) {
       pass = new CapturePass(base, source, calls, batches, sampleTime);
       pass.read(servers, clock, budget, usedBytes, window);
       if (shards.getView().needsLookahead(budget)) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,10 +74,15 @@ public record Slice(
   /**
    * Bytes of a batch object that is {@code batchSize} long.
    *
-   * @param rawLength the length after decompression; absent, and so zero, in version 1
+   * @param rawLength the length after decompression; null if nothing is compressed, as in version 1
    */
   public record Extent(
-      String batch, int batchSize, int offset, int length, long checksum, long rawLength) {}
+      String batch,
+      int batchSize,
+      int offset,
+      int length,
+      long checksum,
+      @Nullable Long rawLength) {}
 
   /** The times {@code [firstTime, lastTime]}. */
   public record LostRange(long firstTime, long lastTime, Gap gap) {}
@@ -86,7 +92,7 @@ public record Slice(
   }
 
   public long getRawBytes() {
-    return extent == null ? 0 : Math.max(extent.length(), extent.rawLength());
+    return extent == null ? 0 : Objects.requireNonNullElse(extent.rawLength(), getStoredBytes());
   }
 
   /** Returns the greatest provisional time of the cells; zero if there are none. */

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the cells of a slice in arrival order, with the fastest entropy-coding zstd level.
@@ -35,6 +36,7 @@ public final class SliceCodec {
       ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
   private final List<byte[]> frames = new ArrayList<>();
+  private final boolean compressing;
   private long framedRawBytes;
   private ByteBuffer buffer = ByteBuffer.allocate(256);
   private String lastEpochKey = "";
@@ -48,6 +50,10 @@ public final class SliceCodec {
     boolean includesTime(long time);
 
     void visitCell(Cell cell) throws IOException;
+  }
+
+  SliceCodec(int version) {
+    this.compressing = version >= 2;
   }
 
   void append(String epochKey, long time, long sequenceId, List<Cell> cells) {
@@ -76,6 +82,15 @@ public final class SliceCodec {
     if (rawLength == 0) {
       return;
     }
+    byte[] frame = compressing ? compressBuffer() : null;
+    frames.add(frame != null ? frame : Arrays.copyOf(buffer.array(), rawLength));
+    framedRawBytes += rawLength;
+    buffer.clear();
+  }
+
+  /** Returns null if the frame would not be smaller than its records. */
+  private byte @Nullable [] compressBuffer() {
+    int rawLength = buffer.position();
     int bound = (int) Zstd.compressBound(rawLength);
     byte[] frame = new byte[FRAME_HEADER_BYTES + bound];
     int length =
@@ -83,12 +98,9 @@ public final class SliceCodec {
             .get()
             .compressByteArray(frame, FRAME_HEADER_BYTES, bound, buffer.array(), 0, rawLength);
     ByteBuffer.wrap(frame).put(FRAME).putInt(rawLength).putInt(length);
-    frames.add(
-        FRAME_HEADER_BYTES + length < rawLength
-            ? Arrays.copyOf(frame, FRAME_HEADER_BYTES + length)
-            : Arrays.copyOf(buffer.array(), rawLength));
-    framedRawBytes += rawLength;
-    buffer.clear();
+    return FRAME_HEADER_BYTES + length < rawLength
+        ? Arrays.copyOf(frame, FRAME_HEADER_BYTES + length)
+        : null;
   }
 
   long getRawBytes() {

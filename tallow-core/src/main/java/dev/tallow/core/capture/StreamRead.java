@@ -20,6 +20,7 @@ final class StreamRead {
 
   private final ShardState base;
   private final long latestTime;
+  private final int version;
   private final Map<String, ShardState.Mark> previousMarks;
   private final Map<String, ShardState.Mark> marks = new HashMap<>();
   private final List<WalSource.Loss> losses = new ArrayList<>();
@@ -35,7 +36,11 @@ final class StreamRead {
   static final class TenantEntries {
     private final Map<String, Slice.Span> spans = new LinkedHashMap<>();
     private final List<Slice.Marker> markers = new ArrayList<>();
-    private final SliceCodec cells = new SliceCodec();
+    private final SliceCodec cells;
+
+    private TenantEntries(int version) {
+      cells = new SliceCodec(version);
+    }
 
     Slice toSlice(String id, String tenant) {
       return new Slice(id, tenant, List.copyOf(spans.values()), markers, null, null);
@@ -47,10 +52,11 @@ final class StreamRead {
   }
 
   /** Starts at the stream's cursor, and clamps write times from there to {@code latestTime}. */
-  StreamRead(ShardState base, StreamId stream, long latestTime) {
+  StreamRead(ShardState base, StreamId stream, long latestTime, int version) {
     ServerCursor.StreamCursor cursor = base.getCursor(stream);
     this.base = base;
     this.latestTime = latestTime;
+    this.version = version;
     this.previousMarks = base.marks().getOrDefault(stream.server(), Map.of());
     this.position = cursor.position();
     this.lookahead = cursor.lookahead();
@@ -62,6 +68,7 @@ final class StreamRead {
   StreamRead(StreamRead previous) {
     this.base = previous.base;
     this.latestTime = previous.latestTime;
+    this.version = previous.version;
     this.previousMarks = previous.previousMarks;
     this.position = previous.position;
     this.lookahead = previous.lookahead;
@@ -100,7 +107,8 @@ final class StreamRead {
     lastTime = Math.max(lastTime, Math.min(entry.writeTime(), latestTime));
     // A tenant that was not on this server may be resolved beyond the stream.
     long time = Math.max(lastTime, base.getProgress(entry.tenant()).time() + 1);
-    TenantEntries target = tenants.computeIfAbsent(entry.tenant(), tenant -> new TenantEntries());
+    TenantEntries target =
+        tenants.computeIfAbsent(entry.tenant(), tenant -> new TenantEntries(version));
     if (entry.payload() instanceof WalEntry.Cells cells) {
       target.cells.append(epochKey, time, entry.sequenceId(), cells.cells());
       target.spans.merge(

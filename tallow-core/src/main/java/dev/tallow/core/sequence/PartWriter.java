@@ -1,9 +1,8 @@
 package dev.tallow.core.sequence;
 
-import dev.tallow.core.spool.CapBudget;
-import java.util.concurrent.Semaphore;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.ObjectRef;
+import dev.tallow.core.spool.CapBudget;
 import dev.tallow.core.spool.TenantSpool;
 import dev.tallow.core.store.RunFormat;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 
 /** Sorts cells into the parts of one segment, with a bounded number of them in memory. */
 final class PartWriter {
@@ -25,7 +25,7 @@ final class PartWriter {
   private final SealExecutors executors;
   private final List<CompletableFuture<Optional<ObjectRef>>> parts = new ArrayList<>();
   private final Semaphore writePermits = new Semaphore(CapBudget.UNRESERVED_PART_COUNT);
-private CellSorter cells = new CellSorter();
+  private CellSorter cells = new CellSorter();
   private String table = "";
   private long rawBytes;
 
@@ -96,8 +96,12 @@ private CellSorter cells = new CellSorter();
 
   private Optional<ObjectRef> storePart(RunFormat.Encoded part) {
     writePermits.acquireUninterruptibly();
-try { return spool.storePart(part) ? Optional.of(part.object()) : Optional.empty();
+    try {
+      return spool.storePart(part) ? Optional.of(part.object()) : Optional.empty();
     } catch (IOException e) {
-      throw new UncheckedIOException(e); } finally { writePermits.release(); }
+      throw new UncheckedIOException(e);
+    } finally {
+      writePermits.release();
+    }
   }
 }

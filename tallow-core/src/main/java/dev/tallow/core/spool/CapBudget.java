@@ -6,7 +6,7 @@ package dev.tallow.core.spool;
  */
 public record CapBudget(long capBytes) {
   /** The parts of one tenant that an agent may write at once. */
-public static final int UNRESERVED_PART_COUNT = 4;
+  public static final int UNRESERVED_PART_COUNT = 4;
 
   /** WALs and bulk-loaded files whose deletion the plugin vetoes. */
   public long getHeldFileBytes() {

@@ -7,6 +7,7 @@ import dev.tallow.core.capture.RegionEpoch;
 import dev.tallow.core.capture.Shard;
 import dev.tallow.core.capture.ShardCapture;
 import dev.tallow.core.capture.Shards;
+import dev.tallow.core.capture.Slice;
 import dev.tallow.core.capture.WalEntry;
 import dev.tallow.core.capture.WalPosition;
 import dev.tallow.core.capture.WalSource;
@@ -15,6 +16,7 @@ import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
 import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.store.ObjectStore;
 import dev.tallow.core.work.Ownership;
 import dev.tallow.storage.Storages;
 import dev.tallow.storage.store.FileObjectStore;
@@ -30,6 +32,8 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardSpaceTest {
   private static final int VALUE_BYTES = 1000;
@@ -56,6 +60,31 @@ class ShardSpaceTest {
         .isLessThan(shards.getBudget().getCaptureBytes());
   }
 
+  /** An agent of release 0.1.0 refuses frames, and commits with a raw length. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void batchesAreCompressedOnlyIfEveryAgentReadsVersionTwo(int version) throws Exception {
+    Settings settings = new Settings(Map.of("log.cap", "40MB"));
+    ObjectStore store = new FileObjectStore(directory);
+    Shards shards = Shards.open(Storages.open(store), () -> settings);
+    Shard shard = shards.listShards().get(0);
+    new ShardCapture(
+            shards,
+            shard,
+            new Backlog(),
+            new SingleMember(version),
+            InstantSource.system(),
+            Runnable::run)
+        .runOnce();
+
+    assertThat(shard.getState().slices()).isNotEmpty();
+    for (Slice slice : shard.getState().slices()) {
+      assertThat(slice.extent().rawLength() != null).isEqualTo(version == 2);
+      byte firstTag = store.read(slice.extent().batch())[slice.extent().offset()];
+      assertThat((int) firstTag).isEqualTo(version == 2 ? 3 : 1);
+    }
+  }
+
   private static Shard findServerShard(Shards shards) throws Exception {
     for (Shard shard : shards.listShards()) {
       createCapture(shards, shard).runOnce();
@@ -68,10 +97,20 @@ class ShardSpaceTest {
 
   private static ShardCapture createCapture(Shards shards, Shard shard) {
     return new ShardCapture(
-        shards, shard, new Backlog(), new SingleMember(), InstantSource.system(), Runnable::run);
+        shards,
+        shard,
+        new Backlog(),
+        new SingleMember(Ownership.VERSION),
+        InstantSource.system(),
+        Runnable::run);
   }
 
-  private static final class SingleMember implements Ownership {
+  private record SingleMember(int version) implements Ownership {
+    @Override
+    public int getLowestVersion() {
+      return version;
+    }
+
     @Override
     public String getSelf() {
       return "agent";

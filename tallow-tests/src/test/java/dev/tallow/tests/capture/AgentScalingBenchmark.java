@@ -1,25 +1,25 @@
 package dev.tallow.tests.capture;
 
-import java.util.stream.DoubleStream;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.work.Ownership;
 import dev.tallow.core.work.TaskRunner;
 import dev.tallow.storage.store.FileObjectStore;
+import dev.tallow.workload.Zipf;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
-
-import dev.tallow.workload.Zipf;
-import java.io.BufferedReader;
-import java.io.InputStreamReader;
 
 /**
  * The rate at which 1, 2, 4 and 8 {@link SyntheticAgent}s seal a backlog of generated WALs into one
@@ -66,23 +66,40 @@ class AgentScalingBenchmark {
 
   private static Process startAgent(int index) throws IOException {
     return new ProcessBuilder(
-            "taskset", "-c", Integer.toString(index * CPU_STRIDE),
+            "taskset",
+            "-c",
+            Integer.toString(index * CPU_STRIDE),
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-Xms2g", "-Xmx2g", "-XX:+UseParallelGC", "-XX:+ExitOnOutOfMemoryError",
-            "-cp", System.getProperty("java.class.path"),
-            AgentScalingBenchmark.class.getName(), Integer.toString(index))
+            "-Xms2g",
+            "-Xmx2g",
+            "-XX:+UseParallelGC",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-cp",
+            System.getProperty("java.class.path"),
+            AgentScalingBenchmark.class.getName(),
+            Integer.toString(index))
         .redirectErrorStream(true)
         .start();
   }
 
-  private long measureRate(List<Process> agents, boolean dominated, String name) throws IOException {
+  private long measureRate(List<Process> agents, boolean dominated, String name)
+      throws IOException {
     long durationMillis = BYTES_PER_AGENT * agents.size() * 1000 / RATE;
     // Log this old is sealed without waiting for the seal interval.
     long endTime = System.currentTimeMillis() - 60_000;
     long startNanos = System.nanoTime();
     for (Process agent : agents) {
-      agent.outputWriter().append("%d %b %d %d %s%n".formatted(
-          agents.size(), dominated, endTime - durationMillis, endTime, directory.resolve(name))).flush();
+      agent
+          .outputWriter()
+          .append(
+              "%d %b %d %d %s%n"
+                  .formatted(
+                      agents.size(),
+                      dominated,
+                      endTime - durationMillis,
+                      endTime,
+                      directory.resolve(name)))
+          .flush();
     }
     long sealedBytes = 0;
     for (Process agent : agents) {
@@ -105,20 +122,30 @@ class AgentScalingBenchmark {
     throw new IOException("agent process " + agent.pid() + " exited without a result");
   }
 
-  /** One agent. It seals the backlog that a line of input describes, and runs until the next line. */
+  /**
+   * One agent. It seals the backlog that a line of input describes, and runs until the next line.
+   */
   public static void main(String[] arguments) throws IOException {
-    BufferedReader input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+    BufferedReader input =
+        new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
     for (String line; (line = input.readLine()) != null; ) {
       String[] fields = line.split(" ", 5);
       long endTime = Long.parseLong(fields[3]);
       SyntheticWalSource source =
-          new SyntheticWalSource(computeShares(Boolean.parseBoolean(fields[1])), SERVER_COUNT, RATE,
-              Long.parseLong(fields[2]), InstantSource.system(), NetworkModel.NONE);
+          new SyntheticWalSource(
+              computeShares(Boolean.parseBoolean(fields[1])),
+              SERVER_COUNT,
+              RATE,
+              Long.parseLong(fields[2]),
+              InstantSource.system(),
+              NetworkModel.NONE);
       source.stopWriting(endTime);
-      Ownership ownership = FixedOwnership.of(Integer.parseInt(arguments[0]), Integer.parseInt(fields[0]));
+      Ownership ownership =
+          FixedOwnership.of(Integer.parseInt(arguments[0]), Integer.parseInt(fields[0]));
       try (TaskRunner tasks = new TaskRunner()) {
         SyntheticAgent agent =
-            new SyntheticAgent(SETTINGS, ownership, tasks, new FileObjectStore(Path.of(fields[4])), source);
+            new SyntheticAgent(
+                SETTINGS, ownership, tasks, new FileObjectStore(Path.of(fields[4])), source);
         await().forever().until(() -> agent.findSealedTime() >= endTime && agent.isReleased());
         System.out.println(RESULT_PREFIX + agent.sealedBytes);
         input.readLine();
@@ -128,7 +155,8 @@ class AgentScalingBenchmark {
 
   private static double[] computeShares(boolean dominated) {
     return dominated
-        ? DoubleStream.concat(DoubleStream.of(1), DoubleStream.of(Zipf.computeShares(TENANT_COUNT - 1)))
+        ? DoubleStream.concat(
+                DoubleStream.of(1), DoubleStream.of(Zipf.computeShares(TENANT_COUNT - 1)))
             .map(share -> share / 2)
             .toArray()
         : Zipf.computeShares(TENANT_COUNT);

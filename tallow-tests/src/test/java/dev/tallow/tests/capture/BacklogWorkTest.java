@@ -1,6 +1,5 @@
 package dev.tallow.tests.capture;
 
-import dev.tallow.workload.Zipf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.core.capture.Shard;
@@ -19,6 +18,7 @@ import dev.tallow.core.store.Storage;
 import dev.tallow.core.work.Ownership;
 import dev.tallow.storage.Storages;
 import dev.tallow.storage.store.FileObjectStore;
+import dev.tallow.workload.Zipf;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -72,7 +72,9 @@ class BacklogWorkTest {
       InstantSource clock = () -> Instant.ofEpochMilli(time);
       Ownership ownership = FixedOwnership.of(0, 1);
       store = new MeteredStore(new FileObjectStore(directory), NetworkModel.NONE);
-      source = new SyntheticWalSource(Zipf.computeShares(40), 24, 1_000_000, START_TIME, clock, NetworkModel.NONE);
+      source =
+          new SyntheticWalSource(
+              Zipf.computeShares(40), 24, 1_000_000, START_TIME, clock, NetworkModel.NONE);
       source.stopWriting(END_TIME);
       Storage storage = Storages.open(store);
       spool = new CappedSpool(storage, () -> SETTINGS, clock);

@@ -1,11 +1,14 @@
 package dev.tallow.tests.capture;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tallow.agent.capture.CaptureService;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.work.Ownership;
 import dev.tallow.core.work.TaskRunner;
 import dev.tallow.storage.store.FileObjectStore;
 import dev.tallow.tests.harness.CpuTimes;
+import dev.tallow.workload.Zipf;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -13,13 +16,10 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.tallow.workload.Zipf;
 
 /**
- * T13, as a component benchmark: several {@link SyntheticAgent}s in one process and in real time, on
- * generated WALs and a file store with modelled HDFS delays.
+ * T13, as a component benchmark: several {@link SyntheticAgent}s in one process and in real time,
+ * on generated WALs and a file store with modelled HDFS delays.
  */
 class CaptureBenchmark {
   private static final int TENANT_COUNT = Integer.getInteger("benchmark.tenants", 400);
@@ -41,7 +41,12 @@ class CaptureBenchmark {
     long startTime = System.currentTimeMillis() - BACKLOG_MILLIS;
     SyntheticWalSource source =
         new SyntheticWalSource(
-            Zipf.computeShares(TENANT_COUNT), SERVER_COUNT, RATE, startTime, InstantSource.system(), NETWORK);
+            Zipf.computeShares(TENANT_COUNT),
+            SERVER_COUNT,
+            RATE,
+            startTime,
+            InstantSource.system(),
+            NETWORK);
     MeteredStore store = new MeteredStore(new FileObjectStore(directory), NETWORK);
     List<Long> worstAges = new ArrayList<>();
     List<SyntheticAgent> agents = new ArrayList<>();
@@ -55,7 +60,8 @@ class CaptureBenchmark {
       long peakBatchBytes = 0;
       while (worstAges.size() < SECONDS / SAMPLE_SECONDS) {
         Thread.sleep(SAMPLE_SECONDS * 1000);
-        long sealedTime = agents.stream().mapToLong(SyntheticAgent::findSealedTime).min().orElseThrow();
+        long sealedTime =
+            agents.stream().mapToLong(SyntheticAgent::findSealedTime).min().orElseThrow();
         worstAges.add((System.currentTimeMillis() - Math.max(startTime, sealedTime)) / 1000);
         peakBatchBytes = Math.max(peakBatchBytes, capture.getStatus().batchBytes());
       }

@@ -20,7 +20,9 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The production capture and sequencer of one agent. Segments are released in place of shipping. */
+/**
+ * The production capture and sequencer of one agent. Segments are released in place of shipping.
+ */
 final class SyntheticAgent {
   final CaptureService capture;
   final AtomicLong sealedBytes = new AtomicLong();
@@ -37,7 +39,8 @@ final class SyntheticAgent {
     tenants = source.listTenants().stream().filter(ownership::owns).toList();
     capture =
         CaptureService.start(
-            new AgentContext(() -> settings, clock, ownership, tasks, null, storage, spool), source);
+            new AgentContext(() -> settings, clock, ownership, tasks, null, storage, spool),
+            source);
     tasks.repeatForEach(
         "release", () -> Duration.ofMillis(500), 16, () -> tenants, this::releaseSegments);
   }
@@ -47,13 +50,22 @@ final class SyntheticAgent {
     SpoolState state = queue.getState();
     for (SpoolState.Queued queued : state.queue()) {
       sealedBytes.addAndGet(queued.segment().getRawBytes());
-      gapCount.addAndGet(queued.segment().gap() == null ? 0 : 1); }
-if (!state.queue().isEmpty()) { queue.release(state.tenant(), state.sealedTo()); } }
+      gapCount.addAndGet(queued.segment().gap() == null ? 0 : 1);
+    }
+    if (!state.queue().isEmpty()) {
+      queue.release(state.tenant(), state.sealedTo());
+    }
+  }
 
-/** Whether {@link #sealedBytes} includes every sealed segment. */
-boolean isReleased() throws IOException {
- for (String tenant : tenants) { if (!spool.open(tenant).getState().queue().isEmpty()) { return false; } }
- return true; }
+  /** Whether {@link #sealedBytes} includes every sealed segment. */
+  boolean isReleased() throws IOException {
+    for (String tenant : tenants) {
+      if (!spool.open(tenant).getState().queue().isEmpty()) {
+        return false;
+      }
+    }
+    return true;
+  }
 
   /** Returns the time up to which the log of all its tenants is sealed or idle. */
   long findSealedTime() {

@@ -8,7 +8,6 @@ import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
 import dev.tallow.core.model.KeyRange;
-import dev.tallow.workload.Zipf;
 import java.nio.charset.StandardCharsets;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -23,19 +22,19 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
- * WALs of tenants on unevenly busy servers, computed from the clock. Every entry has one cell
- * that compresses to about half.
+ * WALs of tenants on unevenly busy servers, computed from the clock. Every entry has one cell that
+ * compresses to about half.
  */
 final class SyntheticWalSource implements WalSource {
   static final int ENTRY_BYTES = 1024;
   private static final int VALUE_BYTES = ENTRY_BYTES - 38;
   private static final String STREAM = "wal";
   private static final byte[] COLUMN = {'d'};
-private static final byte[] VALUES = generateValues();
+  private static final byte[] VALUES = generateValues();
 
   private final Map<String, Server> servers = new TreeMap<>();
   private final Set<String> tenants = new TreeSet<>();
-  
+
   private final long startTime;
   private final InstantSource clock;
   private final NetworkModel network;
@@ -59,7 +58,7 @@ private static final byte[] VALUES = generateValues();
     this.clock = clock;
     this.network = network;
     SplittableRandom random = new SplittableRandom(1);
-    
+
     for (double share : tenantShares) {
       String tenant = "tenant" + tenants.size();
       tenants.add(tenant);
@@ -75,12 +74,12 @@ private static final byte[] VALUES = generateValues();
   }
 
   private static byte[] generateValues() {
- byte[] digits = new byte[8 << 20];
- new SplittableRandom(1).nextBytes(digits);
- return HexFormat.of().formatHex(digits).getBytes(StandardCharsets.UTF_8);
-}
+    byte[] digits = new byte[8 << 20];
+    new SplittableRandom(1).nextBytes(digits);
+    return HexFormat.of().formatHex(digits).getBytes(StandardCharsets.UTF_8);
+  }
 
-/** No entry is written after {@code time}. */
+  /** No entry is written after {@code time}. */
   void stopWriting(long time) {
     endTime = time;
   }
