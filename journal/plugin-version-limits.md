@@ -82,3 +82,14 @@ also add a put to a full column: HBase counts the new put and the deleted one to
 - Once files had several blocks, scans at both sites skipped family tombstones behind the empty
   qualifier, in up to 8 of 1,500 columns of a family. No hook reaches that code, and the answer depends on the
   scan's earlier seeks, so there is nothing to reproduce. The test's files now have one block.
+
+## Left as it is
+
+| case | why |
+| --- | --- |
+| A source flush counts a put that a version tombstone in another file masks, and drops a visible version. | Files do not say whether they hold version tombstones, so every backdated excess version would cost a read in the flush. |
+| A cell's own TTL ends, and uncovers a version that the source may have dropped. | Not counting such cells would make every overwritten value return at the source. |
+| A purge unmasks a put that the standby applied in an earlier step. | Finding the put needs the region's log since its last flush for every purge, or a list of masked puts that doubles their writes. |
+
+With the fixes switched off, the four cluster tests of the uncovered version, the lost marker, the counted
+put and the synced files fail.
