@@ -1,14 +1,24 @@
 package dev.tallow.rpc;
 
+import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
+import dev.tallow.core.store.CorruptObjectException;
 import dev.tallow.core.work.TaskRunner;
 import dev.tallow.storage.config.SettingsFile;
 import java.io.Closeable;
+import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.net.BindException;
+import java.nio.file.FileSystemException;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The life cycle of an agent or a server. Resources close in reverse order of registration. */
 public final class Daemon implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(Daemon.class);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
   private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
 
   private final Closer resources = Closer.create();
@@ -21,8 +31,35 @@ public final class Daemon implements Closeable {
 
   private Daemon() {}
 
-  /** Starts every service, or stops those that had started and throws. */
+  /**
+   * Starts every service, or stops those that had started and throws. While the site's storage is
+   * unavailable, as when all hosts start at once, it tries again without a time limit.
+   */
   public static Daemon start(SettingsFile file, Services services)
+      throws IOException, InterruptedException {
+    while (true) {
+      try {
+        return startOnce(file, services);
+      } catch (IOException e) {
+        if (Throwables.getCausalChain(e).stream().anyMatch(Daemon::isPermanent)) {
+          throw e;
+        }
+        LOG.warn("cannot start; retrying in {} s: {}", RETRY_INTERVAL.toSeconds(), e.toString());
+        Thread.sleep(RETRY_INTERVAL.toMillis());
+      }
+    }
+  }
+
+  /** An address in use, an unusable local file and a corrupt object all need an operator. */
+  private static boolean isPermanent(Throwable cause) {
+    return cause instanceof BindException
+        || cause instanceof FileSystemException
+        || cause instanceof FileNotFoundException
+        || cause instanceof GeneralSecurityException
+        || cause instanceof CorruptObjectException;
+  }
+
+  private static Daemon startOnce(SettingsFile file, Services services)
       throws IOException, InterruptedException {
     Daemon daemon = new Daemon();
     try {
