@@ -15,6 +15,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.protocol.QuotaExceededException;
+import org.apache.hadoop.ipc.RemoteException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,9 +24,10 @@ import org.slf4j.LoggerFactory;
  * Writes one process's records to the spool, in order, on its own thread, and polls the kill
  * switch.
  *
- * <p>A hook waits for its write only until a deadline. After that HBase proceeds, the write is
- * retried until it succeeds, and a flag outside the spool says that the process is backlogged. No
- * sample succeeds meanwhile, and a process that dies with the flag set counts as a loss.
+ * <p>A hook waits for its write only until a deadline, or until HDFS reports an exhausted quota,
+ * which waiting does not cure. After that HBase proceeds, the write is retried until it succeeds,
+ * and a flag outside the spool says that the process is backlogged. No sample succeeds meanwhile,
+ * and a process that dies with the flag set counts as a loss.
  *
  * <p>The writer runs until the process exits. HBase stops its coprocessors at the start of a
  * shutdown, and goes on rolling WALs, opening regions and accepting writes afterwards.
@@ -51,6 +54,7 @@ final class RecordWriter {
   private volatile boolean disabled;
   private volatile Set<String> fencedNamespaces = Set.of();
   private volatile boolean flagOutdated;
+  private volatile boolean spoolFull;
   private int pendingCount;
   private boolean backlogged;
   private boolean overflowed;
@@ -136,13 +140,13 @@ final class RecordWriter {
   }
 
   /** Waits in steps, so that a pause of this process uses up one step and not the whole timeout. */
-  private static <T> T waitForResult(Future<T> result, long timeoutMillis)
+  private <T> T waitForResult(Future<T> result, long timeoutMillis)
       throws InterruptedException, ExecutionException, TimeoutException {
     for (long remaining = timeoutMillis; ; remaining -= WAIT_STEP_MILLIS) {
       try {
         return result.get(Math.min(remaining, WAIT_STEP_MILLIS), TimeUnit.MILLISECONDS);
       } catch (TimeoutException e) {
-        if (remaining <= WAIT_STEP_MILLIS) {
+        if (remaining <= WAIT_STEP_MILLIS || spoolFull) {
           throw e;
         }
       }
@@ -165,14 +169,22 @@ final class RecordWriter {
     for (long attempt = 0; ; attempt++) {
       try {
         write.run(ControlDirectory.open(configuration));
+        spoolFull = false;
         return;
       } catch (IOException | RuntimeException e) {
+        spoolFull = isQuotaExceeded(e);
         if (attempt % 120 == 0) {
           LOG.warn("Tallow cannot write to the spool and will retry", e);
         }
         Thread.sleep(RETRY_MILLIS);
       }
     }
+  }
+
+  private static boolean isQuotaExceeded(Exception failure) {
+    Exception cause =
+        failure instanceof RemoteException remote ? remote.unwrapRemoteException() : failure;
+    return cause instanceof QuotaExceededException;
   }
 
   private synchronized void finishWrite() {
