@@ -2,6 +2,7 @@ package dev.tallow.core.capture;
 
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellType;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,15 @@ public final class CellCodec {
   private static final int REPEATED = -1;
   private static final int FIELD_COUNT = 5;
   private static final CellType[] TYPES = CellType.values();
+
+  /** A cell's type byte is not a {@link CellType}. */
+  static final class UnknownTypeException extends IllegalArgumentException {
+    private static final long serialVersionUID = 1L;
+
+    UnknownTypeException(int type) {
+      super("cell type " + type + " is unknown");
+    }
+  }
 
   private CellCodec() {}
 
@@ -37,21 +47,33 @@ public final class CellCodec {
   public static Cell readCell(
       ByteBuffer input, @Nullable Cell previous, long commitTime, long sequenceId) {
     long timestamp = input.getLong();
-    CellType type = TYPES[input.get()];
+    int type = Byte.toUnsignedInt(input.get());
+    if (type >= TYPES.length) {
+      throw new UnknownTypeException(type);
+    }
     byte[] row = readField(input, previous == null ? Cell.EMPTY : previous.row());
     byte[] family = readField(input, previous == null ? Cell.EMPTY : previous.family());
     byte[] qualifier = readField(input, Cell.EMPTY);
     byte[] value = readField(input, Cell.EMPTY);
     byte[] tags = readField(input, Cell.EMPTY);
-    return new Cell(row, family, qualifier, timestamp, type, value, tags, commitTime, sequenceId);
+    return new Cell(row, family, qualifier, timestamp, TYPES[type], value, tags, commitTime, sequenceId);
   }
 
   static void skipCell(ByteBuffer input) {
-    input.position(input.position() + Long.BYTES + 1);
+    skipBytes(input, Long.BYTES + 1);
     for (int field = 0; field < FIELD_COUNT; field++) {
-      int length = Math.max(0, input.getInt());
-      input.position(input.position() + length);
+      skipBytes(input, Math.max(0, input.getInt()));
     }
+  }
+
+  /** Returns the offset of the skipped bytes. */
+  static int skipBytes(ByteBuffer input, int length) {
+    if (length < 0 || length > input.remaining()) {
+      throw new BufferUnderflowException();
+    }
+    int start = input.position();
+    input.position(start + length);
+    return start;
   }
 
   private static void writeField(ByteBuffer output, byte[] field, byte @Nullable [] previous) {
@@ -67,8 +89,7 @@ public final class CellCodec {
     if (length <= 0) {
       return length == REPEATED ? previous : Cell.EMPTY;
     }
-    int start = input.position();
-    input.position(start + length);
+    int start = skipBytes(input, length);
     return Arrays.copyOfRange(input.array(), start, start + length);
   }
 }

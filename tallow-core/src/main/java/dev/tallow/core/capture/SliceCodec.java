@@ -4,7 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import dev.tallow.core.model.Cell;
-import java.io.IOException;
+import java.io.IOException;import java.io.InputStream;import java.io.ByteArrayInputStream;import java.nio.BufferUnderflowException;import com.github.luben.zstd.ZstdException;import com.github.luben.zstd.ZstdInputStreamNoFinalizer;import dev.tallow.core.store.CorruptObjectException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -27,6 +27,9 @@ public final class SliceCodec {
   private static final byte FRAME = 3;
   private static final int FRAME_HEADER_BYTES = 9;
   private static final int FRAME_BYTES = 192 << 10;
+
+  /** A longer frame is decoded into a growing buffer, so that a false length allocates nothing. */
+  private static final int MAX_PREALLOCATED_BYTES = 8 << 20;
 
   private static final int ENTRY_HEADER_BYTES = 21;
 
@@ -125,7 +128,15 @@ public final class SliceCodec {
 
   /** Decodes verified content. Each cell carries its final time. */
   public static void decode(byte[] content, Visitor visitor) throws IOException {
-    ByteBuffer input = ByteBuffer.wrap(content);
+    try {
+      decodeRecords(ByteBuffer.wrap(content), visitor, true);
+    } catch (BufferUnderflowException | CellCodec.UnknownTypeException | ZstdException e) {
+      throw createError("a record is malformed: " + e);
+    }
+  }
+
+  private static void decodeRecords(ByteBuffer input, Visitor visitor, boolean allowFrames)
+      throws IOException {
     long floor = 0;
     while (input.hasRemaining()) {
       byte tag = input.get();
@@ -135,8 +146,8 @@ public final class SliceCodec {
         floor = visitor.beginEpoch(key, separator < 0 ? key : key.substring(0, separator));
       } else if (tag == ENTRY) {
         decodeEntry(input, floor, visitor);
-      } else if (tag == FRAME) {
-        decode(decompressFrame(input), visitor);
+      } else if (tag == FRAME && allowFrames) {
+        decodeRecords(decompressFrame(input), visitor, false);
       } else {
         throw new IOException(
             "a capture batch has the unknown record tag " + tag + "; upgrade this agent");
@@ -144,14 +155,28 @@ public final class SliceCodec {
     }
   }
 
-  private static byte[] decompressFrame(ByteBuffer input) {
-    byte[] records = new byte[input.getInt()];
+  private static ByteBuffer decompressFrame(ByteBuffer input) throws IOException {
+    int rawLength = input.getInt();
     int length = input.getInt();
-    DECOMPRESSORS
-        .get()
-        .decompressByteArray(records, 0, records.length, input.array(), input.position(), length);
-    input.position(input.position() + length);
-    return records;
+    int offset = CellCodec.skipBytes(input, length);
+    byte[] records;
+    if (rawLength >= 0 && rawLength <= MAX_PREALLOCATED_BYTES) {
+      records = new byte[rawLength];
+      DECOMPRESSORS.get().decompressByteArray(records, 0, rawLength, input.array(), offset, length);
+    } else {
+      try (InputStream frame =
+          new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(input.array(), offset, length))) {
+        records = frame.readNBytes(Math.max(0, rawLength));
+      }
+    }
+    if (records.length != rawLength) {
+      throw createError("a frame of " + rawLength + " bytes decodes to " + records.length);
+    }
+    return ByteBuffer.wrap(records);
+  }
+
+  private static CorruptObjectException createError(String problem) {
+    return new CorruptObjectException("a capture batch", problem);
   }
 
   private static void decodeEntry(ByteBuffer input, long floor, Visitor visitor)

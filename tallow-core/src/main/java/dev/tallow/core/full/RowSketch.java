@@ -2,6 +2,7 @@ package dev.tallow.core.full;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.primitives.Longs;
+import dev.tallow.core.store.CorruptObjectException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -99,7 +100,11 @@ final class RowSketch {
     return buffer.array();
   }
 
-  static Set<Long> unpackIds(byte[] packed) {
+  static Set<Long> unpackIds(byte[] packed) throws CorruptObjectException {
+    if (packed.length % ID_BYTES != 0) {
+      throw new CorruptObjectException(
+          "a list of row ids", "its " + packed.length + " bytes are no multiple of " + ID_BYTES);
+    }
     Set<Long> ids = new HashSet<>();
     for (ByteBuffer buffer = ByteBuffer.wrap(packed); buffer.hasRemaining(); ) {
       ids.add(Byte.toUnsignedLong(buffer.get()) << 32 | Integer.toUnsignedLong(buffer.getInt()));

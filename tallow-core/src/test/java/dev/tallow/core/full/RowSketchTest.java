@@ -2,6 +2,7 @@ package dev.tallow.core.full;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Random;
@@ -16,7 +17,8 @@ class RowSketchTest {
   void decodesExactlyTheSymmetricDifference(
       @ForAll long seed,
       @ForAll @IntRange(max = 2000) int leftOnlyCount,
-      @ForAll @IntRange(max = 2000) int rightOnlyCount) {
+      @ForAll @IntRange(max = 2000) int rightOnlyCount)
+      throws IOException {
     int differenceCount = leftOnlyCount + rightOnlyCount;
     long[] ids =
         new Random(seed)

@@ -17,6 +17,16 @@ final class EditConverter {
 
   /** Returns cells with distinct keys. Among equal keys the edit's last cell wins, as in HBase. */
   static List<Cell> convertCells(WALKey key, WALEdit edit) throws IOException {
+    try {
+      return listCells(key, edit);
+    } catch (RuntimeException e) {
+      // HBase's parser leaves a cell's type and inner lengths unchecked.
+      throw new WalFileReader.DamagedWalException(
+          "the WAL entry " + key.getSequenceId() + " has an invalid cell: " + e, e);
+    }
+  }
+
+  private static List<Cell> listCells(WALKey key, WALEdit edit) throws IOException {
     long sequenceId = key.getSequenceId();
     List<Cell> cells = new ArrayList<>(edit.size());
     for (ColumnReset reset : ColumnReset.readFrom(key)) {

@@ -12,7 +12,6 @@ import org.apache.hadoop.fs.FilterFileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.regionserver.wal.WALHeaderEOFException;
 import org.apache.hadoop.hbase.wal.WAL;
-import org.apache.hadoop.hbase.wal.WALFactory;
 import org.apache.hadoop.hbase.wal.WALTailingReader;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class WalFileReader implements Closeable {
   /** An empty trailer, its length and the closing magic. No entry is this short. */
   private static final int TRAILER_BYTES = 8;
+
+  private static final int MAGIC_BYTES = 4;
 
   /** The file's bytes are readable and are not a WAL. */
   static final class DamagedWalException extends IOException {
@@ -74,7 +75,12 @@ final class WalFileReader implements Closeable {
     if (parser == null || input.available() <= TRAILER_BYTES) {
       return null;
     }
-    WALTailingReader.Result result = parser.next(limit);
+    WALTailingReader.Result result;
+    try {
+      result = parser.next(limit);
+    } catch (RuntimeException e) {
+      result = WALTailingReader.State.ERROR_AND_RESET.getResult();
+    }
     input.rethrowFailure();
     if (result.getState() == WALTailingReader.State.NORMAL) {
       offset = result.getEntryEndPos();
@@ -98,11 +104,16 @@ final class WalFileReader implements Closeable {
   }
 
   private @Nullable WALTailingReader openParser() throws IOException {
-    input.seek(0);
     try {
-      return WALFactory.createTailingReader(
-          view, new Path("/wal/" + file), configuration, offset == 0 ? -1 : offset);
-    } catch (IOException e) {
+      input.seek(MAGIC_BYTES);
+      if (!BoundedWalParser.isMessageComplete(input)) {
+        throw new WALHeaderEOFException("the header is incomplete");
+      }
+      input.seek(0);
+      BoundedWalParser opened = new BoundedWalParser(input);
+      opened.init(view, new Path("/wal/" + file), configuration, offset == 0 ? -1 : offset);
+      return opened;
+    } catch (IOException | RuntimeException e) {
       input.rethrowFailure();
       if (e instanceof WALHeaderEOFException && offset == 0) {
         return null;

@@ -74,6 +74,10 @@ final class WalInputStream extends FSInputStream {
 
   @Override
   public void seek(long position) {
+    if (position >= bufferOffset && position < bufferOffset + bufferLength) {
+      bufferIndex = (int) (position - bufferOffset);
+      return;
+    }
     bufferOffset = position;
     bufferLength = 0;
     bufferIndex = 0;

@@ -45,7 +45,11 @@ final class RecordCodec {
       throw new IOException(
           "a plugin record has version %d, not %d; upgrade Tallow".formatted(bytes[0], VERSION));
     }
-    return decoder.read(new DataInputStream(new ByteArrayInputStream(bytes, 1, length - 1)));
+    try {
+      return decoder.read(new DataInputStream(new ByteArrayInputStream(bytes, 1, length - 1)));
+    } catch (IllegalArgumentException e) {
+      throw new IOException("a plugin record has an invalid field: " + e.getMessage(), e);
+    }
   }
 
   static void writeBytes(DataOutputStream output, byte[] bytes) throws IOException {

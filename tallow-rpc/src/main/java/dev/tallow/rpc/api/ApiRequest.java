@@ -6,6 +6,7 @@ import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.Units;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.status.Times;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Map;
@@ -78,6 +79,8 @@ public final class ApiRequest {
       String message =
           cause instanceof ConfigException ? cause.getMessage() : e.getOriginalMessage();
       throw new ApiException(ApiException.BAD_REQUEST, "invalid request: " + message);
+    } catch (CharConversionException e) {
+      throw new ApiException(ApiException.BAD_REQUEST, "invalid request: " + e.getMessage());
     }
   }
 }

@@ -3,7 +3,13 @@ package dev.tallow.storage.format;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import com.google.common.io.ByteStreams;
 import dev.tallow.core.store.CorruptObjectException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
@@ -13,6 +19,13 @@ final class StreamCodec {
   private static final int STORED = 0;
   private static final int ZSTD = 1;
   private static final int CODEC_BITS = 3;
+
+  private static final byte[] ZSTD_MAGIC = {0x28, (byte) 0xB5, 0x2F, (byte) 0xFD};
+
+  /** A stream that declares more than both of these is decoded once before it is allocated. */
+  private static final int MAX_UNCHECKED_BYTES = 8 << 20;
+
+  private static final int MAX_UNCHECKED_RATIO = 16;
 
   /** Below this length, a zstd frame's own header outweighs the saving. */
   private static final int MIN_COMPRESSED_LENGTH = 24;
@@ -105,6 +118,9 @@ final class StreamCodec {
     }
     int storedLength = input.readBounded("compressed length", length);
     int offset = input.skip(storedLength);
+    if (length > MAX_UNCHECKED_BYTES && length / MAX_UNCHECKED_RATIO > storedLength) {
+      checkDecodedLength(input, offset, storedLength, length);
+    }
     byte[] stream = new byte[length];
     ZstdDecompressCtx context = DECOMPRESSORS.take();
     try {
@@ -119,6 +135,24 @@ final class StreamCodec {
       DECOMPRESSORS.give(context);
     }
     return new ByteInput(input.getObjectName(), stream, 0, length);
+  }
+
+  /** Decodes a frame without keeping the result, so that a false length allocates nothing. */
+  private static void checkDecodedLength(ByteInput input, int offset, int storedLength, int length)
+      throws CorruptObjectException {
+    long decodedLength;
+    try (InputStream frame =
+        new ZstdInputStreamNoFinalizer(
+            new SequenceInputStream(
+                new ByteArrayInputStream(ZSTD_MAGIC),
+                new ByteArrayInputStream(input.getBuffer(), offset, storedLength)))) {
+      decodedLength = ByteStreams.exhaust(ByteStreams.limit(frame, length + 1L));
+    } catch (IOException e) {
+      throw input.newError("zstd cannot decode a stream: " + e.getMessage());
+    }
+    if (decodedLength != length) {
+      throw input.newError("a stream of " + length + " bytes decodes to another length");
+    }
   }
 
   /** Holds as many objects as were ever in use at once. */

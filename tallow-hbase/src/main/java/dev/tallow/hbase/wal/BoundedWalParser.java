@@ -1,0 +1,114 @@
+package dev.tallow.hbase.wal;
+
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import org.apache.hadoop.hbase.codec.Codec;
+import org.apache.hadoop.hbase.io.util.Dictionary;
+import org.apache.hadoop.hbase.regionserver.wal.ProtobufWALTailingReader;
+import org.apache.hadoop.hbase.regionserver.wal.WALCellCodec;
+
+/**
+ * HBase's WAL parser, which allocates whatever length the file declares, with a check before each
+ * such allocation. One damaged length would otherwise exhaust the heap of every agent in turn.
+ */
+final class BoundedWalParser extends ProtobufWALTailingReader {
+  /** The largest cell of a run. Only a compressed cell can be longer than the rest of its file. */
+  private static final int MAX_CELL_BYTES = 256 << 20;
+
+  private final WalInputStream input;
+
+  BoundedWalParser(WalInputStream input) {
+    this.input = input;
+  }
+
+  /** Tests whether the protobuf message at the input's position ends within the input. */
+  static boolean isMessageComplete(WalInputStream input) throws IOException {
+    long position = input.getPos();
+    try {
+      return readLength(input) <= input.available();
+    } catch (EOFException e) {
+      return false;
+    } finally {
+      input.seek(position);
+    }
+  }
+
+  /** Reads a varint. HBase's own method does not tell the end of the stream from damage. */
+  private static long readLength(InputStream stream) throws IOException {
+    DataInputStream bytes = new DataInputStream(stream);
+    long length = 0;
+    for (int shift = 0; shift < Integer.SIZE; shift += 7) {
+      byte next = bytes.readByte();
+      length |= (long) (next & 0x7F) << shift;
+      if (next >= 0) {
+        return length;
+      }
+    }
+    throw new IOException("a length has more than 5 bytes");
+  }
+
+  @Override
+  public Result next(long limit) {
+    // The cells of an encrypted WAL have another layout.
+    if (decryptor == null && !(cellDecoder instanceof CheckingDecoder)) {
+      cellDecoder = new CheckingDecoder(cellDecoder);
+      if (hasCompression) {
+        byteStringUncompressor = checkKeyFields(byteStringUncompressor);
+      }
+    }
+    try {
+      return isMessageComplete(input) ? super.next(limit) : State.EOF_AND_RESET.getResult();
+    } catch (IOException e) {
+      return State.ERROR_AND_RESET.getResult();
+    }
+  }
+
+  private static WALCellCodec.ByteStringUncompressor checkKeyFields(
+      WALCellCodec.ByteStringUncompressor uncompressor) {
+    return (field, dictionary) -> {
+      if (!field.isEmpty()
+          && field.byteAt(0) == Dictionary.NOT_IN_DICTIONARY
+          && readLength(field.substring(1).newInput()) > field.size()) {
+        throw new IOException("a key field of " + field.size() + " bytes declares more");
+      }
+      return uncompressor.uncompress(field, dictionary);
+    };
+  }
+
+  private void checkCellLength() throws IOException {
+    long position = input.getPos();
+    if (hasCompression) {
+      long length = 0;
+      for (int field = 0; field < 3; field++) {
+        length += readLength(input);
+      }
+      if (length > MAX_CELL_BYTES) {
+        throw new IOException("a cell declares " + length + " bytes");
+      }
+    } else if (new DataInputStream(input).readInt() > input.available()) {
+      throw new EOFException("the cell at offset " + position + " is incomplete");
+    }
+    input.seek(position);
+  }
+
+  private final class CheckingDecoder implements Codec.Decoder {
+    private final Codec.Decoder decoder;
+
+    CheckingDecoder(Codec.Decoder decoder) {
+      this.decoder = decoder;
+    }
+
+    @Override
+    public boolean advance() throws IOException {
+      checkCellLength();
+      return decoder.advance();
+    }
+
+    @Override
+    public org.apache.hadoop.hbase.Cell current() {
+      return decoder.current();
+    }
+  }
+}
