@@ -65,7 +65,9 @@ final class ExactRestore extends Invariant {
       requireCut(tenant, cut, image.getSettings(), cells);
     }
     List<Cell> lastWrites =
-        cells.stream().filter(cell -> !NamespaceHistory.isOwnColumn(cell)).toList();
+        NamespaceHistory.listVisible(cells).stream()
+            .filter(cell -> !NamespaceHistory.isOwnColumn(cell))
+            .toList();
     List<Cell> earlier = contentByCut.putIfAbsent(tenant + "/" + cut, lastWrites);
     require(earlier == null || earlier.equals(lastWrites), "cut %d of %s changed", cut, tenant);
   }

@@ -47,7 +47,9 @@ abstract class Invariant {
 
   private void checkRow(
       TenantId tenant, long cut, NamespaceHistory history, int row, List<Cell> tableCells) {
-    List<Cell> actual = tableCells.stream().filter(cell -> cell.row()[0] == row).toList();
+    List<Cell> actual =
+        NamespaceHistory.listVisible(
+            tableCells.stream().filter(cell -> cell.row()[0] == row).toList());
     List<NamespaceHistory.Change> changes = history.listChanges(row);
     long uncertainty = scheduler.scenario.getUncertaintyMillis();
     int least =
@@ -57,10 +59,7 @@ abstract class Invariant {
     if (IntStream.rangeClosed(least, most)
         .noneMatch(
             count ->
-                history.computeRow(row, count).stream()
-                    .map(cell -> cell.withPosition(0, 0))
-                    .toList()
-                    .equals(actual))) {
+                NamespaceHistory.listVisible(history.getStoredCells(row, count)).equals(actual))) {
       require(
           false,
           "row %d of %s at cut %d has the writes %s (last first), but its history is %s, of which %d to %d belong to the cut",

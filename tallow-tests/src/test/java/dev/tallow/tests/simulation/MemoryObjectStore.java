@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
 /** One site's disk. */
-final class MemoryObjectStore implements ObjectStore {
+public final class MemoryObjectStore implements ObjectStore {
   private static final int METADATA_BYTES = 500;
 
   private final NavigableMap<String, Stored> objects = new TreeMap<>();

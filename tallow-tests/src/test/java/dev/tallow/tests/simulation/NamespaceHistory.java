@@ -6,15 +6,20 @@ import dev.tallow.core.model.CellType;
 import dev.tallow.core.model.NamespaceSettings;
 import dev.tallow.core.model.TableSchema;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
  * What clients did to one lifetime of a namespace, in true time. Each write puts a column of its
  * own and overwrites a shared column at a fixed timestamp, so a row shows exactly which writes it
- * has and which of them came last.
+ * has and which of them came last. Some writes also delete the row, the shared column or an earlier
+ * write's column. A tombstone masks later puts of the shared column until a compaction purges it.
  */
 final class NamespaceHistory {
   static final String TABLE = "t";
@@ -34,8 +39,12 @@ final class NamespaceHistory {
   private final List<List<Change>> rows = new ArrayList<>();
   private int writeCount;
 
-  /** A durable write, or with no cells, the removal of every earlier write. */
-  record Change(int id, List<Cell> cells, long startTime, long durableTime) {}
+  /**
+   * A durable write, or with the id -1, a truncation or a purge.
+   *
+   * @param storedCells the row's sorted puts and tombstones afterwards
+   */
+  record Change(int id, List<Cell> storedCells, long startTime, long durableTime) {}
 
   NamespaceHistory(String name, int serial) {
     this.name = name;
@@ -53,18 +62,60 @@ final class NamespaceHistory {
 
   /** Returns the sorted cells of a new write. */
   List<Cell> createCells(int row, long sequenceId, Random random) {
+    long timestamp = 2L + writeCount;
     byte[] id = Ints.toByteArray(writeCount++);
     byte[] value = new byte[Scenario.VALUE_BYTES];
     random.nextBytes(value);
     System.arraycopy(Ints.toByteArray(serial), 0, value, 0, Integer.BYTES);
     byte[] key = {(byte) row};
-    return List.of(
-        new Cell(key, FAMILY, Cell.EMPTY, 1, CellType.PUT, id, Cell.EMPTY, 0, sequenceId),
-        new Cell(key, FAMILY, id, 1, CellType.PUT, value, Cell.EMPTY, 0, sequenceId));
+    List<Cell> cells = new ArrayList<>();
+    cells.add(new Cell(key, FAMILY, Cell.EMPTY, 1, CellType.PUT, id, Cell.EMPTY, 0, sequenceId));
+    cells.add(new Cell(key, FAMILY, id, timestamp, CellType.PUT, value, Cell.EMPTY, 0, sequenceId));
+    List<Cell> stored = getStoredCells(row, rows.get(row).size());
+    int draw = random.nextInt(100);
+    if (draw < 15 && !stored.isEmpty()) {
+      CellType type = draw < 3 ? CellType.DELETE_FAMILY : CellType.DELETE_COLUMN;
+      byte[] qualifier =
+          draw < 3 ? Cell.EMPTY : stored.get(random.nextInt(stored.size())).qualifier();
+      cells.add(
+          new Cell(
+              key, FAMILY, qualifier, timestamp - 1, type, Cell.EMPTY, Cell.EMPTY, 0, sequenceId));
+    }
+    cells.sort(Cell.ORDER);
+    return cells;
+  }
+
+  /** Returns the puts of {@code cells} that none of its tombstones masks, without positions. */
+  static List<Cell> listVisible(Collection<Cell> cells) {
+    return removeMasked(cells, listTombstones(cells)).stream()
+        .filter(cell -> cell.type() == CellType.PUT)
+        .map(cell -> cell.withPosition(0, 0))
+        .toList();
+  }
+
+  /** Returns {@code cells} without {@code tombstones} and the puts that those mask. */
+  static List<Cell> removeMasked(Collection<Cell> cells, List<Cell> tombstones) {
+    return cells.stream()
+        .filter(cell -> tombstones.stream().noneMatch(tombstone -> covers(tombstone, cell)))
+        .toList();
+  }
+
+  private static List<Cell> listTombstones(Collection<Cell> cells) {
+    return cells.stream().filter(cell -> cell.type() != CellType.PUT).toList();
+  }
+
+  private static boolean covers(Cell tombstone, Cell cell) {
+    if (cell.type() != CellType.PUT) {
+      return Cell.compareKeys(tombstone, cell) == 0;
+    }
+    return cell.row()[0] == tombstone.row()[0]
+        && cell.timestamp() <= tombstone.timestamp()
+        && (tombstone.type() == CellType.DELETE_FAMILY
+            || Arrays.equals(cell.qualifier(), tombstone.qualifier()));
   }
 
   static boolean isOwnColumn(Cell cell) {
-    return cell.qualifier().length > 0;
+    return cell.type() == CellType.PUT && cell.qualifier().length > 0;
   }
 
   /** Returns the id of the write that a cell belongs to. */
@@ -77,8 +128,23 @@ final class NamespaceHistory {
   }
 
   void recordWrite(List<Cell> cells, long startTime, long durableTime) {
-    Cell cell = cells.get(0);
-    rows.get(cell.row()[0]).add(new Change(parseWriteId(cell), cells, startTime, durableTime));
+    Cell own = cells.stream().filter(NamespaceHistory::isOwnColumn).findAny().orElseThrow();
+    int row = own.row()[0];
+    NavigableMap<Cell, Cell> stored = new TreeMap<>(Cell::compareKeys);
+    getStoredCells(row, rows.get(row).size()).forEach(cell -> stored.put(cell, cell));
+    cells.forEach(cell -> stored.put(cell, cell));
+    rows.get(row)
+        .add(new Change(parseWriteId(own), List.copyOf(stored.values()), startTime, durableTime));
+  }
+
+  /** Records a major compaction of the row, and returns whether it had a tombstone. */
+  boolean recordPurge(int row, long time) {
+    List<Cell> stored = getStoredCells(row, rows.get(row).size());
+    List<Cell> tombstones = listTombstones(stored);
+    if (!tombstones.isEmpty()) {
+      rows.get(row).add(new Change(-1, removeMasked(stored, tombstones), time, time));
+    }
+    return !tombstones.isEmpty();
   }
 
   void recordTruncation(long time) {
@@ -90,15 +156,10 @@ final class NamespaceHistory {
     return rows.get(row);
   }
 
-  /** Returns the sorted cells of a row after its first {@code changeCount} changes. */
-  List<Cell> computeRow(int row, int changeCount) {
-    List<Change> changes = rows.get(row);
-    List<Cell> cells = new ArrayList<>();
-    for (int i = changeCount - 1; i >= 0 && !changes.get(i).cells().isEmpty(); i--) {
-      cells.addAll(changes.get(i).cells().subList(cells.isEmpty() ? 0 : 1, 2));
-    }
-
-    cells.sort(Cell.ORDER);
-    return cells;
+  /**
+   * Returns the sorted puts and tombstones of a row after its first {@code changeCount} changes.
+   */
+  List<Cell> getStoredCells(int row, int changeCount) {
+    return changeCount == 0 ? List.of() : rows.get(row).get(changeCount - 1).storedCells();
   }
 }

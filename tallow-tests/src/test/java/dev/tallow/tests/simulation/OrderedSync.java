@@ -115,7 +115,7 @@ final class OrderedSync extends Invariant {
   }
 
   private boolean maySkip(Follower follower, NamespaceHistory.Change change) {
-    return change.cells().isEmpty()
+    return change.id() < 0
         || change.startTime() <= follower.gapEnd + scheduler.scenario.getUncertaintyMillis();
   }
 }

@@ -6,10 +6,12 @@ import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.Chains;
 import dev.tallow.core.catalog.RestorePlan;
+import dev.tallow.core.model.Operation;
 import dev.tallow.core.store.ObjectStore;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Defects that the simulation must detect. Each is a wrapper around correct production code. */
 enum PlantedBug {
@@ -35,12 +37,19 @@ enum PlantedBug {
   ORDER_BY_WRITE_TIME {
     @Override
     WalSource.Read wrapRead(WalSource.Read read, Runnable release) {
-      List<WalEntry> entries =
-          read.entries().stream()
-              .filter(entry -> !(entry.payload() instanceof WalEntry.RegionOpen))
-              .toList();
-      return new WalSource.Read(
-          entries, read.next(), read.reachedEnd(), read.walBytes(), read.losses());
+      return removeEntries(read, WalEntry.RegionOpen.class::isInstance);
+    }
+  },
+
+  /** Compactions are not logged, so a purged tombstone goes on masking later puts. */
+  IGNORE_PURGES {
+    @Override
+    WalSource.Read wrapRead(WalSource.Read read, Runnable release) {
+      return removeEntries(
+          read,
+          payload ->
+              payload instanceof WalEntry.Change change
+                  && change.operation() instanceof Operation.PurgeTombstones);
     }
   },
 
@@ -69,6 +78,14 @@ enum PlantedBug {
       return true;
     }
   };
+
+  private static WalSource.Read removeEntries(
+      WalSource.Read read, Predicate<WalEntry.Payload> predicate) {
+    List<WalEntry> entries =
+        read.entries().stream().filter(entry -> !predicate.test(entry.payload())).toList();
+    return new WalSource.Read(
+        entries, read.next(), read.reachedEnd(), read.walBytes(), read.losses());
+  }
 
   boolean wrapFence(boolean holdsFence) {
     return holdsFence;

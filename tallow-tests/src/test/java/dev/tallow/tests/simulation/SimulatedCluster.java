@@ -51,6 +51,7 @@ final class SimulatedCluster {
     IntStream.range(0, scheduler.scenario.tenantCount()).forEach(i -> createNamespace("n" + i));
     scheduler.repeat(1 / scheduler.scenario.writesPerTick(), () -> true, this::write);
     scheduler.repeat(1.5, () -> true, this::changeRegions);
+    scheduler.repeat(2.5, () -> true, this::compactRegion);
     scheduler.repeat(4, scheduler::injectsFaults, this::injectFault);
   }
 
@@ -72,7 +73,7 @@ final class SimulatedCluster {
     region.server.sync();
     return Optional.of(
         new RowSnapshot(
-            history.computeRow(row, history.listChanges(row).size()), region.sequenceId));
+            history.getStoredCells(row, history.listChanges(row).size()), region.sequenceId));
   }
 
   private SimulatedRegionServer addServer() {
@@ -196,6 +197,35 @@ final class SimulatedCluster {
     } else {
       openRegion(table, region, region.epoch.regionId());
       scheduler.count("move");
+    }
+  }
+
+  /** A flush and a major compaction, which logs its purge as the plugin does. */
+  private void compactRegion() {
+    Table table = drawTable();
+    Region region = table == null ? null : scheduler.drawElement(table.regions());
+    if (region == null || !isOnline(region)) {
+      return;
+    }
+    region.server.sync();
+    boolean purged = false;
+    for (int row = region.startRow; row < region.endRow; row++) {
+      purged |= table.history().recordPurge(row, scheduler.getTime());
+    }
+    if (purged) {
+      Operation purge =
+          new Operation.PurgeTombstones(
+              NamespaceHistory.TABLE,
+              region.epoch.range(),
+              NamespaceHistory.FAMILY,
+              region.sequenceId);
+      region.server.append(
+          table.history().name,
+          region.epoch,
+          ++region.sequenceId,
+          new WalEntry.Change(purge),
+          () -> scheduler.count("purge"));
+      region.server.sync();
     }
   }
 

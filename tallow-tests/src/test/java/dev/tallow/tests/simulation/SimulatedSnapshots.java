@@ -2,6 +2,7 @@ package dev.tallow.tests.simulation;
 
 import dev.tallow.core.full.SnapshotSource;
 import dev.tallow.core.full.TableSnapshot;
+import dev.tallow.core.image.CellResolver;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellCursors;
@@ -80,7 +81,10 @@ record SimulatedSnapshots(SimulatedCluster cluster, Scheduler scheduler, Simulat
     if (content == null) {
       throw new FileNotFoundException(snapshotName);
     }
-    return CellCursors.filter(CellCursor.of(content.cells()), cell -> keys.contains(cell.row()));
+    return CellResolver.resolveKeepingPositions(
+        CellCursors.filter(CellCursor.of(content.cells()), cell -> keys.contains(cell.row())),
+        NamespaceHistory.SCHEMA,
+        ttlTime);
   }
 
   @Override

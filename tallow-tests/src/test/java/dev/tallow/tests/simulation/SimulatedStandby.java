@@ -159,18 +159,29 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
     public void setTableEnabled(String table, boolean enabled) {}
 
     @Override
-    public CellCursor readRawCells(String table, List<byte[]> rows) {
-      throw new UnsupportedOperationException("the workload has no tombstones");
+    public CellCursor readRawCells(String table, List<byte[]> rows) throws IOException {
+      standby.process.injectFault();
+      return CellCursor.of(
+          copy.cells.values().stream()
+              .filter(cell -> rows.stream().anyMatch(row -> row[0] == cell.row()[0]))
+              .toList());
     }
 
     @Override
-    public CellCursor readVisibleCells(String table, List<byte[]> rows) {
-      return readRawCells(table, rows);
+    public CellCursor readVisibleCells(String table, List<byte[]> rows) throws IOException {
+      return CellCursor.of(
+          NamespaceHistory.listVisible(Invariant.readCells(readRawCells(table, rows))));
     }
 
     @Override
-    public void purgeTombstones(String table, List<Cell> tombstones) {
-      throw new UnsupportedOperationException("the workload has no tombstones to purge");
+    public void purgeTombstones(String table, List<Cell> tombstones) throws IOException {
+      standby.scheduler.count("standby purge");
+      apply(
+          () -> {
+            List<Cell> kept = NamespaceHistory.removeMasked(copy.cells.values(), tombstones);
+            copy.cells.clear();
+            kept.forEach(cell -> copy.cells.put(cell, cell));
+          });
     }
 
     @Override

@@ -62,6 +62,8 @@ class SimulationTest {
               "merge",
               "region server crash",
               "rewritten entry",
+              "purge",
+              "standby purge",
               "truncate",
               "namespace drop",
               "gap CAP_BREACH",
@@ -99,6 +101,7 @@ class SimulationTest {
   @CsvSource({
     "ORDER_BY_START_TIME, P1",
     "ORDER_BY_WRITE_TIME, P4",
+    "IGNORE_PURGES, P1",
     "RELEASE_BEFORE_COMMIT, P3",
     "NO_FENCE, P",
     "NO_STANDBY_FENCE, P4"
