@@ -54,10 +54,7 @@ final class Campaign {
         runOverloadPhases();
       }
       copies.queueNewBackups();
-      long deadline = System.nanoTime() + options.getDrainTimeout().toNanos();
-      while (copies.getPendingCount() > 0 && System.nanoTime() < deadline) {
-        Thread.sleep(500);
-      }
+      copies.waitUntilDrained(options.getDrainTimeout());
     } finally {
       log.add("restores not attempted in time", copies.getPendingCount());
     }
@@ -130,6 +127,8 @@ final class Campaign {
     }
     waitForRecovery();
     if (hasRollback) {
+      // The rollback takes away backups that are still to be judged.
+      copies.waitUntilDrained(options.getRoundDuration().dividedBy(2));
       copies.runExclusively(this::rollBackRepository);
       waitForRecovery();
     }
@@ -176,6 +175,8 @@ final class Campaign {
   private void checkFinalState() throws IOException, InterruptedException {
     rig.history().stop();
     rig.traffic().stop();
+    // Afterwards every write is required, although the cuts' bounds are widened.
+    Thread.sleep(2 * rig.clockUncertainty().toMillis());
     for (String tenant : rig.tenants()) {
       verifyTenant(tenant);
     }

@@ -6,6 +6,7 @@ import dev.tallow.workload.CheckResult;
 import dev.tallow.workload.Cut;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -53,6 +54,13 @@ final class CopyAudit {
 
   int getPendingCount() {
     return pendingCount.get();
+  }
+
+  void waitUntilDrained(Duration timeout) throws InterruptedException {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    while (pendingCount.get() > 0 && System.nanoTime() < deadline) {
+      Thread.sleep(500);
+    }
   }
 
   /** Runs {@code action} while no restore or scan is running. */

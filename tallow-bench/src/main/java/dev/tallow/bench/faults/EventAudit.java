@@ -103,11 +103,6 @@ final class EventAudit {
           isConcurrent
               && event.type().equals("capture_loss")
               && fault.target().startsWith(Site.SOURCE.toString());
-      // A compaction's commit and its WAL marker are not atomic; docs/plugin.md has this limit.
-      case KILL, PAUSE, RESTART ->
-          isConcurrent
-              && fault.target().startsWith(Site.SOURCE.toString())
-              && event.message().endsWith("stopped while it committed a major compaction");
       case OUTAGE_OVER_CAP ->
           event.type().equals("cap_breach") && event.tenant().equals(fault.target());
       case SPOOL_BIT_FLIP, REPOSITORY_BIT_FLIP ->

@@ -143,7 +143,11 @@ final class FaultInjector {
           case CATALOG_BIT_FLIP -> "catalog";
           default -> List.of("log", "fulls/*", "fulls/*/*").get(random.nextInt(3));
         };
-    List<Path> files = storage.listFiles("tenants/" + tenant + "*/" + directory + "/*");
+    // A commit survives damage to one of its two copies, so no object is flipped twice.
+    List<Path> files =
+        storage.listFiles("tenants/" + tenant + "*/" + directory + "/*").stream()
+            .filter(file -> !storage.isCorrupted(file))
+            .toList();
     if (!files.isEmpty()) {
       Path file = files.get(random.nextInt(files.size()));
       Path copy = storage.createCorruptCopy(file, random);

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.apache.hadoop.hbase.HConstants;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -222,7 +223,10 @@ public final class FaultsCommand implements Callable<Integer> {
     for (Site site : Site.values()) {
       spec.withNodes(site, Role.DATANODE, 3)
           .withNodes(site, Role.MASTER, 2)
-          .withNodes(site, Role.REGIONSERVER, 3);
+          .withNodes(site, Role.REGIONSERVER, 3)
+          // Namespace calls hold master handlers until hbase:namespace is online again, and regions
+          // need a free handler to report that they are.
+          .withSiteProperty(site, HConstants.REGION_SERVER_HANDLER_COUNT, "60");
     }
     return spec;
   }

@@ -29,6 +29,7 @@ final class SiteStorage implements Closeable {
 
   private final DistributedFileSystem fileSystem;
   private final Path root;
+  private final Set<Path> corruptedFiles = ConcurrentHashMap.newKeySet();
 
   SiteStorage(URI uri, Configuration configuration) throws IOException {
     fileSystem = (DistributedFileSystem) FileSystem.newInstance(uri, configuration);
@@ -71,7 +72,12 @@ final class SiteStorage implements Closeable {
   }
 
   void replaceFile(Path source, Path target) throws IOException {
+    corruptedFiles.add(target);
     fileSystem.rename(source, target, Options.Rename.OVERWRITE);
+  }
+
+  boolean isCorrupted(Path file) {
+    return corruptedFiles.contains(file);
   }
 
   void createSnapshot() throws IOException {
