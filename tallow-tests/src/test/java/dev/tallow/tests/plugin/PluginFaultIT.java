@@ -7,10 +7,12 @@ import static org.awaitility.Awaitility.await;
 import dev.tallow.core.capture.RegionEpoch;
 import dev.tallow.core.capture.WalEntry;
 import dev.tallow.core.capture.WalPosition;
+import dev.tallow.core.capture.WalSource;
 import dev.tallow.core.model.Gap;
 import dev.tallow.core.model.Operation;
 import dev.tallow.core.spool.CapBudget;
 import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.wal.HBaseWalSource;
 import dev.tallow.plugin.source.LossRecord;
 import dev.tallow.tests.harness.ClusterFixture;
@@ -19,8 +21,13 @@ import java.nio.file.Files;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants;
@@ -226,6 +233,67 @@ class PluginFaultIT {
     assertThat(rig.probe.listOperations("failover"))
         .containsOnlyOnce(new Operation.SetTableEnabled("t", false));
     assertThat(rig.probe.listGaps("failover")).isEmpty();
+  }
+
+  @Test
+  void resumesAfterAMoveInsideAFileAndAnErrorAtTheStartOfTheNext() throws IOException {
+    TableName table = rig.createTenant("rolled", 1);
+    rig.probe.catchUp();
+    String server = rig.findServer(table).getServerName();
+    Map.Entry<String, WalPosition> start =
+        rig.source.sample(server).ends().entrySet().iterator().next();
+    List<String> values =
+        Stream.of("a", "b", "c", "d").map(letter -> letter.repeat(300_000)).toList();
+    for (String value : values.subList(0, 3)) {
+      rig.putValue(table, value);
+    }
+    Map<String, String> overrides =
+        Map.of(
+            "fs.hdfs.impl",
+            FailingFileSystem.class.getName(),
+            "fs.hdfs.impl.disable.cache",
+            "true");
+    try (HBaseSite site = rig.site.deriveSite(overrides, Map.of());
+        HBaseWalSource source = new HBaseWalSource(site, FIXTURE.getCluster().getSpoolUri())) {
+      String stream = start.getKey();
+      WalSource.Read first =
+          source.read(
+              server, stream, start.getValue(), source.sample(server).ends().get(stream), 1);
+      rig.archiveWals();
+      Path archived =
+          new Path(
+              CommonFSUtils.getWALRootDir(site.getConfiguration()),
+              "oldWALs/" + first.next().file());
+      await().atMost(CaptureProbe.TIMEOUT).until(() -> getFileSystem().exists(archived));
+      rig.putValue(table, values.get(3));
+      WalPosition end = source.sample(server).ends().get(stream);
+
+      FailingFileSystem.FAILING_NAMES.add(end.file());
+      assertThatThrownBy(() -> source.read(server, stream, first.next(), end, Long.MAX_VALUE))
+          .hasMessageContaining("injected");
+      WalSource.Read rest = source.read(server, stream, first.next(), end, Long.MAX_VALUE);
+
+      assertThat(rest.losses()).isEmpty();
+      assertThat(
+              Stream.concat(first.entries().stream(), rest.entries().stream())
+                  .map(WalEntry::payload)
+                  .filter(WalEntry.Cells.class::isInstance)
+                  .map(cells -> Bytes.toString(((WalEntry.Cells) cells).cells().get(0).value())))
+          .containsExactlyElementsOf(values);
+    }
+  }
+
+  /** HDFS in the test's process, where opening a file of {@link #FAILING_NAMES} fails once. */
+  public static final class FailingFileSystem extends DistributedFileSystem {
+    static final Set<String> FAILING_NAMES = ConcurrentHashMap.newKeySet();
+
+    @Override
+    public FSDataInputStream open(Path file, int bufferSize) throws IOException {
+      if (FAILING_NAMES.remove(file.getName())) {
+        throw new IOException("an injected failure of " + file);
+      }
+      return super.open(file, bufferSize);
+    }
   }
 
   private static void restartNode(String name) throws IOException, InterruptedException {

@@ -2,6 +2,8 @@ package dev.tallow.tests.restore;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Paths;
 import java.time.Duration;
 import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
@@ -9,6 +11,7 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.coprocessor.MasterCoprocessor;
@@ -20,21 +23,24 @@ import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
 import org.apache.hadoop.hbase.coprocessor.RegionObserver;
 import org.apache.hadoop.hbase.regionserver.FlushLifeCycleTracker;
 import org.apache.hadoop.hbase.regionserver.InternalScanner;
+import org.apache.hadoop.hbase.regionserver.MiniBatchOperationInProgress;
 import org.apache.hadoop.hbase.regionserver.Store;
 import org.apache.hadoop.hbase.regionserver.StoreFile;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionLifeCycleTracker;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequest;
+import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 
 /**
- * Another party's coprocessor at the source. While a hook's file exists, it refuses that table
- * procedure after Tallow's hook, or blocks that step of a region before Tallow's hook.
+ * Another party's coprocessor. While a hook's file exists, it refuses that table procedure after
+ * Tallow's hook, or blocks that step of a region.
  */
 public final class InterferingObserver
     implements MasterCoprocessor, MasterObserver, RegionCoprocessor, RegionObserver {
   /** The points of interference. */
   enum Hook {
     PROCEDURE,
+    WRITE,
     FLUSH,
     LOAD_COMMIT,
     COMPACTION_COMMIT;
@@ -48,6 +54,17 @@ public final class InterferingObserver
     Path getBlockedFile(Configuration configuration, TableName table) throws IOException {
       return getFile(configuration, table).suffix(".blocked");
     }
+  }
+
+  /** Returns the class path entry that HBase needs to load this class. */
+  static java.nio.file.Path locateClasses() {
+    return Paths.get(
+        URI.create(
+            InterferingObserver.class
+                .getProtectionDomain()
+                .getCodeSource()
+                .getLocation()
+                .toString()));
   }
 
   @Override
@@ -82,6 +99,17 @@ public final class InterferingObserver
     if (CommonFSUtils.getRootDirFileSystem(configuration)
         .exists(Hook.PROCEDURE.getFile(configuration, table))) {
       throw new DoNotRetryIOException("the test refuses procedures on " + table);
+    }
+  }
+
+  @Override
+  public void preBatchMutate(
+      ObserverContext<RegionCoprocessorEnvironment> context,
+      MiniBatchOperationInProgress<Mutation> batch)
+      throws IOException {
+    // Only this row waits, so that other writes cost no call to HDFS.
+    if (Bytes.toString(batch.getOperation(0).getRow()).equals("blocked")) {
+      blockHook(context, Hook.WRITE);
     }
   }
 

@@ -19,9 +19,6 @@ import dev.tallow.storage.config.SettingsFile;
 import dev.tallow.tests.harness.ClusterFixture;
 import dev.tallow.tests.restore.InterferingObserver.Hook;
 import java.io.IOException;
-import java.net.URI;
-import java.net.URL;
-import java.nio.file.Paths;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -95,8 +92,7 @@ class TableChangeIT {
     String observer = InterferingObserver.class.getName();
     String master = "hbase.coprocessor.master.classes";
     String region = "hbase.coprocessor.region.classes";
-    URL classes = InterferingObserver.class.getProtectionDomain().getCodeSource().getLocation();
-    return spec.withHBaseJar(Paths.get(URI.create(classes.toString())))
+    return spec.withHBaseJar(InterferingObserver.locateClasses())
         .withSiteProperty(Site.SOURCE, master, plugin.get(master) + "," + observer)
         .withSiteProperty(Site.SOURCE, region, observer + "," + plugin.get(region));
   }

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.config.Settings;
 import dev.tallow.core.model.Event;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.store.ObjectStore;
@@ -16,21 +18,33 @@ import dev.tallow.storage.Storages;
 import dev.tallow.storage.crypto.EncryptedObjectStore;
 import dev.tallow.storage.crypto.KeyRing;
 import dev.tallow.storage.crypto.MasterKeys;
+import dev.tallow.storage.store.S3ObjectStore;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.protocol.DSQuotaExceededException;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -154,6 +168,57 @@ class ObjectStoreContractIT {
         .forEach(ObjectStoreContractIT::recordEvents);
 
     assertThat(openCatalog.get().refresh().events()).hasSize(60);
+  }
+
+  /** HDFS accepts the bytes into its buffer, and reports the exhausted quota at close. */
+  @Test
+  void hdfsWriteThatFailsAtCloseCreatesNothing() throws IOException {
+    URI root = URI.create(FIXTURE.getCluster().getRepositoryUri() + "/quota");
+    Configuration configuration = FIXTURE.getCluster().loadConfiguration(Site.REMOTE);
+    ObjectStore store = ObjectStores.open(root, configuration);
+    store.create("existing", new byte[] {1});
+    try (DistributedFileSystem hdfs =
+        (DistributedFileSystem) FileSystem.newInstance(root, configuration)) {
+      org.apache.hadoop.fs.Path path = new org.apache.hadoop.fs.Path(root);
+      hdfs.setQuota(path, HdfsConstants.QUOTA_DONT_SET, 1);
+      assertThatThrownBy(() -> store.create("new", new byte[] {2}))
+          .isInstanceOf(DSQuotaExceededException.class);
+      assertThatThrownBy(() -> store.replace("existing", new byte[] {2}))
+          .isInstanceOf(DSQuotaExceededException.class);
+      hdfs.setQuota(path, HdfsConstants.QUOTA_DONT_SET, HdfsConstants.QUOTA_RESET);
+    }
+    assertThat(store.list("")).extracting(ObjectStore.Entry::name).containsExactly("existing");
+    assertThat(store.read("existing")).containsExactly(1);
+    assertThat(store.create("new", new byte[] {3})).isTrue();
+  }
+
+  @Test
+  void s3UploadThatFailsAfterItsLastByteIsNoSuccess() throws IOException {
+    openStore(StoreType.S3);
+    HttpServer failing =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    AtomicInteger uploadCount = new AtomicInteger();
+    failing.createContext(
+        "/",
+        exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          // The other requests get a closed connection and no response.
+          if (uploadCount.incrementAndGet() % 2 == 0) {
+            exchange.sendResponseHeaders(500, -1);
+          }
+          exchange.close();
+        });
+    failing.start();
+    try {
+      Map<String, String> values = new HashMap<>(s3Server.getSettingValues());
+      values.put("repository.s3.endpoint", "http://127.0.0.1:" + failing.getAddress().getPort());
+      ObjectStore store = new S3ObjectStore(URI.create("s3://bucket"), new Settings(values));
+      assertThatThrownBy(() -> store.create("new", new byte[1])).isInstanceOf(IOException.class);
+      assertThatThrownBy(() -> store.replace("new", new byte[1])).isInstanceOf(IOException.class);
+      assertThat(uploadCount.get()).isGreaterThanOrEqualTo(2);
+    } finally {
+      failing.stop(0);
+    }
   }
 
   private static void recordEvents(TenantCatalog catalog) {
