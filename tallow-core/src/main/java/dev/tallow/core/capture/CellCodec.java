@@ -56,7 +56,8 @@ public final class CellCodec {
     byte[] qualifier = readField(input, Cell.EMPTY);
     byte[] value = readField(input, Cell.EMPTY);
     byte[] tags = readField(input, Cell.EMPTY);
-    return new Cell(row, family, qualifier, timestamp, TYPES[type], value, tags, commitTime, sequenceId);
+    return new Cell(
+        row, family, qualifier, timestamp, TYPES[type], value, tags, commitTime, sequenceId);
   }
 
   static void skipCell(ByteBuffer input) {

@@ -2,6 +2,7 @@ package dev.tallow.core.capture;
 
 import com.google.common.primitives.Bytes;
 import dev.tallow.core.model.Cell;
+import dev.tallow.core.work.Ownership;
 import dev.tallow.tests.fuzz.FuzzTarget;
 import dev.tallow.tests.fuzz.RandomRecords;
 import java.io.IOException;
@@ -13,14 +14,14 @@ public final class BatchFuzzTarget implements FuzzTarget {
   @Override
   public List<byte[]> createSeeds() {
     RandomRecords records = new RandomRecords();
-    SliceCodec codec = new SliceCodec();
+    SliceCodec codec = new SliceCodec(Ownership.VERSION);
     Cell cell = records.create(Cell.class);
     codec.append("t/1", 1, 1, List.of(cell, cell));
     codec.append("t/2", 2, 2, List.of(records.create(Cell.class)));
     codec.closeFrame();
     codec.append("t/1", 3, 3, Collections.nCopies(20, cell));
     codec.closeFrame();
-    SliceCodec uncompressed = new SliceCodec();
+    SliceCodec uncompressed = new SliceCodec(Ownership.VERSION);
     uncompressed.append("t", 2, 1, List.of());
     uncompressed.closeFrame();
     return List.of(
