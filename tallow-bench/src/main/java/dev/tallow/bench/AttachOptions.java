@@ -1,9 +1,7 @@
 package dev.tallow.bench;
 
-import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.Units;
 import dev.tallow.devcluster.DevCluster;
-import dev.tallow.devcluster.Role;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.TrafficOptions;
 import dev.tallow.devcluster.client.TallowCli;
@@ -23,7 +21,7 @@ final class AttachOptions {
       names = "--attach",
       paramLabel = "D",
       description =
-          "Use the running dev cluster of this directory, on the link emulator's host. Fulls repeat for --full-window.")
+          "Use the running dev cluster of this directory. Fulls repeat for --full-window.")
   @Nullable Path directory;
 
   @Option(
@@ -38,12 +36,6 @@ final class AttachOptions {
         TrafficOptions.parseOption(
             "--clock-uncertainty", clockUncertainty, Units::parseDuration, Duration.ofMillis(100));
     DevCluster cluster = DevCluster.open(clusterDirectory);
-    if (cluster.listNodes().stream()
-        .noneMatch(node -> node.role().equals(Role.LINK.toString()) && node.running())) {
-      throw new ConfigException(
-          "the link emulator of %s does not run on this host; run --attach on the host of source-link"
-              .formatted(clusterDirectory));
-    }
     SystemUnderTest system =
         new TallowSystem(
             new TallowCli(cluster.getConfigFile()),

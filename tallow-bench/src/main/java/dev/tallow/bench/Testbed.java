@@ -7,8 +7,8 @@ import java.time.Duration;
 import org.apache.hadoop.hbase.client.Connection;
 
 /**
- * Two HBase clusters and the link between them, whatever runs on top. The link emulator runs on
- * this host. The caller keeps ownership of the connections.
+ * Two HBase clusters and the link between them, whatever runs on top. The caller keeps ownership of
+ * the connections.
  *
  * @param clockUncertainty the largest difference between this host's clock and a node's
  */

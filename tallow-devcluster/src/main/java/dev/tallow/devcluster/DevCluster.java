@@ -3,10 +3,8 @@ package dev.tallow.devcluster;
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.Units;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,8 +18,6 @@ import org.apache.hadoop.hbase.HBaseConfiguration;
  * so any process can {@link #open} it, and the nodes run until {@link #stop}.
  */
 public final class DevCluster {
-  private static final int CONTROL_TIMEOUT_MILLIS = 10_000;
-
   private final ClusterFiles files;
   private final Object startLock = new Object();
   private boolean startsForbidden;
@@ -117,8 +113,7 @@ public final class DevCluster {
   /** Changes the link, and returns when the change is in effect. */
   public ClusterStatus.LinkStatus updateLink(UnaryOperator<LinkConditions> change)
       throws IOException {
-    JsonFiles.writeJson(files.getLinkFile(), change.apply(readLinkConditions()));
-    return getLinkStatus();
+    return new LinkControl(files).updateConditions(change);
   }
 
   public void setLinkUp(boolean up) throws IOException {
@@ -143,20 +138,7 @@ public final class DevCluster {
 
   /** Returns the emulator's state; the link is down and the counters are zero without it. */
   public ClusterStatus.LinkStatus getLinkStatus() throws IOException {
-    Node emulator = files.spec().listNodes(Site.SOURCE, Role.LINK).get(0);
-    if (files.spec().listLocalNodes().contains(emulator)
-        && new NodeProcess(files, emulator).findProcess().isEmpty()) {
-      LinkConditions conditions = readLinkConditions();
-      return new ClusterStatus.LinkStatus(false, conditions.mbps(), conditions.rttMs(), 0, 0);
-    }
-    URLConnection control =
-        URI.create("http://" + emulator.getAddress())
-            .toURL()
-            .openConnection(java.net.Proxy.NO_PROXY);
-    control.setReadTimeout(CONTROL_TIMEOUT_MILLIS);
-    try (InputStream input = control.getInputStream()) {
-      return JsonFiles.MAPPER.readValue(input, ClusterStatus.LinkStatus.class);
-    }
+    return new LinkControl(files).getStatus();
   }
 
   public List<ClusterStatus.NodeStatus> listNodes() throws IOException {
@@ -237,10 +219,6 @@ public final class DevCluster {
 
   ClusterFiles getFiles() {
     return files;
-  }
-
-  private LinkConditions readLinkConditions() throws IOException {
-    return JsonFiles.MAPPER.readValue(files.getLinkFile().toFile(), LinkConditions.class);
   }
 
   private void kill(List<Node> nodes) throws IOException, InterruptedException {

@@ -3,11 +3,13 @@ package dev.tallow.devcluster;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
  * The process that carries all traffic between the sites. Each request to its control port applies
- * {@code link.json} and returns the counters.
+ * {@code link.json} and returns the counters, except that other hosts read and replace that file at
+ * {@link LinkControl#CONDITIONS_PATH}.
  */
 public final class LinkEmulator {
   private final Bottleneck toRemote = new Bottleneck();
@@ -54,6 +56,20 @@ public final class LinkEmulator {
         exchange -> {
           try (exchange) {
             byte[] body = JsonFiles.MAPPER.writeValueAsBytes(applyConditions());
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+          }
+        });
+    control.createContext(
+        LinkControl.CONDITIONS_PATH,
+        exchange -> {
+          try (exchange) {
+            if (exchange.getRequestMethod().equals("PUT")) {
+              JsonFiles.writeJson(
+                  files.getLinkFile(),
+                  JsonFiles.MAPPER.readValue(exchange.getRequestBody(), LinkConditions.class));
+            }
+            byte[] body = Files.readAllBytes(files.getLinkFile());
             exchange.sendResponseHeaders(200, body.length);
             exchange.getResponseBody().write(body);
           }
