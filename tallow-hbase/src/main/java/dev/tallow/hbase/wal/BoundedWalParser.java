@@ -1,13 +1,15 @@
 package dev.tallow.hbase.wal;
 
-import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import org.apache.hadoop.hbase.codec.Codec;
 import org.apache.hadoop.hbase.io.util.Dictionary;
+import org.apache.hadoop.hbase.io.util.StreamUtils;
 import org.apache.hadoop.hbase.regionserver.wal.ProtobufWALTailingReader;
 import org.apache.hadoop.hbase.regionserver.wal.WALCellCodec;
+import org.apache.hadoop.hbase.shaded.protobuf.generated.WALProtos;
+import org.apache.hbase.thirdparty.com.google.protobuf.WireFormat;
 
 /**
  * HBase's WAL parser, which allocates whatever length the file declares, with a check before each
@@ -16,6 +18,9 @@ import org.apache.hadoop.hbase.regionserver.wal.WALCellCodec;
 final class BoundedWalParser extends ProtobufWALTailingReader {
   /** The largest cell of a run. Only a compressed cell can be longer than the rest of its file. */
   private static final int MAX_CELL_BYTES = 256 << 20;
+
+  /** A timestamp and a type, which no compression shortens. */
+  private static final int MIN_CELL_BYTES = 9;
 
   private final WalInputStream input;
 
@@ -37,10 +42,9 @@ final class BoundedWalParser extends ProtobufWALTailingReader {
 
   /** Reads a varint. HBase's own method does not tell the end of the stream from damage. */
   private static long readLength(InputStream stream) throws IOException {
-    DataInputStream bytes = new DataInputStream(stream);
     long length = 0;
     for (int shift = 0; shift < Integer.SIZE; shift += 7) {
-      byte next = bytes.readByte();
+      byte next = StreamUtils.readByte(stream);
       length |= (long) (next & 0x7F) << shift;
       if (next >= 0) {
         return length;
@@ -59,10 +63,35 @@ final class BoundedWalParser extends ProtobufWALTailingReader {
       }
     }
     try {
-      return isMessageComplete(input) ? super.next(limit) : State.EOF_AND_RESET.getResult();
+      return isMessageComplete(input) && doCellsFit()
+          ? super.next(limit)
+          : State.EOF_AND_RESET.getResult();
     } catch (IOException e) {
       return State.ERROR_AND_RESET.getResult();
     }
+  }
+
+  /** Tests the cell count of the next entry's key, for which HBase allocates a list. */
+  private boolean doCellsFit() throws IOException {
+    long position = input.getPos();
+    long end = readLength(input) + input.getPos();
+    long cellCount = 0;
+    while (input.getPos() < end) {
+      int tag = (int) readLength(input);
+      int wireType = WireFormat.getTagWireType(tag);
+      if (WireFormat.getTagFieldNumber(tag) == WALProtos.WALKey.FOLLOWING_KV_COUNT_FIELD_NUMBER) {
+        cellCount = Math.max(cellCount, readLength(input));
+      } else if (wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+        long length = readLength(input);
+        input.seek(input.getPos() + length);
+      } else if (wireType == WireFormat.WIRETYPE_VARINT) {
+        while (input.read() >= 0x80) {}
+      } else {
+        throw new IOException("a key has a field of wire type " + wireType);
+      }
+    }
+    input.seek(position);
+    return cellCount <= input.available() / MIN_CELL_BYTES;
   }
 
   private static WALCellCodec.ByteStringUncompressor checkKeyFields(
@@ -87,10 +116,18 @@ final class BoundedWalParser extends ProtobufWALTailingReader {
       if (length > MAX_CELL_BYTES) {
         throw new IOException("a cell declares " + length + " bytes");
       }
-    } else if (new DataInputStream(input).readInt() > input.available()) {
+    } else if (readInt() > input.available()) {
       throw new EOFException("the cell at offset " + position + " is incomplete");
     }
     input.seek(position);
+  }
+
+  private int readInt() throws IOException {
+    int value = 0;
+    for (int index = 0; index < Integer.BYTES; index++) {
+      value = value << Byte.SIZE | Byte.toUnsignedInt(StreamUtils.readByte(input));
+    }
+    return value;
   }
 
   private final class CheckingDecoder implements Codec.Decoder {

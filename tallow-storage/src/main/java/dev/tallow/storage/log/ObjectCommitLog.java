@@ -185,7 +185,12 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
       if (commit.version() != version || commit.parentId() != head.getHeadId()) {
         throw new CorruptObjectException(name, "it does not follow version " + head.version());
       }
-      head = applyCommit(head, commit);
+      try {
+        head = applyCommit(head, commit);
+      } catch (RuntimeException e) {
+        throw new CorruptObjectException(
+            name, "it does not apply to version " + head.version() + ": " + e);
+      }
     }
     return head;
   }
