@@ -128,7 +128,7 @@ final class Campaign {
     waitForRecovery();
     if (hasRollback) {
       // The rollback takes away backups that are still to be judged.
-      copies.waitUntilDrained(options.getRoundDuration().dividedBy(2));
+      copies.waitUntilDrained(options.getRoundDuration().dividedBy(4));
       copies.runExclusively(this::rollBackRepository);
       waitForRecovery();
     }
