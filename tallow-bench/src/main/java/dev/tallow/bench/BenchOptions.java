@@ -76,6 +76,12 @@ final class BenchOptions {
   @Nullable ReplicationPeer peer;
 
   @Option(
+      names = "--peer-set",
+      paramLabel = "KEY=VALUE",
+      description = "A property of the peer's hbase-site.xml, at both sites.")
+  Map<String, String> peerProperties = new LinkedHashMap<>();
+
+  @Option(
       names = "--each-shape",
       paramLabel = "TIME",
       description = "Afterward, write each shape alone for this long and report its link bytes.")
@@ -141,6 +147,6 @@ final class BenchOptions {
       }
     }
     settings.forEach(spec::withSetting);
-    return peer == null ? spec : peer.configureCluster(spec);
+    return peer == null ? spec : peer.configureCluster(spec, peerProperties);
   }
 }

@@ -28,7 +28,7 @@ enum ReplicationPeer {
   static final int STREAMS_PER_SINK = 4;
 
   /** Replaces Tallow in {@code spec} by the settings with which this peer recovers fastest. */
-  ClusterSpec configureCluster(ClusterSpec spec) {
+  ClusterSpec configureCluster(ClusterSpec spec, Map<String, String> overrides) {
     Map<String, String> properties = new HashMap<>();
     // By default the retry interval grows to 5 minutes during an outage.
     properties.put("replication.source.maxretriesmultiplier", "1");
@@ -42,6 +42,7 @@ enum ReplicationPeer {
       properties.put("hbase.io.compress.zstd.buffersize", "" + BATCH_BYTES);
       spec.withHBaseJar(findJar(ZstdCodec.class)).withHBaseJar(findJar(Zstd.class));
     }
+    properties.putAll(overrides);
     for (Site site : Site.values()) {
       properties.forEach((key, value) -> spec.withSiteProperty(site, key, value));
     }
