@@ -70,8 +70,9 @@ final class BlockEncoder {
     }
     Positions.write(positionedCells, streams);
     BlockValues.write(cells, columnIds, columnKeys.size(), zstdLevel > MAX_UNTYPED_LEVEL, streams);
-    ByteOutput block = new ByteOutput();
-    streams.writeTo(block, zstdLevel);
+    List<ByteOutput> frames = streams.encodeFrames(zstdLevel);
+    ByteOutput block = new ByteOutput(frames.stream().mapToInt(ByteOutput::getSize).sum() + Integer.BYTES);
+    frames.forEach(frame -> block.writeBytes(frame.getBuffer(), 0, frame.getSize()));
     return Crc.seal(block);
   }
 

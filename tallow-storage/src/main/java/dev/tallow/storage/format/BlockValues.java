@@ -11,12 +11,17 @@ import org.jspecify.annotations.Nullable;
 /** The values of a block, with an encoding chosen per column. */
 final class BlockValues {
   private static final int PLAIN = 0;
-  private static final int FIELDS = 1;
+  private static final int VERSION_1_FIELDS = 1;
 
-  /** Modes from here on are {@link NumberValues.Column#getMode} plus this. */
+  /** The 16 modes from here on are {@link NumberValues.Column#getMode} plus this. */
   private static final int NUMBERS = 2;
 
-  private static final int MAX_MODE = NUMBERS + 15;
+  private static final int FIELDS = NUMBERS + 16;
+
+  /** Like plain, in a stream of its own: random values and text would spoil each other's coding. */
+  private static final int RANDOM = FIELDS + 1;
+
+  private static final int MIN_RANDOM_COLUMN_BYTES = 2048;
 
   private BlockValues() {}
 
@@ -29,7 +34,7 @@ final class BlockValues {
   /**
    * Writes the values of {@code cells}, whose columns are {@code columnIds}.
    *
-   * @param typed whether to look for numbers and JSON-like text
+   * @param typed whether to look for numbers, JSON-like text and random values
    */
   static void write(
       List<Cell> cells, int[] columnIds, int columnCount, boolean typed, StreamSet.Writer streams) {
@@ -42,7 +47,7 @@ final class BlockValues {
     }
     ByteOutput modes = streams.addStream();
     ByteOutput plainLengths = streams.addStream();
-    ByteOutput plainValues = streams.addStream(typed ? 64 : IntStream.of(byteCounts).sum());
+    ByteOutput plainValues = streams.addTextStream(typed ? 64 : IntStream.of(byteCounts).sum());
     NumberValues.Writer numberWriter = new NumberValues.Writer(streams);
     NumberValues.@Nullable Column[] numbers =
         typed ? selectNumbers(cells, columnIds, columns) : new NumberValues.Column[columnCount];
@@ -50,16 +55,24 @@ final class BlockValues {
       NumberValues.Column number = numbers[id];
       FieldValues fields =
           typed && number == null ? FieldValues.analyze(columns.get(id), byteCounts[id]) : null;
-      modes.writeByte(
-          number != null ? NUMBERS + number.getMode() : fields != null ? FIELDS : PLAIN);
-      if (fields != null) {
+      if (number != null) {
+        modes.writeByte(NUMBERS + number.getMode());
+      } else if (fields != null) {
+        modes.writeByte(FIELDS);
         fields.write(columns.get(id), streams);
-      } else if (number == null) {
-        plainValues.reserve(byteCounts[id]);
-        for (byte[] value : columns.get(id)) {
-          plainLengths.writeUnsigned(value.length);
-          plainValues.writeBytes(value);
+      } else if (typed && byteCounts[id] >= MIN_RANDOM_COLUMN_BYTES) {
+        ByteOutput values = new ByteOutput(byteCounts[id]);
+        writePlain(columns.get(id), plainLengths, values);
+        if (new StreamSample(values.getBuffer(), values.getSize()).isUniform()) {
+          modes.writeByte(RANDOM);
+          streams.addStream(values);
+        } else {
+          modes.writeByte(PLAIN);
+          plainValues.writeBytes(values.getBuffer(), 0, values.getSize());
         }
+      } else {
+        modes.writeByte(PLAIN);
+        writePlain(columns.get(id), plainLengths, plainValues);
       }
     }
     for (int index = 0; index < columnIds.length; index++) {
@@ -67,6 +80,13 @@ final class BlockValues {
       if (number != null) {
         numberWriter.write(number, cells.get(index).value());
       }
+    }
+  }
+
+  private static void writePlain(List<byte[]> column, ByteOutput lengths, ByteOutput values) {
+    for (byte[] value : column) {
+      lengths.writeUnsigned(value.length);
+      values.writeBytes(value);
     }
   }
 
@@ -100,11 +120,15 @@ final class BlockValues {
     NumberValues.Reader numberReader = new NumberValues.Reader(streams);
     Source[] sources = new Source[cellCounts.length];
     for (int id = 0; id < sources.length; id++) {
-      int mode = modes.readBounded("column mode", MAX_MODE);
+      int mode = modes.readBounded("column mode", RANDOM);
       if (mode == PLAIN) {
         sources[id] = readPlain(plainLengths, plainValues, cellCounts[id], rawBytes);
+      } else if (mode == RANDOM) {
+        sources[id] = readPlain(plainLengths, streams.readStream(), cellCounts[id], rawBytes);
       } else if (mode == FIELDS) {
-        sources[id] = new FieldValues.Reader(streams, rawBytes)::read;
+        sources[id] = new FieldValues.Reader(streams, rawBytes, FieldPieces.Reader::new)::read;
+      } else if (mode == VERSION_1_FIELDS) {
+        sources[id] = new FieldValues.Reader(streams, rawBytes, FieldValues::openVersion1Field)::read;
       } else {
         NumberValues.Column column = new NumberValues.Column(mode - NUMBERS);
         sources[id] = () -> numberReader.read(column);

@@ -68,6 +68,15 @@ public final class ByteInput {
     return position - length;
   }
 
+  /** Returns the number of bytes before the next zero byte. */
+  int findTerminator() throws CorruptObjectException {
+    int end = ByteScan.indexOf(buffer, (byte) 0, position, limit);
+    if (end < 0) {
+      throw newError("a field has no terminator");
+    }
+    return end - position;
+  }
+
   public long readUnsigned() throws CorruptObjectException {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
@@ -116,7 +125,7 @@ public final class ByteInput {
     return bytes;
   }
 
-  /** Consumes a two-byte magic number and a format version, which must equal {@code expected}. */
+  /** Consumes a two-byte magic number and a format version, from 1 to that in {@code expected}. */
   public void expectHeader(byte[] expected, String formatName) throws CorruptObjectException {
     if (getRemaining() < expected.length
         || readByte() != expected[0]
@@ -124,9 +133,9 @@ public final class ByteInput {
       throw newError("it does not have the magic number of a " + formatName);
     }
     int version = readByte();
-    if (version != expected[2]) {
+    if (version < 1 || version > expected[2]) {
       throw newError(
-          "%s format version is %d and this release reads version %d; if a newer release wrote it, upgrade"
+          "%s format version is %d and this release reads up to version %d; if a newer release wrote it, upgrade"
               .formatted(formatName, version, expected[2]));
     }
   }

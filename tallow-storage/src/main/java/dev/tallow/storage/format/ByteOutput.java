@@ -22,8 +22,9 @@ public final class ByteOutput {
     return buffer;
   }
 
-  void clear() {
-    size = 0;
+  /** Truncates the content, or extends it over bytes written to {@link #getBuffer}. */
+  void setSize(int newSize) {
+    size = newSize;
   }
 
   public int getSize() {

@@ -15,7 +15,7 @@ import java.util.concurrent.Executors;
 
 /** Runs as columnar blocks followed by an index; docs/formats.md has the layout. */
 public final class ColumnarRunFormat implements RunFormat {
-  static final byte[] HEADER = {'T', 'R', 1};
+  static final byte[] HEADER = {'T', 'R', 2};
   static final int MAX_BLOCK_RAW_BYTES = 256 << 20;
   static final int MAX_INDEX_BYTES = 64 << 20;
 

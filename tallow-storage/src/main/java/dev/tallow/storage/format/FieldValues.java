@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * JSON-like text, cut at each frequent {@code "name":} into one stream per name. The text is not
  * parsed, so any bytes survive: what lies between two frequent names goes to the stream of the
- * first. Each piece ends with a zero byte, so a column that contains one is not encoded this way.
+ * first. A piece may end with a zero byte, so a column that contains one is not encoded this way.
  */
 final class FieldValues {
   private static final int SAMPLE_COUNT = 64;
-  private static final int MIN_COLUMN_BYTES = 32 << 10;
+  private static final int MIN_COLUMN_BYTES = 4 << 10;
   private static final int MAX_NAME_BYTES = 48;
   private static final int MAX_FIELD_COUNT = 200;
 
@@ -112,71 +112,87 @@ final class FieldValues {
   }
 
   void write(List<byte[]> values, StreamSet.Writer streams) {
-    ByteOutput nameList = streams.addStream();
-    ByteOutput layout = streams.addStream();
-    ByteOutput[] fields = new ByteOutput[names.size()];
-    for (int index = 0; index < fields.length; index++) {
-      nameList.writeUnsigned(names.get(index).length);
-      nameList.writeBytes(names.get(index));
-      fields[index] = streams.addStream();
-    }
+    ByteOutput header = streams.addTextStream(64);
+    ByteOutput layout = streams.addStream(values.size() * names.size());
+    FieldPieces.Writer[] fields = new FieldPieces.Writer[names.size()];
+    Arrays.setAll(fields, index -> new FieldPieces.Writer(streams));
     for (byte[] value : values) {
-      ByteOutput field = fields[0];
-      int offset = 0;
-      for (int end = findNameEnd(value, 0); end > 0; end = findNameEnd(value, end)) {
-        int start = findNameStart(value, offset, end);
-        int index = start < 0 ? 0 : findIndex(value, start, end);
-        if (index > 0) {
-          field.writeBytes(value, offset, start - offset);
-          field.writeByte(0);
-          layout.writeByte(index);
-          field = fields[index];
-          offset = end;
-        }
-      }
-      field.writeBytes(value, offset, value.length - offset);
-      field.writeByte(0);
-      layout.writeByte(0);
+      writeValue(value, fields, layout);
+    }
+    for (int index = 0; index < fields.length; index++) {
+      fields[index].finish(names.get(index), header);
     }
   }
 
+  private void writeValue(byte[] value, FieldPieces.Writer[] fields, ByteOutput layout) {
+    FieldPieces.Writer field = fields[0];
+    int offset = 0;
+    for (int end = findNameEnd(value, 0); end > 0; end = findNameEnd(value, end)) {
+      int start = findNameStart(value, offset, end);
+      int index = start < 0 ? 0 : findIndex(value, start, end);
+      if (index > 0) {
+        field.add(value, offset, start);
+        layout.writeByte(index);
+        field = fields[index];
+        offset = end;
+      }
+    }
+    field.add(value, offset, value.length);
+    layout.writeByte(0);
+  }
+
+  /** The stored pieces of one name. */
+  @FunctionalInterface
+  interface Field {
+    /** Appends the name and its next piece. */
+    void appendPiece(ByteOutput value) throws CorruptObjectException;
+  }
+
+  /** Reads one field's entry in the column's header, and its streams. */
+  @FunctionalInterface
+  interface FieldOpener {
+    Field openField(ByteInput header, StreamSet.Reader streams) throws CorruptObjectException;
+  }
+
+  /** Opens a field of format version 1, which stores every piece whole, with a terminator. */
+  static Field openVersion1Field(ByteInput header, StreamSet.Reader streams) throws CorruptObjectException {
+    byte[] name = header.readBytes(header.readBounded("field name length", MAX_NAME_BYTES));
+    ByteInput pieces = streams.readStream();
+    return value -> {
+      int length = pieces.findTerminator();
+      value.writeBytes(name);
+      value.writeBytes(pieces.getBuffer(), pieces.skip(length + 1), length);
+    };
+  }
+
   static final class Reader {
-    private final List<byte[]> names = new ArrayList<>();
-    private final List<ByteInput> fields = new ArrayList<>();
+    private final List<Field> fields = new ArrayList<>();
     private final ByteInput layout;
     private final ByteOutput value = new ByteOutput();
-    private final int maxValueBytes;
+    private int remainingBytes;
 
-    Reader(StreamSet.Reader streams, int maxValueBytes) throws CorruptObjectException {
-      this.maxValueBytes = maxValueBytes;
-      ByteInput nameList = streams.readStream();
+    /** Refuses values of more than {@code maxBytes} in all. */
+    Reader(StreamSet.Reader streams, int maxBytes, FieldOpener opener) throws CorruptObjectException {
+      remainingBytes = maxBytes;
+      ByteInput header = streams.readStream();
       layout = streams.readStream();
       do {
-        names.add(nameList.readBytes(nameList.readBounded("field name length", MAX_NAME_BYTES)));
-        fields.add(streams.readStream());
-      } while (nameList.getRemaining() > 0 && names.size() < MAX_FIELD_COUNT);
+        fields.add(opener.openField(header, streams));
+      } while (header.getRemaining() > 0 && fields.size() < MAX_FIELD_COUNT);
     }
 
     byte[] read() throws CorruptObjectException {
-      value.clear();
+      value.setSize(0);
       int index = 0;
       do {
-        if (index >= names.size() || value.getSize() > maxValueBytes) {
+        if (index >= fields.size() || value.getSize() > remainingBytes) {
           throw layout.newError(
-              "field " + index + " is unknown or its value exceeds " + maxValueBytes + " bytes");
+              "field " + index + " is unknown or its value exceeds " + remainingBytes + " bytes");
         }
-        ByteInput field = fields.get(index);
-        int start = field.getPosition();
-        int end =
-            ByteScan.indexOf(field.getBuffer(), (byte) 0, start, start + field.getRemaining());
-        if (end < 0) {
-          throw field.newError("a field has no terminator");
-        }
-        field.skip(end + 1 - start);
-        value.writeBytes(names.get(index));
-        value.writeBytes(field.getBuffer(), start, end - start);
+        fields.get(index).appendPiece(value);
         index = layout.readByte();
       } while (index != 0);
+      remainingBytes -= value.getSize();
       return Arrays.copyOf(value.getBuffer(), value.getSize());
     }
   }

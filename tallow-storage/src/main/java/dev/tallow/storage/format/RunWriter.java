@@ -1,5 +1,7 @@
 package dev.tallow.storage.format;
 
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Bytes;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.store.Checksums;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class RunWriter implements RunFormat.Writer {
   private final int zstdLevel;
   private final int targetBlockBytes;
-  private final ByteOutput content = new ByteOutput();
+  private final List<byte[]> sections = new ArrayList<>();
   private final ByteOutput index = new ByteOutput();
   private final List<Cell> blockCells = new ArrayList<>();
   private String table = "";
@@ -72,7 +74,7 @@ final class RunWriter implements RunFormat.Writer {
       return;
     }
     byte[] block = BlockEncoder.encode(blockCells, zstdLevel);
-    content.writeBytes(block);
+    sections.add(block);
     byte[] tableName = table.getBytes(StandardCharsets.UTF_8);
     byte[] firstRow = blockCells.get(0).row();
     byte[] lastRow = blockCells.get(blockCells.size() - 1).row();
@@ -96,9 +98,9 @@ final class RunWriter implements RunFormat.Writer {
     footer.writeBytes(ColumnarRunFormat.HEADER);
     StreamCodec.write(footer, index, zstdLevel);
     byte[] sealedFooter = Crc.seal(footer);
-    content.writeBytes(sealedFooter);
-    content.writeFixedInt(sealedFooter.length);
-    byte[] bytes = content.toArray();
+    sections.add(sealedFooter);
+    sections.add(Ints.toByteArray(sealedFooter.length));
+    byte[] bytes = Bytes.concat(sections.toArray(byte[][]::new));
     String name = UUID.randomUUID().toString().replace("-", "") + ".run";
     return new RunFormat.Encoded(
         new ObjectRef(name, bytes.length, Checksums.compute(bytes), rawBytes), bytes);

@@ -3,7 +3,7 @@ package dev.tallow.storage.format;
 import dev.tallow.core.store.CorruptObjectException;
 
 /**
- * Signed variable-length integers in two streams: first bytes, and all later bytes. The two have
+ * Variable-length integers in two streams: first bytes, and all later bytes. The two have
  * very different distributions, so apart they compress better.
  */
 final class SplitIntegers {
@@ -24,7 +24,10 @@ final class SplitIntegers {
     }
 
     void write(long value) {
-      long encoded = ByteOutput.encodeZigzag(value);
+      writeUnsigned(ByteOutput.encodeZigzag(value));
+    }
+
+    void writeUnsigned(long encoded) {
       long high = encoded >>> 7;
       firstBytes.writeByte((int) (encoded & 0x7F) | (high == 0 ? 0 : 0x80));
       if (high != 0) {
@@ -47,9 +50,12 @@ final class SplitIntegers {
     }
 
     long read() throws CorruptObjectException {
+      return ByteInput.decodeZigzag(readUnsigned());
+    }
+
+    long readUnsigned() throws CorruptObjectException {
       int first = firstBytes.readByte();
-      return ByteInput.decodeZigzag(
-          first < 0x80 ? first : laterBytes.readUnsigned() << 7 | (first & 0x7F));
+      return first < 0x80 ? first : laterBytes.readUnsigned() << 7 | (first & 0x7F);
     }
   }
 }

@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 final class StreamCodec {
   private static final int STORED = 0;
   private static final int ZSTD = 1;
+  private static final int PACKED = 2;
   private static final int CODEC_BITS = 3;
 
   private static final byte[] ZSTD_MAGIC = {0x28, (byte) 0xB5, 0x2F, (byte) 0xFD};
@@ -29,6 +30,9 @@ final class StreamCodec {
 
   /** Below this length, a zstd frame's own header outweighs the saving. */
   private static final int MIN_COMPRESSED_LENGTH = 24;
+
+  /** Below this length, a sample says too little about a stream. */
+  private static final int MIN_SAMPLED_LENGTH = 96;
 
   /** A longer stream is probed for repetition before a slow level runs on it. */
   private static final int PROBE_BYTES = 16 << 10;
@@ -48,6 +52,35 @@ final class StreamCodec {
   private StreamCodec() {}
 
   static void write(ByteOutput output, ByteOutput stream, int zstdLevel) {
+    if (!tryWritePacked(output, stream)) {
+      writeCompressed(output, stream, zstdLevel);
+    }
+  }
+
+  /** Writes {@code stream} and returns true if it is random symbols of a small alphabet. */
+  static boolean tryWritePacked(ByteOutput output, ByteOutput stream) {
+    int length = stream.getSize();
+    if (length < MIN_SAMPLED_LENGTH) {
+      return false;
+    }
+    StreamSample sample = new StreamSample(stream.getBuffer(), length);
+    byte[] symbols = sample.getSymbols();
+    if (symbols.length > AlphabetPacker.MAX_SYMBOL_COUNT || !sample.isUniform() || sample.hasRepetition()) {
+      return false;
+    }
+    int start = output.getSize();
+    output.writeUnsigned((long) length << CODEC_BITS | PACKED);
+    boolean packed =
+        new AlphabetPacker(symbols).pack(stream.getBuffer(), length, output)
+            && output.getSize() - start < length;
+    if (!packed) {
+      output.setSize(start);
+    }
+    return packed;
+  }
+
+  /** Writes {@code stream} with zstd, if that makes it smaller. */
+  static void writeCompressed(ByteOutput output, ByteOutput stream, int zstdLevel) {
     int length = stream.getSize();
     if (length >= MIN_COMPRESSED_LENGTH) {
       byte[] compressed = new byte[length + (length >> 7) + 128];
@@ -112,6 +145,9 @@ final class StreamCodec {
     int codec = (int) header & ((1 << CODEC_BITS) - 1);
     if (codec == STORED) {
       return input.readSlice(length);
+    }
+    if (codec == PACKED) {
+      return new ByteInput(input.getObjectName(), AlphabetPacker.unpack(input, length), 0, length);
     }
     if (codec != ZSTD) {
       throw input.newError("a stream has the unknown codec id " + codec);

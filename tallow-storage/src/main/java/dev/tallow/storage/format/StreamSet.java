@@ -1,45 +1,65 @@
 package dev.tallow.storage.format;
 
+import java.util.BitSet;
 import dev.tallow.core.store.CorruptObjectException;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * The streams of one block. Each large stream is compressed alone, with statistics of its own. The
- * small ones share a frame, because a frame's entropy tables would outweigh them.
+ * small ones share a frame, because a frame's entropy tables would outweigh them. Packed streams need no
+ * tables, and would spoil the shared ones.
  */
 final class StreamSet {
-  private static final int MIN_SEPARATE_BYTES = 1024;
+  private static final int MIN_SEPARATE_BYTES = 512;
+
+  /** Text gains more from sharing a frame, since its matches reach across streams. */
+  private static final int MIN_SEPARATE_TEXT_BYTES = 4096;
 
   private StreamSet() {}
 
   /** Hands out the streams that a {@link Reader} returns in the same order. */
   static final class Writer {
     private final List<ByteOutput> streams = new ArrayList<>();
+    private final BitSet textIndexes = new BitSet();
+
+    ByteOutput addTextStream(int capacity) {
+      textIndexes.set(streams.size());
+      return addStream(capacity);
+    }
 
     ByteOutput addStream() {
       return addStream(64);
     }
 
     ByteOutput addStream(int capacity) {
-      ByteOutput stream = new ByteOutput(capacity);
+      return addStream(new ByteOutput(capacity));
+    }
+
+    ByteOutput addStream(ByteOutput stream) {
       streams.add(stream);
       return stream;
     }
 
-    void writeTo(ByteOutput block, int zstdLevel) {
+    /** Returns the shared frame, then the frames of all other streams. */
+    List<ByteOutput> encodeFrames(int zstdLevel) {
       ByteOutput shared = new ByteOutput();
-      for (ByteOutput stream : streams) {
-        boolean separate = stream.getSize() >= MIN_SEPARATE_BYTES;
-        shared.writeUnsigned(separate ? 0 : stream.getSize() + 1);
-        shared.writeBytes(stream.getBuffer(), 0, separate ? 0 : stream.getSize());
-      }
-      StreamCodec.write(block, shared, zstdLevel);
-      for (ByteOutput stream : streams) {
-        if (stream.getSize() >= MIN_SEPARATE_BYTES) {
-          StreamCodec.write(block, stream, zstdLevel);
+      List<ByteOutput> frames = new ArrayList<>(List.of(new ByteOutput()));
+      for (int index = 0; index < streams.size(); index++) {
+        ByteOutput stream = streams.get(index);
+        ByteOutput frame = new ByteOutput(0);
+        if (stream.getSize() >= (textIndexes.get(index) ? MIN_SEPARATE_TEXT_BYTES : MIN_SEPARATE_BYTES)) {
+          StreamCodec.write(frame, stream, zstdLevel);
+        } else if (!StreamCodec.tryWritePacked(frame, stream)) {
+          shared.writeUnsigned(stream.getSize() + 1);
+          shared.writeBytes(stream.getBuffer(), 0, stream.getSize());
+          continue;
         }
+        shared.writeUnsigned(0);
+        frames.add(frame);
       }
+      StreamCodec.writeCompressed(frames.get(0), shared, zstdLevel);
+      return frames;
     }
   }
 

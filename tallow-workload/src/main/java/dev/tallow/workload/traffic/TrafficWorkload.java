@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class TrafficWorkload implements Workload {
   private static final Logger LOG = LoggerFactory.getLogger(TrafficWorkload.class);
-  private static final int WRITER_COUNT = 16;
+  static final int WRITER_COUNT = 16;
   private static final int MAX_WRITER_COUNT = 64;
   private static final long WRITER_BYTES_PER_SECOND = 1_250_000;
   private static final int BATCHES_PER_SECOND = 200;

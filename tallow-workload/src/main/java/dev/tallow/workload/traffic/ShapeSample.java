@@ -1,0 +1,30 @@
+package dev.tallow.workload.traffic;
+
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.apache.hadoop.hbase.client.Put;
+
+/** The puts that a {@link TrafficWorkload} sends to one table, for use without a cluster. */
+public final class ShapeSample {
+  private final List<RowStream> streams;
+  private final Random random;
+
+  /** Each batch has about {@code batchBytes} of WAL, and at least one row. */
+  public ShapeSample(Shape shape, long seed, int batchBytes) {
+    int rowsPerBatch = (int) Math.max(1, batchBytes / RowStream.estimateRowBytes(shape));
+    random = new Random(seed);
+    streams =
+        IntStream.range(0, TrafficWorkload.WRITER_COUNT)
+            .mapToObj(writer -> new RowStream(shape, seed, writer, rowsPerBatch, true))
+            .toList();
+  }
+
+  /** Returns a random writer's next batch, whose timestamp is at least {@code time}. */
+  public List<Put> generateBatch(long time) {
+    RowStream stream = streams.get(random.nextInt(streams.size()));
+    List<RowStream.Row> rows = stream.generateRows(stream.beginBatch(time));
+    stream.acknowledgeBatch(time);
+    return rows.stream().map(RowStream.Row::put).toList();
+  }
+}
