@@ -37,11 +37,7 @@ final class AttachOptions {
             "--clock-uncertainty", clockUncertainty, Units::parseDuration, Duration.ofMillis(100));
     DevCluster cluster = DevCluster.open(clusterDirectory);
     SystemUnderTest system =
-        new TallowSystem(
-            new TallowCli(cluster.getConfigFile()),
-            cluster.loadConfiguration(Site.SOURCE),
-            cluster.getSpoolUri(),
-            cluster.getCapBytes());
+new TallowSystem(cluster, cluster.getCapBytes());
     try (Writer csv = Files.newBufferedWriter(csvPath);
         Connection source =
             ConnectionFactory.createConnection(cluster.loadConfiguration(Site.SOURCE));

@@ -102,25 +102,14 @@ public final class BenchMain implements Callable<Integer> {
       ScenarioPlan plan, TemporaryCluster sites, Writer csv, Duration shapeDuration)
       throws IOException, InterruptedException {
     DevCluster cluster = sites.getCluster();
-    try (ReplicationSystem replication =
-        options.peer == null ? null : new ReplicationSystem(sites, options.peer)) {
-      SystemUnderTest system =
-          replication != null
-              ? replication
-              : new TallowSystem(
-                  new TallowCli(cluster.getConfigFile()),
-                  cluster.loadConfiguration(Site.SOURCE),
-                  cluster.getSpoolUri(),
-                  options.getCapBytes(plan));
-      Scenario scenario =
-          new Scenario(
-              plan,
-              new Testbed(
-                  cluster,
-                  sites.getConnection(Site.SOURCE),
-                  sites.getConnection(Site.REMOTE),
-                  Duration.ZERO),
-              system);
+    Testbed testbed = new Testbed(cluster, sites.getConnection(Site.SOURCE), sites.getConnection(Site.REMOTE), Duration.ZERO);
+    try (SystemUnderTest system =
+        options.peer == null
+            ? new TallowSystem(cluster, options.getCapBytes(plan))
+            : options.peer == Peer.SNAPSHOT
+                ? new SnapshotCopySystem(testbed)
+                : new ReplicationSystem(sites, options.peer)) {
+      Scenario scenario = new Scenario(plan, testbed, system);
       Report report = scenario.runPhases(csv);
       List<Scenario.ShapeResult> shapes = new ArrayList<>();
       if (!shapeDuration.isZero()) {
@@ -161,10 +150,10 @@ public final class BenchMain implements Callable<Integer> {
         result,
         "%n%s: %d tenants, shapes %s, table of %s, link of %d Mbps, target %d s, seed %d%n%s%nTime series: %s, %s"
             .formatted(
-                options.peer == null ? "Tallow" : "HBase replication, " + options.peer,
+                options.peer == null ? "Tallow" : "Stock HBase, " + options.peer,
                 plan.traffic().tenants().size(),
                 plan.traffic().shapes(),
-                Units.formatSize(options.peer == null ? plan.tableBytes() : 0),
+                Units.formatSize(result.report().fullGoodput() != null ? plan.tableBytes() : 0),
                 plan.linkMbps(),
                 plan.target().toSeconds(),
                 plan.traffic().seed(),

@@ -1,5 +1,6 @@
 package dev.tallow.bench;
 
+import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.CaptureSettings;
 import dev.tallow.core.config.CatalogSettings;
 import dev.tallow.core.config.Setting;
@@ -72,8 +73,8 @@ final class BenchOptions {
   @Option(
       names = "--peer",
       paramLabel = "PEER",
-      description = "Measure stock HBase replication instead of Tallow: default, serial or tuned.")
-  @Nullable ReplicationPeer peer;
+      description = "Measure stock HBase instead of Tallow: replication (default, serial or tuned), or copied snapshots and WALs (snapshot).")
+  @Nullable Peer peer;
 
   @Option(
       names = "--peer-set",
@@ -88,6 +89,9 @@ final class BenchOptions {
   @Nullable String shapeDuration;
 
   Duration getShapeDuration() {
+    if (shapeDuration != null && peer == Peer.SNAPSHOT) {
+      throw new ConfigException("--each-shape checks standbys, and --peer snapshot keeps none; pass --shapes instead");
+    }
     return TrafficOptions.parseOption(
         "--each-shape", shapeDuration, Units::parseDuration, Duration.ZERO);
   }

@@ -12,6 +12,11 @@ import java.util.Locale;
 /** Takes samples, keeps them, and writes them as a CSV time series. */
 final class Recorder {
   static final Duration INTERVAL = Duration.ofSeconds(1);
+
+  /** Small tenants recover within seconds, so the start of a catch-up is sampled more often. */
+  private static final Duration EARLY_CATCH_UP = Duration.ofSeconds(10);
+
+  private static final Duration EARLY_INTERVAL = Duration.ofMillis(200);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(5);
   private static final long PROGRESS_INTERVAL_MILLIS = 10_000;
 
@@ -47,10 +52,12 @@ final class Recorder {
    */
   boolean recordUntil(Phase phase, Duration timeout, Condition condition)
       throws IOException, InterruptedException {
-    long deadline = System.currentTimeMillis() + timeout.toMillis();
+    long phaseStart = System.currentTimeMillis();
+    long deadline = phaseStart + timeout.toMillis();
     long progressTime = 0;
     while (true) {
-      long nextTime = System.currentTimeMillis() + INTERVAL.toMillis();
+      boolean early = phase == Phase.CATCH_UP && System.currentTimeMillis() < phaseStart + EARLY_CATCH_UP.toMillis();
+      long nextTime = System.currentTimeMillis() + (early ? EARLY_INTERVAL : INTERVAL).toMillis();
       Sample sample = takeSample(phase);
       if (phase != Phase.SETUP && sample.time() >= progressTime) {
         progressTime = sample.time() + PROGRESS_INTERVAL_MILLIS;

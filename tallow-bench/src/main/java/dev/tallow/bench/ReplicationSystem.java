@@ -43,7 +43,7 @@ import org.apache.zookeeper.KeeperException;
  * Stock HBase replication through the link emulator. It keeps a standby and no backups, so a
  * tenant's recovery point is its sync point.
  */
-final class ReplicationSystem implements SystemUnderTest, Closeable {
+final class ReplicationSystem implements SystemUnderTest {
   /** The peer finds its sinks under this znode, which lists the emulator's ports. */
   private static final String SINKS_ZNODE = "proxied-rs";
 
@@ -53,7 +53,7 @@ final class ReplicationSystem implements SystemUnderTest, Closeable {
   private final Map<String, Set<ServerName>> tenantServers = new HashMap<>();
   private final Map<ServerName, WalHistory> walHistories = new HashMap<>();
 
-  ReplicationSystem(TemporaryCluster sites, ReplicationPeer peer) throws IOException {
+  ReplicationSystem(TemporaryCluster sites, Peer peer) throws IOException {
     source = sites.getConnection(Site.SOURCE);
     remote = sites.getConnection(Site.REMOTE);
     ClusterSpec spec = sites.getCluster().getSpec();
@@ -66,7 +66,7 @@ final class ReplicationSystem implements SystemUnderTest, Closeable {
           "remote",
           ReplicationPeerConfig.newBuilder()
               .setClusterKey("127.0.0.1:" + zooKeeperPort + ":/hbase")
-              .setSerial(peer == ReplicationPeer.SERIAL)
+              .setSerial(peer == Peer.SERIAL)
               .putAllConfiguration(peer.getPeerProperties())
               .putConfiguration("zookeeper.znode.rs", SINKS_ZNODE)
               .build());
@@ -78,7 +78,7 @@ final class ReplicationSystem implements SystemUnderTest, Closeable {
   private void registerSinks(List<Node> sinks) throws IOException {
     try (ZKWatcher watcher = new ZKWatcher(remote.getConfiguration(), "bench", null)) {
       for (Node sink : sinks) {
-        for (int startCode = 1; startCode <= ReplicationPeer.STREAMS_PER_SINK; startCode++) {
+        for (int startCode = 1; startCode <= Peer.STREAMS_PER_SINK; startCode++) {
           ServerName name = ServerName.valueOf("localhost", sink.getProxiedHBasePort(), startCode);
           ZKUtil.createWithParents(
               watcher,

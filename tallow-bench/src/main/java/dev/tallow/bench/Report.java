@@ -19,11 +19,12 @@ import org.jspecify.annotations.Nullable;
  * @param fullTransferGoodput the same between 20% and 90% of that payload, which leaves out the
  *     snapshot and the wait for the last log, when nothing of the full is queued
  * @param catchUpBoundSeconds the backlog at the measured ratio, divided by the link's spare rate
+ * @param largeRestoreSeconds the busiest tenant's full and all later log, restored after the catch-up
  */
 public record Report(
     double walBytesPerSecond,
     Distribution recoveryPointAge,
-    Distribution standbyLag,
+    @Nullable Distribution standbyLag,
     double linkBytesPerWalByte,
     @Nullable Double fullSeconds,
     @Nullable Double fullGoodput,
@@ -37,13 +38,14 @@ public record Report(
     long outageWalBytes,
     long peakRetainedBytes,
     long peakArchivedWalBytes,
+    @Nullable Double largeRestoreSeconds,
     int restoreCount,
     long checkedRowCount,
     List<String> violations) {
 
   /** What the samples do not hold. */
   record Observations(
-      double linkBytesPerWalByte, boolean fullComplete, long capBytes, List<CheckResult> checks) {}
+      double linkBytesPerWalByte, boolean fullComplete, long capBytes, boolean hasStandby, @Nullable Double largeRestoreSeconds, List<CheckResult> checks) {}
 
   /** Returns the age at which a tenant counts as caught up: the worst with log alone. */
   static long getCaughtUpAgeMillis(List<Sample> samples) {
@@ -84,7 +86,7 @@ public record Report(
     return new Report(
         walRate,
         Distribution.fromMillis(full.stream().flatMapToLong(Sample::streamAges)),
-        Distribution.fromMillis(full.stream().flatMapToLong(Sample::streamLags)),
+observations.hasStandby() ? Distribution.fromMillis(full.stream().flatMapToLong(Sample::streamLags)) : null,
         observations.linkBytesPerWalByte(),
         observations.fullComplete() ? getSeconds(fullStart, outageStart) : null,
         phases.containsKey(Phase.FULL) ? computeGoodput(plan, fullStart, outageStart) : null,
@@ -103,6 +105,7 @@ public record Report(
             .mapToLong(sample -> sample.retention().archivedWalBytes())
             .max()
             .orElseThrow(),
+observations.largeRestoreSeconds(),
         observations.checks().size(),
         checks.rowCount(),
         violations);
@@ -123,6 +126,7 @@ public record Report(
         Catch-up                       %s, bound %s, link goodput %.1f%%
           Median tenant in target      %s
           90%% of tenants in target     %s
+        Restore of the busiest tenant  %s
         Checks of restores, standbys   %d, %,d rows, %d violations%s""",
         Units.formatSize((long) walBytesPerSecond),
         linkBytesPerWalByte,
@@ -135,7 +139,7 @@ public record Report(
                 100 * fullGoodput,
                 100 * fullTransferGoodput),
         recoveryPointAge,
-        standbyLag,
+standbyLag == null ? "no standby" : standbyLag,
         outageSeconds,
         Units.formatSize(outageWalBytes),
         Units.formatSize(peakRetainedBytes),
@@ -145,6 +149,7 @@ public record Report(
         100 * catchUpGoodput,
         formatSeconds(medianInTargetSeconds),
         formatSeconds(p90InTargetSeconds),
+largeRestoreSeconds == null ? "none" : formatSeconds(largeRestoreSeconds),
         restoreCount,
         checkedRowCount,
         violations.size(),

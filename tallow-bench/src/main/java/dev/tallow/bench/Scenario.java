@@ -1,5 +1,6 @@
 package dev.tallow.bench;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.util.concurrent.Futures;
 import dev.tallow.core.config.Units;
 import dev.tallow.devcluster.Site;
@@ -28,6 +29,7 @@ public final class Scenario {
   private final ScenarioPlan plan;
   private final Testbed testbed;
   private final SystemUnderTest system;
+  private volatile @Nullable Double largeRestoreSeconds;
 
   public Scenario(ScenarioPlan plan, Testbed testbed, SystemUnderTest system) {
     this.plan = plan;
@@ -100,7 +102,7 @@ public final class Scenario {
       return Report.compute(
           plan,
           recorder.getSamples(),
-          new Report.Observations(linkRatio, fullComplete, system.getRetentionCap(), checks));
+          new Report.Observations(linkRatio, fullComplete, system.getRetentionCap(), system.hasStandby(), largeRestoreSeconds, checks));
     }
   }
 
@@ -183,17 +185,20 @@ public final class Scenario {
       long recoveryPoint = sample.progress().get(tenantIndex).recoveryPoint();
       long syncPoint = system.getProgress(List.of(tenant)).get(0).syncPoint();
       CheckResult standby =
-          traffic.check(
-              tenant,
-              remote,
-              tenant,
-              Cut.atLeast(syncPoint).withClockUncertainty(testbed.clockUncertainty()));
+          system.hasStandby()
+              ? traffic.check(tenant, remote, tenant, Cut.atLeast(syncPoint).withClockUncertainty(testbed.clockUncertainty()))
+              : CheckResult.EMPTY;
+      long startNanos = System.nanoTime();
+      String namespace = system.restoreTenant(tenant, recoveryPoint);
+      if (index == 0) {
+        largeRestoreSeconds = (System.nanoTime() - startNanos) / 1e9;
+      }
       results.add(
           standby.merge(
               traffic.check(
                   tenant,
                   remote,
-                  system.restoreTenant(tenant, recoveryPoint),
+namespace,
                   Cut.at(recoveryPoint).withClockUncertainty(testbed.clockUncertainty()))));
     }
     return results;

@@ -1,5 +1,6 @@
 package dev.tallow.bench;
 
+import java.io.Closeable;
 import dev.tallow.workload.traffic.TrafficPlan;
 import java.io.IOException;
 import java.util.List;
@@ -7,7 +8,7 @@ import java.util.List;
 /**
  * A way of protecting tenants at the remote site. The standby's namespaces have the tenants' names.
  */
-public interface SystemUnderTest {
+public interface SystemUnderTest extends Closeable {
   /** How far a tenant is protected, in epoch milliseconds; 0 if not at all. */
   record Progress(long recoveryPoint, long syncPoint) {}
 
@@ -27,6 +28,14 @@ public interface SystemUnderTest {
   default boolean hasBackups() {
     return true;
   }
+
+  /** Returns whether the system keeps a standby; otherwise its sync points are its recovery points. */
+  default boolean hasStandby() {
+    return true;
+  }
+
+  @Override
+  default void close() throws IOException {}
 
   /** Returns each tenant's progress, in the order of {@code tenants}. */
   List<Progress> getProgress(List<String> tenants) throws IOException, InterruptedException;

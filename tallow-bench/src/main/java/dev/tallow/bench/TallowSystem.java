@@ -1,5 +1,11 @@
 package dev.tallow.bench;
 
+import dev.tallow.core.status.RemoteTenant;
+import dev.tallow.core.status.RemoteReport;
+import dev.tallow.rpc.api.HttpSiteReader;
+import dev.tallow.storage.config.SettingsFile;
+import dev.tallow.devcluster.DevCluster;
+import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -10,31 +16,33 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.HConstants;
 
-/** Tallow, through its command line. */
+/** Tallow, through its command line. Progress comes from the HTTP API, which answers sooner. */
 final class TallowSystem implements SystemUnderTest {
   private final TallowCli cli;
+  private final HttpSiteReader<RemoteReport> remoteSite;
   private final Configuration sourceConfiguration;
   private final Path spool;
   private final long capBytes;
   private String fullId = "";
 
-  TallowSystem(TallowCli cli, Configuration sourceConfiguration, URI spool, long capBytes) {
-    this.cli = cli;
-    this.sourceConfiguration = sourceConfiguration;
-    this.spool = new Path(spool);
+  TallowSystem(DevCluster cluster, long capBytes) {
+    this.cli = new TallowCli(cluster.getConfigFile());
+    this.remoteSite = HttpSiteReader.ofRemote(new SettingsFile(cluster.getConfigFile(), Map.of()).get());
+    this.sourceConfiguration = cluster.loadConfiguration(Site.SOURCE);
+    this.spool = new Path(cluster.getSpoolUri());
     this.capBytes = capBytes;
   }
 
   @Override
   public List<Progress> getProgress(List<String> tenants) throws IOException, InterruptedException {
-    Map<String, TallowCli.TenantStatus> status = cli.getStatus();
+    Map<String, RemoteTenant> status = remoteSite.readReport(null).selectCurrentTenants();
     return tenants.stream()
         .map(status::get)
         .map(
             tenant ->
                 tenant == null
                     ? new Progress(0, 0)
-                    : new Progress(tenant.restorableTo(), tenant.syncPoint()))
+                    : new Progress(tenant.window() == null ? 0 : tenant.window().to(), tenant.standby() == null ? 0 : tenant.standby().watermark().time()))
         .toList();
   }
 

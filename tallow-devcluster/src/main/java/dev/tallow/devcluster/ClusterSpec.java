@@ -1,5 +1,6 @@
 package dev.tallow.devcluster;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tallow.core.config.ConfigException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -218,6 +219,18 @@ public final class ClusterSpec {
         .filter(role -> hbaseProxied)
         .flatMap(role -> listNodes(Site.REMOTE, role).stream())
         .toList();
+  }
+
+  /** Returns the loopback port of a receiver of files, in a cluster without Tallow. */
+  @JsonIgnore
+  public int getTunnelPort() {
+    return portBase + PORT_COUNT - 2;
+  }
+
+  /** Returns the port at which the source reaches {@link #getTunnelPort} through the link. */
+  @JsonIgnore
+  public int getProxiedTunnelPort() {
+    return getTunnelPort() - 1;
   }
 
   List<String> getHBaseJars() {

@@ -49,6 +49,9 @@ public final class LinkEmulator {
     for (Node node : files.spec().listProxiedHBaseNodes()) {
       new LinkProxy(node.getProxiedHBasePort(), node.port(), toRemote, toSource);
     }
+    if (!files.spec().listProxiedHBaseNodes().isEmpty()) {
+      new LinkProxy(files.spec().getProxiedTunnelPort(), files.spec().getTunnelPort(), toRemote, toSource);
+    }
     int controlPort = files.spec().getPort(Site.SOURCE, Role.LINK);
     HttpServer control = HttpServer.create(getListenAddress(controlPort), 0);
     control.createContext(

@@ -10,14 +10,16 @@ import java.util.Locale;
 import java.util.Map;
 import org.apache.hadoop.hbase.io.compress.zstd.ZstdCodec;
 
-/** The configurations of stock HBase replication that Tallow is compared with. */
-enum ReplicationPeer {
-  /** No compression; edits of a moved region may arrive out of order. */
+/** The uses of stock HBase that Tallow is compared with. */
+enum Peer {
+  /** Replication without compression; edits of a moved region may arrive out of order. */
   DEFAULT,
-  /** No compression; each region's edits arrive in order. */
+  /** The same, but each region's edits arrive in order. */
   SERIAL,
   /** Like the default, with HBase's own zstd codec on the replication RPCs. */
-  TUNED;
+  TUNED,
+  /** No replication: snapshots and WALs are copied as files, and replayed by puts. */
+  SNAPSHOT;
 
   /** Higher levels compress more slowly than the link drains. */
   private static final int ZSTD_LEVEL = 15;
@@ -37,6 +39,8 @@ enum ReplicationPeer {
     properties.put("hbase.serial.replication.waiting.ms", "500");
     // A reader that opens a block as its only DataNode finalizes it stalls, so WALs roll rarely.
     properties.put("hbase.regionserver.hlog.blocksize", "" + (4L << 30));
+    // A node that stalls on a shared machine must not lose its session.
+    properties.put("zookeeper.session.timeout", "60000");
     if (this == TUNED) {
       properties.put("hbase.io.compress.zstd.level", "" + ZSTD_LEVEL);
       properties.put("hbase.io.compress.zstd.buffersize", "" + BATCH_BYTES);
