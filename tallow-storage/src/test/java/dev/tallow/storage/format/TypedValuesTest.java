@@ -1,5 +1,7 @@
 package dev.tallow.storage.format;
 
+import java.util.HexFormat;
+import java.util.Base64;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -46,6 +48,16 @@ class TypedValuesTest {
     9.007199254740993e15
   };
 
+  /** The block that release 0.1.0 writes for {@link #createEvents}. */
+  private static final String VERSION_1_EVENTS = "4YABzQIAEEUKAPQS6QckDADrBwECAwQFBgcICQoLDA0ODxAREhMUFRYXGBkaGxwdHh8gISIjJCUmJygpKiss"
+ + "LS4vMDEyMzQ1Njc4OTo7PD0+P0BBQkNERUZHSElKS0xNTk9QUVJTVFVWV1hZWltcXV5fYGFiY2RlZmdoaWpr"
+ + "bG1ub3BxcnN0dXZ3eHl6e3x9fn+AgYKDhIWGh4iJiouMjY6PkJGSk5SVlpeYmZqbnJ2en6ChoqOkpaanqKmq"
+ + "q6ytrq+wsbKztLW2t7i5uru8vb6/wMHCw8TFxsfIycrLzM3Oz9DR0tPU1dbX2Nna29zd3t/g4eLj5OXm5+jp"
+ + "6uvs7e7v8PHy8/T19vf4+fr7/P3+/wEAAgMHAAEAAAEAAQECAAIBFAAHImtpbmQiOgkic3RhdHVzIjoAAAAA"
+ + "BwC4kZS7utbLgGJ9oAQCPsGi5vgKEAHxfBkACKUAADADAQICAwEDAM0HiArkA5XkpzoswbsBDwAQVQAAGAEC"
+ + "AAEAstN3Q4F9DgAITQAAEHsAAQDL9zsswZ0LJAAo/QAAuCJwYWdlIHZpZXcgb2YgYSB1c2VyIiwAAQB9M91n"
+ + "E8G7ARUAEIUAAEgwfQAxfQAyfQABAKyjX44IzYtW";
+
   private static List<Cell> generateCells(Random random) {
     int oddOneIn = random.nextBoolean() ? 500 : Integer.MAX_VALUE;
     List<Cell> cells = new ArrayList<>();
@@ -63,7 +75,11 @@ class TypedValuesTest {
           List.of(
               row % 97 == 0 ? Cell.EMPTY : text.getBytes(StandardCharsets.UTF_8),
               Longs.toByteArray(Double.doubleToRawLongBits(measurement)),
-              Longs.toByteArray(odd ? Long.MIN_VALUE : Long.MAX_VALUE - row));
+              Longs.toByteArray(odd ? Long.MIN_VALUE : Long.MAX_VALUE - row),
+              HexFormat.of().toHexDigits(random.nextLong()).getBytes(StandardCharsets.UTF_8),
+              "{\"hash\":\"%016x\",\"run\":%s,\"kind\":%d}"
+                  .formatted(random.nextLong(), "a".repeat(random.nextInt(2, 5)), random.nextInt(odd ? 1000 : 3))
+                  .getBytes(StandardCharsets.UTF_8));
       for (int column = 0; column < values.size(); column++) {
         cells.add(
             new Cell(
@@ -136,6 +152,17 @@ class TypedValuesTest {
       assertThat(BlockEncoder.encode(cells, 6).length)
           .isLessThan(BlockEncoder.encode(untypable, 6).length - 1000);
     }
+  }
+
+  private static List<Cell> createEvents() {
+    return IntStream.range(0, 1000)
+        .mapToObj(row -> createPut(row, "{\"kind\":\"page view of a user\",\"status\":%d}".formatted(row % 3).getBytes(StandardCharsets.UTF_8)))
+        .toList();
+  }
+
+  @Test
+  void readsFieldsOfFormatVersion1() throws IOException {
+    assertThat(decode(Base64.getDecoder().decode(VERSION_1_EVENTS), createEvents())).isEqualTo(createEvents());
   }
 
   private static Cell createPut(int row, byte[] value) {
