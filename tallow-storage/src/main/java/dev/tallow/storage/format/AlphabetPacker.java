@@ -15,6 +15,12 @@ final class AlphabetPacker {
   /** Leaves 8 bits below a group's, which absorb the rounding of a double. */
   private static final int FRACTION_BITS = 56;
 
+  /**
+   * A tile's groups take their digits in turn, so the inner loops are long and their iterations
+   * independent.
+   */
+  private static final int TILE_GROUP_COUNT = 512;
+
   private final byte[] symbols;
   private int groupLength = 1;
   private int groupBits = Byte.SIZE;
@@ -36,8 +42,12 @@ final class AlphabetPacker {
     }
   }
 
+  private int countGroups(int length) {
+    return (length + groupLength - 1) / groupLength;
+  }
+
   private int countPackedBytes(int length) {
-    return (int) ((((long) length + groupLength - 1) / groupLength * groupBits + 7) / Byte.SIZE);
+    return (int) (((long) countGroups(length) * groupBits + 7) / Byte.SIZE);
   }
 
   /**
@@ -55,29 +65,43 @@ final class AlphabetPacker {
     output.reserve(packedBytes + Long.BYTES);
     byte[] target = output.getBuffer();
     int offset = output.getSize();
-    int base = symbols.length;
-    int allDigits = 0;
+    long[] groups = new long[Math.min(TILE_GROUP_COUNT, countGroups(length))];
     long pending = 0;
     int pendingBits = 0;
-    for (int start = 0; start < length; start += groupLength) {
-      int end = Math.min(length, start + groupLength);
-      long group = 0;
-      for (int index = start; index < end; index++) {
-        int digit = digits[stream[index] & 0xFF];
-        allDigits |= digit;
-        group = group * base + digit;
+    for (int start = 0; start < length; start += groups.length * groupLength) {
+      int groupCount = Math.min(groups.length, countGroups(length - start));
+      Arrays.fill(groups, 0);
+      for (int position = 0; position < groupLength; position++) {
+        int first = start + position * groupCount;
+        if (!appendDigits(groups, Math.min(groupCount, length - first), stream, first, digits)) {
+          return false;
+        }
       }
-      for (int index = end; index < start + groupLength; index++) {
-        group *= base;
+      for (int index = 0; index < groupCount; index++) {
+        pending |= groups[index] << pendingBits;
+        pendingBits += groupBits;
+        ByteScan.setWord(target, offset, pending);
+        offset += pendingBits >>> 3;
+        pending >>>= pendingBits & ~7;
+        pendingBits &= 7;
       }
-      pending |= group << pendingBits;
-      pendingBits += groupBits;
-      ByteScan.setWord(target, offset, pending);
-      offset += pendingBits >>> 3;
-      pending >>>= pendingBits & ~7;
-      pendingBits &= 7;
     }
     output.setSize(output.getSize() + packedBytes);
+    return true;
+  }
+
+  /** Appends a digit to each of the first {@code count} groups, and a zero to the others. */
+  private boolean appendDigits(long[] groups, int count, byte[] stream, int first, byte[] digits) {
+    int base = symbols.length;
+    int allDigits = 0;
+    for (int index = 0; index < count; index++) {
+      int digit = digits[stream[first + index] & 0xFF];
+      allDigits |= digit;
+      groups[index] = groups[index] * base + digit;
+    }
+    for (int index = Math.max(0, count); index < groups.length; index++) {
+      groups[index] *= base;
+    }
     return allDigits >= 0;
   }
 
@@ -117,21 +141,31 @@ final class AlphabetPacker {
     byte[] alphabet = Arrays.copyOf(symbols, 256);
     byte[] stream = new byte[length];
     double scale = (double) (1L << FRACTION_BITS) / groupRange;
-    int base = symbols.length;
+    long[] fractions = new long[Math.min(TILE_GROUP_COUNT, countGroups(length))];
     long bitOffset = 0;
-    for (int start = 0; start < length; start += groupLength, bitOffset += groupBits) {
-      long group = (ByteScan.getWord(packed, (int) (bitOffset >>> 3)) >>> (bitOffset & 7)) & ((1L << groupBits) - 1);
-      if (group >= groupRange) {
-        throw input.newError("the packed group " + group + " is not below " + groupRange);
+    for (int start = 0; start < length; start += fractions.length * groupLength) {
+      int groupCount = Math.min(fractions.length, countGroups(length - start));
+      for (int index = 0; index < groupCount; index++, bitOffset += groupBits) {
+        long group = (ByteScan.getWord(packed, (int) (bitOffset >>> 3)) >>> (bitOffset & 7)) & ((1L << groupBits) - 1);
+        if (group >= groupRange) {
+          throw input.newError("the packed group " + group + " is not below " + groupRange);
+        }
+        fractions[index] = (long) ((group + 0.5) * scale);
       }
-      long fraction = (long) ((group + 0.5) * scale);
-      int end = Math.min(length, start + groupLength);
-      for (int index = start; index < end; index++) {
-        fraction *= base;
-        stream[index] = alphabet[(int) (fraction >>> FRACTION_BITS)];
-        fraction &= (1L << FRACTION_BITS) - 1;
+      for (int position = 0; position < groupLength; position++) {
+        int first = start + position * groupCount;
+        extractDigits(fractions, Math.min(groupCount, length - first), stream, first, alphabet);
       }
     }
     return stream;
+  }
+
+  private void extractDigits(long[] fractions, int count, byte[] stream, int first, byte[] alphabet) {
+    int base = symbols.length;
+    for (int index = 0; index < count; index++) {
+      long product = fractions[index] * base;
+      stream[first + index] = alphabet[(int) (product >>> FRACTION_BITS)];
+      fractions[index] = product & ((1L << FRACTION_BITS) - 1);
+    }
   }
 }

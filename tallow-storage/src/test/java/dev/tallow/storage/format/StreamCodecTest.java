@@ -50,7 +50,7 @@ class StreamCodecTest {
     Random random = new Random(base);
     byte[] stream = new byte[50_000];
     for (int index = 1; index < stream.length; index++) {
-      stream[index] = random.nextInt(20) > 0 ? stream[index - 1] : symbols[random.nextBoolean() ? 0 : base - 1];
+      stream[index] = symbols[(random.nextInt(10) > 0) == (index < stream.length / 2) ? 0 : base - 1];
     }
     ByteOutput packed = new ByteOutput();
     assertThat(new AlphabetPacker(symbols).pack(stream, stream.length, packed)).isTrue();
