@@ -47,11 +47,60 @@ first choice; at 5 to 10 MB/s it needs 8 to 16 cores to keep up with 83 MB/s, fo
   frame (.350), and columns under 32 KB are not cut.
 - Level 5 is worse than level 3 on JSON (.098 against .096).
 
-## Not built
+## Format 2
 
-- Dictionaries, or the previous segment as context. They pay only for runs of a few KB (JSON is .266
-  at 4 KB and .120 at 64 KB), and they make an object unreadable without another one. At Tamsin's rate,
-  the smallest of 400 Zipf tenants seals about 380 KB at a time.
-- Encoding an overwrite against the value that the remote site holds. Versions of a cell are adjacent
-  inside a run, so zstd already finds those matches; across runs the agent would have to read HBase.
-- An exact coder for uniform alphabets. Huffman codes spend 6.65 bits on YCSB's 6.57, so the gain is 1%.
+Per-stream sizes of a 2 MB JSON block showed zstd spending most of its time, and a fifth of its output,
+on pieces that merely repeat: 480 KB of user agents became 7 KB, for about 2 KB of information. Hashes cost
+13% over their entropy, because their quotes and terminators shared the Huffman table.
+
+Figures from here on come from `EncodingBenchmark` (level 6) and a copy of the encoder with one switch per
+idea. "Debian" is Debian's package records as JSON. "Edits" overwrites Zipf-distributed Debian records with one
+number changed, the best case for coding against the previous value. Speeds are on the busy host, ±30%.
+
+| 128 kB segments | YCSB | JSON | Records | Series | Blob | Debian | Edits | encode, MB/s on JSON or the shape that changed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| format 1 | .5914 | .1186 | .2652 | .0342 | .9995 | .2869 | | 94 |
+| **format 2** | .5851 | .1053 | .2492 | .0340 | .9995 | .2679 | .2165 | 145 |
+| without packed alphabets | .5923 | .1109 | .2516 | .0342 | same | .2724 | .2238 | YCSB 241 against 264 |
+| without fields and their distinct pieces | same | .1454 | .2958 | same | same | .2934 | .2366 | 83 |
+| without typed numbers | same | same | same | .0726 | same | same | same | Series 163 against 225 |
+| without the probe for repetition | same | same | same | same | same | same | same | Blob 689 against 806 |
+| plus: random bytes bypass zstd | same | same | same | same | same | same | same | Blob 1,017 against 806 |
+| plus: a trained 64 kB dictionary per table | .5842 | .0989 | .2248 | .0324 | .9994 | .2409 | .1750 | 100 |
+| plus: the previous segment as context | .5846 | .0990 | .2273 | .0328 | .9993 | .2460 | .1823 | 99; Blob 139 |
+| plus: overwritten values as context | same | same | same | .0339 | same | same | .1217 | Edits 48 against 103 |
+| backlog merged to 16 MB | .5808 | .0726 | .2064 | .0236 | .9983 | .2187 | | 135 |
+| and at level 9 in 4 MB blocks, as shipped | .5804 | .0696 | .1960 | .0232 | .9982 | .2053 | | 114 |
+
+The three contexts compress each frame both ways and keep the smaller, which is most of their cost. The
+dictionary's own bytes are not counted. Their gain depends on the segment's size:
+
+| | YCSB | JSON | Records | Series | Debian | Edits |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 kB, format 2 | .623 | .247 | .424 | .094 | .438 | .435 |
+| dictionary | .606 | .151 | .306 | .064 | .304 | .256 |
+| previous segment | .609 | .177 | .366 | .082 | .375 | .365 |
+| overwritten values | same | same | same | same | same | .180 |
+| 2 MB, format 1 | .587 | .097 | .226 | .025 | .235 | |
+| 2 MB, format 2 | .581 | .078 | .207 | .025 | .219 | .124 |
+| dictionary | .581 | .078 | .202 | .025 | .213 | .119 |
+| previous segment | .581 | .075 | .194 | .024 | .203 | .103 |
+| overwritten values | same | same | same | same | same | .085 |
+
+Shipped: distinct pieces, packed alphabets, and a stream of its own for a random column. With pieces, cutting
+pays from 4 KB instead of 32 KB. It still costs Debian 2% at 4 kB, and gains 7% at 128 kB.
+
+Not shipped:
+
+- **Dictionaries and the previous segment.** On the mix they save 0.001 to 0.002 at the reference rates. The link
+  matters most in a catch-up, and a merged backlog already has more context than either gives. Both make an
+  object unreadable without another, which expiry, eviction and repair would all have to respect.
+- **Overwritten values.** Only tenants that rewrite documents with small changes gain, and they gain a lot. But the
+  agent would need every cell's last shipped value, which is memory in proportion to the table or a read from HBase,
+  and each restore would follow a chain of values. Inside a run, distinct pieces already remove those bytes.
+- **Bypassing zstd for random bytes.** It saves 0.3 ms per MB of blobs, and a sample cannot see a compressible tenth
+  of a stream. zstd's level 1 skips random input at nearly the same speed, and does see it.
+- **Level 3 or 4 for live log.** 1% more bytes on JSON and 3 to 4% more on Debian.
+
+Transposing the packer's loops, so that they are long and independent, was expected to double its speed. Unpacking
+rose by about a tenth.
