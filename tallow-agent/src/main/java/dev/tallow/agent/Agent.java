@@ -48,9 +48,9 @@ public final class Agent {
     InstantSource clock = InstantSource.system();
     HBaseSite site = daemon.register(HBaseSite.load(settings, SiteSettings.SOURCE_HBASE_CONFIG));
     URI spoolUri = settings.get(SiteSettings.SPOOL);
-    Storage storage = Storages.open(ObjectStores.open(spoolUri, site.getConfiguration()));
     Ownership ownership =
         daemon.register(new ZooKeeperOwnership(site.getZooKeeperQuorum(), "agents", settings));
+    Storage storage = Storages.limitVersion(Storages.open(ObjectStores.open(spoolUri, site.getConfiguration())), ownership::getLowestVersion);
     TaskRunner tasks = daemon.startTasks(file);
     CappedSpool spool = new CappedSpool(storage, file, clock);
     AgentContext context = new AgentContext(file, clock, ownership, tasks, site, storage, spool);

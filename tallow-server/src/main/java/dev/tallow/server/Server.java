@@ -1,5 +1,6 @@
 package dev.tallow.server;
 
+import dev.tallow.storage.Storages;
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.RepositorySettings;
@@ -51,9 +52,9 @@ public final class Server {
     InstantSource clock = InstantSource.system();
     HBaseSite site = daemon.register(HBaseSite.load(settings, SiteSettings.REMOTE_HBASE_CONFIG));
     RepositoryStore store = RepositoryStore.open(settings, site.getConfiguration());
-    Storage storage = store.storage();
     Ownership ownership =
         daemon.register(new ZooKeeperOwnership(site.getZooKeeperQuorum(), "servers", settings));
+    Storage storage = Storages.limitVersion(store.storage(), ownership::getLowestVersion);
     TaskRunner tasks = daemon.startTasks(file);
     Repository repository = new Repository(storage, clock);
     ServerContext context =

@@ -1,5 +1,6 @@
 package dev.tallow.storage;
 
+import java.util.function.IntSupplier;
 import dev.tallow.core.store.CommitLog;
 import dev.tallow.core.store.ObjectStore;
 import dev.tallow.core.store.RunFormat;
@@ -11,6 +12,12 @@ import dev.tallow.storage.log.ObjectCommitLog;
 /** Assembles a site's {@link Storage} from an object store and the standard formats. */
 public final class Storages {
   private Storages() {}
+
+  /** Returns {@code storage} writing runs of at most the version that {@code maxVersion} gives. */
+  public static Storage limitVersion(Storage storage, IntSupplier maxVersion) {
+    RunFormat runs = new ColumnarRunFormat(maxVersion);
+    return new Storage(storage.objects(), storage.logs(), storage.documents(), tenant -> runs);
+  }
 
   public static Storage open(ObjectStore objects) {
     CborDocumentFormat documents = new CborDocumentFormat();

@@ -33,11 +33,11 @@ final class BlockEncoder {
   private BlockEncoder() {}
 
   /** Encodes a non-empty list. The first row is not stored: the run's index has it. */
-  static byte[] encode(List<Cell> cells, int zstdLevel) {
-    return new BlockEncoder().encodeStreams(cells, zstdLevel);
+  static byte[] encode(List<Cell> cells, int zstdLevel, int version) {
+    return new BlockEncoder().encodeStreams(cells, zstdLevel, version);
   }
 
-  private byte[] encodeStreams(List<Cell> cells, int zstdLevel) {
+  private byte[] encodeStreams(List<Cell> cells, int zstdLevel, int version) {
     int[] columnIds = new int[cells.size()];
     List<Cell> positionedCells = new ArrayList<>();
     Cell previous = cells.get(0);
@@ -69,8 +69,8 @@ final class BlockEncoder {
       previous = cell;
     }
     Positions.write(positionedCells, streams);
-    BlockValues.write(cells, columnIds, columnKeys.size(), zstdLevel > MAX_UNTYPED_LEVEL, streams);
-    List<ByteOutput> frames = streams.encodeFrames(zstdLevel);
+    BlockValues.write(cells, columnIds, columnKeys.size(), zstdLevel > MAX_UNTYPED_LEVEL, version, streams);
+    List<ByteOutput> frames = streams.encodeFrames(zstdLevel, version);
     ByteOutput block = new ByteOutput(frames.stream().mapToInt(ByteOutput::getSize).sum() + Integer.BYTES);
     frames.forEach(frame -> block.writeBytes(frame.getBuffer(), 0, frame.getSize()));
     return Crc.seal(block);

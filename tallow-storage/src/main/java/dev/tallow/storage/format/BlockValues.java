@@ -35,9 +35,10 @@ final class BlockValues {
    * Writes the values of {@code cells}, whose columns are {@code columnIds}.
    *
    * @param typed whether to look for numbers, JSON-like text and random values
+   * @param version 1 writes text and random values as plain
    */
   static void write(
-      List<Cell> cells, int[] columnIds, int columnCount, boolean typed, StreamSet.Writer streams) {
+      List<Cell> cells, int[] columnIds, int columnCount, boolean typed, int version, StreamSet.Writer streams) {
     List<List<byte[]>> columns =
         Stream.<List<byte[]>>generate(ArrayList::new).limit(columnCount).toList();
     int[] byteCounts = new int[columnCount];
@@ -54,13 +55,13 @@ final class BlockValues {
     for (int id = 0; id < columnCount; id++) {
       NumberValues.Column number = numbers[id];
       FieldValues fields =
-          typed && number == null ? FieldValues.analyze(columns.get(id), byteCounts[id]) : null;
+          typed && version > 1 && number == null ? FieldValues.analyze(columns.get(id), byteCounts[id]) : null;
       if (number != null) {
         modes.writeByte(NUMBERS + number.getMode());
       } else if (fields != null) {
         modes.writeByte(FIELDS);
         fields.write(columns.get(id), streams);
-      } else if (typed && byteCounts[id] >= MIN_RANDOM_COLUMN_BYTES) {
+      } else if (typed && version > 1 && byteCounts[id] >= MIN_RANDOM_COLUMN_BYTES) {
         ByteOutput values = new ByteOutput(byteCounts[id]);
         writePlain(columns.get(id), plainLengths, values);
         if (new StreamSample(values.getBuffer(), values.getSize()).isUniform()) {

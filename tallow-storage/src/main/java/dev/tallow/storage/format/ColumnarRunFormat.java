@@ -1,5 +1,6 @@
 package dev.tallow.storage.format;
 
+import java.util.function.IntSupplier;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.tallow.core.model.ObjectRef;
@@ -15,7 +16,7 @@ import java.util.concurrent.Executors;
 
 /** Runs as columnar blocks followed by an index; docs/formats.md has the layout. */
 public final class ColumnarRunFormat implements RunFormat {
-  static final byte[] HEADER = {'T', 'R', 2};
+  static final int VERSION = 2;
   static final int MAX_BLOCK_RAW_BYTES = 256 << 20;
   static final int MAX_INDEX_BYTES = 64 << 20;
 
@@ -33,12 +34,28 @@ public final class ColumnarRunFormat implements RunFormat {
       Executors.newCachedThreadPool(
           new ThreadFactoryBuilder().setNameFormat("block-prefetch-%d").setDaemon(true).build());
 
+  private final IntSupplier maxVersion;
+
+  public ColumnarRunFormat() {
+    this(() -> VERSION);
+  }
+
+  /** Each writer asks {@code maxVersion} for the newest version that all readers know. */
+  public ColumnarRunFormat(IntSupplier maxVersion) {
+    this.maxVersion = maxVersion;
+  }
+
+  static byte[] buildHeader(int version) {
+    return new byte[] {'T', 'R', (byte) version};
+  }
+
   @Override
   public Writer newWriter(Effort effort) {
+    int version = Math.min(VERSION, maxVersion.getAsInt());
     return switch (effort) {
-      case FAST -> new RunWriter(1, 256 << 10);
-      case LINK -> new RunWriter(6, 2 << 20);
-      case MAXIMUM -> new RunWriter(9, 4 << 20);
+      case FAST -> new RunWriter(version, 1, 256 << 10);
+      case LINK -> new RunWriter(version, 6, 2 << 20);
+      case MAXIMUM -> new RunWriter(version, 9, 4 << 20);
     };
   }
 

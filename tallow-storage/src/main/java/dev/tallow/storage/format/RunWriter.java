@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Buffers the cells of one block, and the encoded bytes of all earlier blocks. */
 final class RunWriter implements RunFormat.Writer {
+  private final int version;
   private final int zstdLevel;
   private final int targetBlockBytes;
   private final List<byte[]> sections = new ArrayList<>();
@@ -27,7 +28,8 @@ final class RunWriter implements RunFormat.Writer {
   private long rawBytes;
   private boolean finished;
 
-  RunWriter(int zstdLevel, int targetBlockBytes) {
+  RunWriter(int version, int zstdLevel, int targetBlockBytes) {
+ this.version = version;
     this.zstdLevel = zstdLevel;
     this.targetBlockBytes = targetBlockBytes;
   }
@@ -73,7 +75,7 @@ final class RunWriter implements RunFormat.Writer {
     if (blockCells.isEmpty()) {
       return;
     }
-    byte[] block = BlockEncoder.encode(blockCells, zstdLevel);
+    byte[] block = BlockEncoder.encode(blockCells, zstdLevel, version);
     sections.add(block);
     byte[] tableName = table.getBytes(StandardCharsets.UTF_8);
     byte[] firstRow = blockCells.get(0).row();
@@ -95,7 +97,7 @@ final class RunWriter implements RunFormat.Writer {
     finished = true;
     flushBlock();
     ByteOutput footer = new ByteOutput();
-    footer.writeBytes(ColumnarRunFormat.HEADER);
+    footer.writeBytes(ColumnarRunFormat.buildHeader(version));
     StreamCodec.write(footer, index, zstdLevel);
     byte[] sealedFooter = Crc.seal(footer);
     sections.add(sealedFooter);

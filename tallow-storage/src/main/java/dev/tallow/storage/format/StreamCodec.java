@@ -51,12 +51,6 @@ final class StreamCodec {
 
   private StreamCodec() {}
 
-  static void write(ByteOutput output, ByteOutput stream, int zstdLevel) {
-    if (!tryWritePacked(output, stream)) {
-      writeCompressed(output, stream, zstdLevel);
-    }
-  }
-
   /** Writes {@code stream} and returns true if it is random symbols of a small alphabet. */
   static boolean tryWritePacked(ByteOutput output, ByteOutput stream) {
     int length = stream.getSize();
@@ -80,7 +74,7 @@ final class StreamCodec {
   }
 
   /** Writes {@code stream} with zstd, if that makes it smaller. */
-  static void writeCompressed(ByteOutput output, ByteOutput stream, int zstdLevel) {
+  static void write(ByteOutput output, ByteOutput stream, int zstdLevel) {
     int length = stream.getSize();
     if (length >= MIN_COMPRESSED_LENGTH) {
       byte[] compressed = new byte[length + (length >> 7) + 128];

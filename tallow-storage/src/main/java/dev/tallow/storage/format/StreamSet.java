@@ -42,23 +42,24 @@ final class StreamSet {
     }
 
     /** Returns the shared frame, then the frames of all other streams. */
-    List<ByteOutput> encodeFrames(int zstdLevel) {
+    List<ByteOutput> encodeFrames(int zstdLevel, int version) {
       ByteOutput shared = new ByteOutput();
       List<ByteOutput> frames = new ArrayList<>(List.of(new ByteOutput()));
       for (int index = 0; index < streams.size(); index++) {
         ByteOutput stream = streams.get(index);
         ByteOutput frame = new ByteOutput(0);
-        if (stream.getSize() >= (textIndexes.get(index) ? MIN_SEPARATE_TEXT_BYTES : MIN_SEPARATE_BYTES)) {
+        if (version == 1 || !StreamCodec.tryWritePacked(frame, stream)) {
+          if (stream.getSize() < (textIndexes.get(index) ? MIN_SEPARATE_TEXT_BYTES : MIN_SEPARATE_BYTES)) {
+            shared.writeUnsigned(stream.getSize() + 1);
+            shared.writeBytes(stream.getBuffer(), 0, stream.getSize());
+            continue;
+          }
           StreamCodec.write(frame, stream, zstdLevel);
-        } else if (!StreamCodec.tryWritePacked(frame, stream)) {
-          shared.writeUnsigned(stream.getSize() + 1);
-          shared.writeBytes(stream.getBuffer(), 0, stream.getSize());
-          continue;
         }
         shared.writeUnsigned(0);
         frames.add(frame);
       }
-      StreamCodec.writeCompressed(frames.get(0), shared, zstdLevel);
+      StreamCodec.write(frames.get(0), shared, zstdLevel);
       return frames;
     }
   }

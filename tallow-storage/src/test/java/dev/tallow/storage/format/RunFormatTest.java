@@ -99,7 +99,7 @@ class RunFormatTest {
       @ForAll("keys") byte[] end,
       @ForAll boolean smallBlocks)
       throws IOException {
-    RunFormat.Encoded run = encode(new RunWriter(3, smallBlocks ? 200 : 1 << 20), cells);
+    RunFormat.Encoded run = encode(new RunWriter(ColumnarRunFormat.VERSION, 3, smallBlocks ? 200 : 1 << 20), cells);
     RunFormat.Reader reader = format.open("run", run.content());
     KeyRange range = new KeyRange(start, end);
     for (String table : TABLES) {
@@ -114,7 +114,7 @@ class RunFormatTest {
 
   @Property(tries = 300)
   void reportsEveryBitFlipAndTruncation(@ForAll("cells") List<Cell> cells, @ForAll int position) {
-    byte[] content = encode(new RunWriter(3, 500), cells).content();
+    byte[] content = encode(new RunWriter(ColumnarRunFormat.VERSION, 3, 500), cells).content();
     int bit = Math.floorMod(position, content.length * 8);
     byte[] flipped = content.clone();
     flipped[bit / 8] ^= (byte) (1 << (bit % 8));
@@ -128,7 +128,7 @@ class RunFormatTest {
   void malformedBlockWithValidChecksumFailsOnlyAsCorrupt(
       @ForAll("cells") List<Cell> cells, @ForAll int position, @ForAll byte value) {
     net.jqwik.api.Assume.that(!cells.isEmpty());
-    byte[] block = BlockEncoder.encode(cells, 1);
+    byte[] block = BlockEncoder.encode(cells, 1, ColumnarRunFormat.VERSION);
     block[Math.floorMod(position, block.length - 4)] = value;
     RunFormat.Block entry =
         new RunFormat.Block(
@@ -165,7 +165,7 @@ class RunFormatTest {
     }
     ObjectStore store = new FileObjectStore(root);
     for (RunFormat.Writer writer :
-        List.of(format.newWriter(RunFormat.Effort.LINK), new RunWriter(-5, 1))) {
+        List.of(format.newWriter(RunFormat.Effort.LINK), new RunWriter(ColumnarRunFormat.VERSION, -5, 1))) {
       RunFormat.Encoded run = encode(writer, cells);
       String name = "runs/" + run.object().name();
       store.create(name, run.content());

@@ -24,7 +24,9 @@ class StreamCodecTest {
     ByteOutput stream = new ByteOutput();
     stream.writeBytes(bytes);
     ByteOutput frame = new ByteOutput();
-    StreamCodec.write(frame, stream, 6);
+    if (!StreamCodec.tryWritePacked(frame, stream)) {
+ StreamCodec.write(frame, stream, 6);
+}
     ByteInput input = new ByteInput("frame", frame.toArray(), 0, frame.getSize());
     ByteInput decoded = StreamCodec.read(input, bytes.length);
     assertThat(decoded.readBytes(decoded.getRemaining())).isEqualTo(bytes);

@@ -1,5 +1,6 @@
 package dev.tallow.storage.format;
 
+import com.google.common.primitives.Bytes;
 import java.util.HexFormat;
 import java.util.Base64;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -47,6 +48,8 @@ class TypedValuesTest {
     0.1 + 0.2,
     9.007199254740993e15
   };
+
+  private static final int STREAMS_BEFORE_MODES = 14;
 
   /** The block that release 0.1.0 writes for {@link #createEvents}. */
   private static final String VERSION_1_EVENTS = "4YABzQIAEEUKAPQS6QckDADrBwECAwQFBgcICQoLDA0ODxAREhMUFRYXGBkaGxwdHh8gISIjJCUmJygpKiss"
@@ -115,14 +118,14 @@ class TypedValuesTest {
   @Property(tries = 200)
   void textAndNumbersDecodeToTheSameBytes(@ForAll long seed) throws IOException {
     List<Cell> cells = generateCells(new Random(seed));
-    assertThat(decode(BlockEncoder.encode(cells, 6), cells)).isEqualTo(cells);
+    assertThat(decode(BlockEncoder.encode(cells, 6, ColumnarRunFormat.VERSION), cells)).isEqualTo(cells);
   }
 
   @Property(tries = 500)
   void malformedTypedBlockFailsOnlyAsCorrupt(@ForAll long seed) {
     Random random = new Random(seed);
     List<Cell> cells = generateCells(random);
-    byte[] block = BlockEncoder.encode(cells, 6);
+    byte[] block = BlockEncoder.encode(cells, 6, ColumnarRunFormat.VERSION);
     block[random.nextInt(block.length - Integer.BYTES)] = (byte) random.nextInt();
 
     assertThat(catchThrowable(() -> decode(block, cells)))
@@ -149,8 +152,8 @@ class TypedValuesTest {
     for (List<Cell> cells : List.of(events, measurements)) {
       List<Cell> untypable = new ArrayList<>(cells);
       untypable.add(createPut(cells.size(), new byte[1]));
-      assertThat(BlockEncoder.encode(cells, 6).length)
-          .isLessThan(BlockEncoder.encode(untypable, 6).length - 1000);
+      assertThat(BlockEncoder.encode(cells, 6, ColumnarRunFormat.VERSION).length)
+          .isLessThan(BlockEncoder.encode(untypable, 6, ColumnarRunFormat.VERSION).length - 1000);
     }
   }
 
@@ -158,6 +161,25 @@ class TypedValuesTest {
     return IntStream.range(0, 1000)
         .mapToObj(row -> createPut(row, "{\"kind\":\"page view of a user\",\"status\":%d}".formatted(row % 3).getBytes(StandardCharsets.UTF_8)))
         .toList();
+  }
+
+  @Property(tries = 20)
+  void version1BlockHasNoCodecOrModeOfVersion2(@ForAll long seed) throws IOException {
+    List<Cell> cells = generateCells(new Random(seed));
+    byte[] block = BlockEncoder.encode(cells, 6, 1);
+    assertThat(decode(block, cells)).isEqualTo(cells);
+
+    ByteInput frames = new ByteInput("run", block, 0, block.length - Integer.BYTES);
+    StreamSet.Reader streams = new StreamSet.Reader(frames.duplicate(), Integer.MAX_VALUE);
+    while (frames.getRemaining() > 0) {
+      assertThat(frames.duplicate().readUnsigned() % 8).as("codec").isLessThan(2);
+      StreamCodec.read(frames, Integer.MAX_VALUE);
+    }
+    for (int index = 0; index < STREAMS_BEFORE_MODES; index++) {
+      streams.readStream();
+    }
+    ByteInput modes = streams.readStream();
+    assertThat(Bytes.asList(modes.readBytes(modes.getRemaining()))).hasSize(5).allMatch(mode -> mode < 18);
   }
 
   @Test
