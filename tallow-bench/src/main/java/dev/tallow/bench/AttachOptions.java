@@ -4,7 +4,6 @@ import dev.tallow.core.config.Units;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.TrafficOptions;
-import dev.tallow.devcluster.client.TallowCli;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -36,8 +35,7 @@ final class AttachOptions {
         TrafficOptions.parseOption(
             "--clock-uncertainty", clockUncertainty, Units::parseDuration, Duration.ofMillis(100));
     DevCluster cluster = DevCluster.open(clusterDirectory);
-    SystemUnderTest system =
-new TallowSystem(cluster, cluster.getCapBytes());
+    SystemUnderTest system = new TallowSystem(cluster, cluster.getCapBytes());
     try (Writer csv = Files.newBufferedWriter(csvPath);
         Connection source =
             ConnectionFactory.createConnection(cluster.loadConfiguration(Site.SOURCE));

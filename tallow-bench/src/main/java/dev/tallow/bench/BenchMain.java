@@ -11,7 +11,6 @@ import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.TemporaryCluster;
 import dev.tallow.devcluster.TemporaryClusterOptions;
-import dev.tallow.devcluster.client.TallowCli;
 import dev.tallow.workload.traffic.Shape;
 import java.io.IOException;
 import java.io.Writer;
@@ -102,7 +101,12 @@ public final class BenchMain implements Callable<Integer> {
       ScenarioPlan plan, TemporaryCluster sites, Writer csv, Duration shapeDuration)
       throws IOException, InterruptedException {
     DevCluster cluster = sites.getCluster();
-    Testbed testbed = new Testbed(cluster, sites.getConnection(Site.SOURCE), sites.getConnection(Site.REMOTE), Duration.ZERO);
+    Testbed testbed =
+        new Testbed(
+            cluster,
+            sites.getConnection(Site.SOURCE),
+            sites.getConnection(Site.REMOTE),
+            Duration.ZERO);
     try (SystemUnderTest system =
         options.peer == null
             ? new TallowSystem(cluster, options.getCapBytes(plan))

@@ -1,8 +1,8 @@
 package dev.tallow.bench;
 
-import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.CaptureSettings;
 import dev.tallow.core.config.CatalogSettings;
+import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.Setting;
 import dev.tallow.core.config.Units;
 import dev.tallow.devcluster.ClusterSpec;
@@ -73,7 +73,8 @@ final class BenchOptions {
   @Option(
       names = "--peer",
       paramLabel = "PEER",
-      description = "Measure stock HBase instead of Tallow: replication (default, serial or tuned), or copied snapshots and WALs (snapshot).")
+      description =
+          "Measure stock HBase instead of Tallow: replication (default, serial or tuned), or copied snapshots and WALs (snapshot).")
   @Nullable Peer peer;
 
   @Option(
@@ -90,7 +91,8 @@ final class BenchOptions {
 
   Duration getShapeDuration() {
     if (shapeDuration != null && peer == Peer.SNAPSHOT) {
-      throw new ConfigException("--each-shape checks standbys, and --peer snapshot keeps none; pass --shapes instead");
+      throw new ConfigException(
+          "--each-shape checks standbys, and --peer snapshot keeps none; pass --shapes instead");
     }
     return TrafficOptions.parseOption(
         "--each-shape", shapeDuration, Units::parseDuration, Duration.ZERO);

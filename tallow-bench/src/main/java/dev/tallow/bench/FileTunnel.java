@@ -1,26 +1,26 @@
 package dev.tallow.bench;
 
-import java.io.Closeable;
-import java.io.IOException;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import com.google.common.io.ByteStreams;
+import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.client.HdfsDataOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies files to the remote HDFS through the link emulator, as one zstd stream that keeps its
@@ -89,7 +89,8 @@ final class FileTunnel implements Closeable {
         long number = input.readLong();
         if (name.equals(SYNC_MESSAGE)) {
           for (FSDataOutputStream file : unsynced) {
-            ((HdfsDataOutputStream) file).hsync(EnumSet.of(HdfsDataOutputStream.SyncFlag.UPDATE_LENGTH));
+            ((HdfsDataOutputStream) file)
+                .hsync(EnumSet.of(HdfsDataOutputStream.SyncFlag.UPDATE_LENGTH));
           }
           unsynced.clear();
           syncedMark = number;

@@ -56,7 +56,9 @@ final class Recorder {
     long deadline = phaseStart + timeout.toMillis();
     long progressTime = 0;
     while (true) {
-      boolean early = phase == Phase.CATCH_UP && System.currentTimeMillis() < phaseStart + EARLY_CATCH_UP.toMillis();
+      boolean early =
+          phase == Phase.CATCH_UP
+              && System.currentTimeMillis() < phaseStart + EARLY_CATCH_UP.toMillis();
       long nextTime = System.currentTimeMillis() + (early ? EARLY_INTERVAL : INTERVAL).toMillis();
       Sample sample = takeSample(phase);
       if (phase != Phase.SETUP && sample.time() >= progressTime) {

@@ -9,7 +9,6 @@ import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.TemporaryCluster;
 import dev.tallow.workload.RecordedTable;
 import dev.tallow.workload.traffic.TrafficPlan;
-import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param fullTransferGoodput the same between 20% and 90% of that payload, which leaves out the
  *     snapshot and the wait for the last log, when nothing of the full is queued
  * @param catchUpBoundSeconds the backlog at the measured ratio, divided by the link's spare rate
- * @param largeRestoreSeconds the busiest tenant's full and all later log, restored after the catch-up
+ * @param largeRestoreSeconds the busiest tenant's full and all later log, restored after the
+ *     catch-up
  */
 public record Report(
     double walBytesPerSecond,
@@ -45,7 +46,12 @@ public record Report(
 
   /** What the samples do not hold. */
   record Observations(
-      double linkBytesPerWalByte, boolean fullComplete, long capBytes, boolean hasStandby, @Nullable Double largeRestoreSeconds, List<CheckResult> checks) {}
+      double linkBytesPerWalByte,
+      boolean fullComplete,
+      long capBytes,
+      boolean hasStandby,
+      @Nullable Double largeRestoreSeconds,
+      List<CheckResult> checks) {}
 
   /** Returns the age at which a tenant counts as caught up: the worst with log alone. */
   static long getCaughtUpAgeMillis(List<Sample> samples) {
@@ -86,7 +92,9 @@ public record Report(
     return new Report(
         walRate,
         Distribution.fromMillis(full.stream().flatMapToLong(Sample::streamAges)),
-observations.hasStandby() ? Distribution.fromMillis(full.stream().flatMapToLong(Sample::streamLags)) : null,
+        observations.hasStandby()
+            ? Distribution.fromMillis(full.stream().flatMapToLong(Sample::streamLags))
+            : null,
         observations.linkBytesPerWalByte(),
         observations.fullComplete() ? getSeconds(fullStart, outageStart) : null,
         phases.containsKey(Phase.FULL) ? computeGoodput(plan, fullStart, outageStart) : null,
@@ -105,7 +113,7 @@ observations.hasStandby() ? Distribution.fromMillis(full.stream().flatMapToLong(
             .mapToLong(sample -> sample.retention().archivedWalBytes())
             .max()
             .orElseThrow(),
-observations.largeRestoreSeconds(),
+        observations.largeRestoreSeconds(),
         observations.checks().size(),
         checks.rowCount(),
         violations);
@@ -139,7 +147,7 @@ observations.largeRestoreSeconds(),
                 100 * fullGoodput,
                 100 * fullTransferGoodput),
         recoveryPointAge,
-standbyLag == null ? "no standby" : standbyLag,
+        standbyLag == null ? "no standby" : standbyLag,
         outageSeconds,
         Units.formatSize(outageWalBytes),
         Units.formatSize(peakRetainedBytes),
@@ -149,7 +157,7 @@ standbyLag == null ? "no standby" : standbyLag,
         100 * catchUpGoodput,
         formatSeconds(medianInTargetSeconds),
         formatSeconds(p90InTargetSeconds),
-largeRestoreSeconds == null ? "none" : formatSeconds(largeRestoreSeconds),
+        largeRestoreSeconds == null ? "none" : formatSeconds(largeRestoreSeconds),
         restoreCount,
         checkedRowCount,
         violations.size(),

@@ -1,6 +1,5 @@
 package dev.tallow.bench;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.util.concurrent.Futures;
 import dev.tallow.core.config.Units;
 import dev.tallow.devcluster.Site;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import org.apache.hadoop.hbase.client.Connection;
+import org.jspecify.annotations.Nullable;
 
 /** The benchmark's script: log alone, a full beside the log, an outage, and the catch-up. */
 public final class Scenario {
@@ -102,7 +102,13 @@ public final class Scenario {
       return Report.compute(
           plan,
           recorder.getSamples(),
-          new Report.Observations(linkRatio, fullComplete, system.getRetentionCap(), system.hasStandby(), largeRestoreSeconds, checks));
+          new Report.Observations(
+              linkRatio,
+              fullComplete,
+              system.getRetentionCap(),
+              system.hasStandby(),
+              largeRestoreSeconds,
+              checks));
     }
   }
 
@@ -186,7 +192,11 @@ public final class Scenario {
       long syncPoint = system.getProgress(List.of(tenant)).get(0).syncPoint();
       CheckResult standby =
           system.hasStandby()
-              ? traffic.check(tenant, remote, tenant, Cut.atLeast(syncPoint).withClockUncertainty(testbed.clockUncertainty()))
+              ? traffic.check(
+                  tenant,
+                  remote,
+                  tenant,
+                  Cut.atLeast(syncPoint).withClockUncertainty(testbed.clockUncertainty()))
               : CheckResult.EMPTY;
       long startNanos = System.nanoTime();
       String namespace = system.restoreTenant(tenant, recoveryPoint);
@@ -198,7 +208,7 @@ public final class Scenario {
               traffic.check(
                   tenant,
                   remote,
-namespace,
+                  namespace,
                   Cut.at(recoveryPoint).withClockUncertainty(testbed.clockUncertainty()))));
     }
     return results;

@@ -1,11 +1,15 @@
 package dev.tallow.bench;
 
+import com.google.common.util.concurrent.Futures;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.workload.RecordedTable;
 import dev.tallow.workload.Writers;
 import dev.tallow.workload.traffic.TrafficPlan;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -14,17 +18,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import com.google.common.util.concurrent.Futures;
-import java.io.InputStream;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.util.SplittableRandom;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
@@ -38,9 +37,10 @@ import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.io.HFileLink;
 import org.apache.hadoop.hbase.snapshot.SnapshotDescriptionUtils;
 import org.apache.hadoop.hbase.snapshot.SnapshotReferenceUtil;
-import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.util.HFileArchiveUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Backups from stock HBase parts: a full copies a snapshot's files, the log is a copy of the WALs,
@@ -82,7 +82,8 @@ final class SnapshotCopySystem implements SystemUnderTest {
       }
     }
     ClusterSpec spec = testbed.cluster().getSpec();
-    try (ServerSocket listener = new ServerSocket(spec.getTunnelPort(), 0, InetAddress.getLoopbackAddress())) {
+    try (ServerSocket listener =
+        new ServerSocket(spec.getTunnelPort(), 0, InetAddress.getLoopbackAddress())) {
       logTunnel = new FileTunnel(listener, spec.getProxiedTunnelPort(), remoteFiles);
       fullTunnel = new FileTunnel(listener, spec.getProxiedTunnelPort(), remoteFiles);
     }
@@ -101,7 +102,9 @@ final class SnapshotCopySystem implements SystemUnderTest {
 
   @Override
   public void addTables(TrafficPlan traffic) {
-    traffic.tenants().forEach(tenant -> tables.put(tenant, TableName.valueOf(tenant, traffic.table())));
+    traffic
+        .tenants()
+        .forEach(tenant -> tables.put(tenant, TableName.valueOf(tenant, traffic.table())));
   }
 
   @Override
@@ -144,8 +147,12 @@ final class SnapshotCopySystem implements SystemUnderTest {
         sourceFiles,
         directory,
         (region, family, file) -> {
-          HFileLink link = HFileLink.build(configuration, table, region.getEncodedName(), family, file.getName());
-          Path archive = HFileArchiveUtil.getStoreArchivePathForRootDir(remoteRoot, region, Bytes.toBytes(family));
+          HFileLink link =
+              HFileLink.build(
+                  configuration, table, region.getEncodedName(), family, file.getName());
+          Path archive =
+              HFileArchiveUtil.getStoreArchivePathForRootDir(
+                  remoteRoot, region, Bytes.toBytes(family));
           try (InputStream input = link.open(sourceFiles)) {
             fullTunnel.sendBytes(new Path(archive, file.getName()), input, file.getFileSize());
           }
@@ -171,7 +178,9 @@ final class SnapshotCopySystem implements SystemUnderTest {
       return Optional.empty();
     }
     Full full = Futures.getChecked(sent, IOException.class);
-    return Math.min(fullTunnel.getSyncedMark(), logTunnel.getSyncedMark()) >= full.endTime() ? Optional.of(full) : Optional.empty();
+    return Math.min(fullTunnel.getSyncedMark(), logTunnel.getSyncedMark()) >= full.endTime()
+        ? Optional.of(full)
+        : Optional.empty();
   }
 
   /** Without a full before {@code time}, replays the table from its creation. */
@@ -180,28 +189,37 @@ final class SnapshotCopySystem implements SystemUnderTest {
     TableName table = Objects.requireNonNull(tables.get(tenant));
     String namespace = tenant + "_restored_" + restoreCount.incrementAndGet();
     TableName target = TableName.valueOf(namespace, table.getQualifierAsString());
-    Optional<Full> anchor = findCompleteFull().filter(full -> full.table().equals(table) && full.endTime() <= time);
+    Optional<Full> anchor =
+        findCompleteFull().filter(full -> full.table().equals(table) && full.endTime() <= time);
     if (anchor.isPresent()) {
       try (Admin admin = remote.getAdmin()) {
         admin.createNamespace(NamespaceDescriptor.create(namespace).build());
         admin.cloneSnapshot(SNAPSHOT_NAME, target);
       }
     } else {
-      try (Admin admin = source.getAdmin(); RegionLocator locator = source.getRegionLocator(table)) {
-        RecordedTable.create(remote, TableDescriptorBuilder.copy(target, admin.getDescriptor(table)), locator.getStartKeys().length);
+      try (Admin admin = source.getAdmin();
+          RegionLocator locator = source.getRegionLocator(table)) {
+        RecordedTable.create(
+            remote,
+            TableDescriptorBuilder.copy(target, admin.getDescriptor(table)),
+            locator.getStartKeys().length);
       }
     }
     Set<String> coveredWals = anchor.map(Full::coveredWals).orElse(Set.of());
     new WalReplay(remote, table, target, time)
         .replayFiles(
             remoteFiles,
-            Stream.of(remoteFiles.listStatus(WalCopier.REMOTE_DIRECTORY)).map(FileStatus::getPath).filter(wal -> !coveredWals.contains(wal.getName())).toList());
+            Stream.of(remoteFiles.listStatus(WalCopier.REMOTE_DIRECTORY))
+                .map(FileStatus::getPath)
+                .filter(wal -> !coveredWals.contains(wal.getName()))
+                .toList());
     return namespace;
   }
 
   @Override
   public void close() throws IOException {
-    try (logTunnel; fullTunnel) {
+    try (logTunnel;
+        fullTunnel) {
       fullThread.shutdownNow();
       logThread.stop();
     }

@@ -1,7 +1,7 @@
 package dev.tallow.bench;
 
-import java.io.Closeable;
 import dev.tallow.workload.traffic.TrafficPlan;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 
@@ -29,7 +29,9 @@ public interface SystemUnderTest extends Closeable {
     return true;
   }
 
-  /** Returns whether the system keeps a standby; otherwise its sync points are its recovery points. */
+  /**
+   * Returns whether the system keeps a standby; otherwise its sync points are its recovery points.
+   */
   default boolean hasStandby() {
     return true;
   }

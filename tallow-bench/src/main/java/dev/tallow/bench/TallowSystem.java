@@ -1,15 +1,14 @@
 package dev.tallow.bench;
 
-import dev.tallow.core.status.RemoteTenant;
 import dev.tallow.core.status.RemoteReport;
-import dev.tallow.rpc.api.HttpSiteReader;
-import dev.tallow.storage.config.SettingsFile;
+import dev.tallow.core.status.RemoteTenant;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
+import dev.tallow.rpc.api.HttpSiteReader;
+import dev.tallow.storage.config.SettingsFile;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
@@ -27,7 +26,8 @@ final class TallowSystem implements SystemUnderTest {
 
   TallowSystem(DevCluster cluster, long capBytes) {
     this.cli = new TallowCli(cluster.getConfigFile());
-    this.remoteSite = HttpSiteReader.ofRemote(new SettingsFile(cluster.getConfigFile(), Map.of()).get());
+    this.remoteSite =
+        HttpSiteReader.ofRemote(new SettingsFile(cluster.getConfigFile(), Map.of()).get());
     this.sourceConfiguration = cluster.loadConfiguration(Site.SOURCE);
     this.spool = new Path(cluster.getSpoolUri());
     this.capBytes = capBytes;
@@ -42,7 +42,9 @@ final class TallowSystem implements SystemUnderTest {
             tenant ->
                 tenant == null
                     ? new Progress(0, 0)
-                    : new Progress(tenant.window() == null ? 0 : tenant.window().to(), tenant.standby() == null ? 0 : tenant.standby().watermark().time()))
+                    : new Progress(
+                        tenant.window() == null ? 0 : tenant.window().to(),
+                        tenant.standby() == null ? 0 : tenant.standby().watermark().time()))
         .toList();
   }
 

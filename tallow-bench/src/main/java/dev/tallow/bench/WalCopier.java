@@ -1,6 +1,5 @@
 package dev.tallow.bench;
 
-import org.apache.hadoop.hdfs.DistributedFileSystem;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.Collection;
@@ -17,6 +16,7 @@ import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.wal.AbstractFSWALProvider;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 
 /** Copies the source's WALs to the remote site as they grow. HBase's cleaner must be off. */
@@ -66,7 +66,8 @@ final class WalCopier {
   }
 
   private boolean isClosed(FileStatus wal) throws IOException {
-    return !source.exists(wal.getPath()) || ((DistributedFileSystem) source).isFileClosed(wal.getPath());
+    return !source.exists(wal.getPath())
+        || ((DistributedFileSystem) source).isFileClosed(wal.getPath());
   }
 
   /** Returns the WAL bytes that are not sent yet. */
@@ -74,7 +75,10 @@ final class WalCopier {
     long byteCount = 0;
     for (FileStatus wal : listWals()) {
       try (HdfsDataInputStream input = openWal(wal)) {
-        byteCount += Math.max(0, input.getVisibleLength() - copiedLengths.getOrDefault(wal.getPath().getName(), 0L));
+        byteCount +=
+            Math.max(
+                0,
+                input.getVisibleLength() - copiedLengths.getOrDefault(wal.getPath().getName(), 0L));
       }
     }
     return byteCount;
@@ -83,10 +87,13 @@ final class WalCopier {
   /** Lists the archive last, so a file that moves there meanwhile is not missed. */
   private Collection<FileStatus> listWals() throws IOException {
     Map<String, FileStatus> wals = new TreeMap<>();
-    for (String pattern : List.of(HConstants.HREGION_LOGDIR_NAME + "/*/*", HConstants.HREGION_OLDLOGDIR_NAME + "/*")) {
+    for (String pattern :
+        List.of(
+            HConstants.HREGION_LOGDIR_NAME + "/*/*", HConstants.HREGION_OLDLOGDIR_NAME + "/*")) {
       for (FileStatus wal : source.globStatus(new Path(root, pattern))) {
         // The master's own store archives its WALs under names with a dollar sign.
-        if (!AbstractFSWALProvider.isMetaFile(wal.getPath()) && !wal.getPath().getName().contains("$")) {
+        if (!AbstractFSWALProvider.isMetaFile(wal.getPath())
+            && !wal.getPath().getName().contains("$")) {
           wals.put(wal.getPath().getName(), wal);
         }
       }
@@ -98,7 +105,9 @@ final class WalCopier {
     try {
       return (HdfsDataInputStream) source.open(wal.getPath());
     } catch (FileNotFoundException e) {
-      return (HdfsDataInputStream) source.open(new Path(root, HConstants.HREGION_OLDLOGDIR_NAME + "/" + wal.getPath().getName()));
+      return (HdfsDataInputStream)
+          source.open(
+              new Path(root, HConstants.HREGION_OLDLOGDIR_NAME + "/" + wal.getPath().getName()));
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.tallow.bench;
 
+import com.google.common.util.concurrent.Futures;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -7,8 +8,6 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
-import com.google.common.util.concurrent.Futures;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.Cell;
@@ -23,6 +22,7 @@ import org.apache.hadoop.hbase.wal.WAL;
 import org.apache.hadoop.hbase.wal.WALEdit;
 import org.apache.hadoop.hbase.wal.WALFactory;
 import org.apache.hadoop.hbase.wal.WALStreamReader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays one table's puts up to {@code time} from copied WALs into {@code target}. Files are
@@ -33,7 +33,8 @@ record WalReplay(Connection remote, TableName table, TableName target, long time
   void replayFiles(FileSystem fileSystem, List<Path> wals) throws IOException {
     ExecutorService executor = Executors.newCachedThreadPool();
     try (Admin admin = remote.getAdmin()) {
-      for (Future<Long> replay : wals.stream().map(wal -> executor.submit(() -> replayFile(fileSystem, wal))).toList()) {
+      for (Future<Long> replay :
+          wals.stream().map(wal -> executor.submit(() -> replayFile(fileSystem, wal))).toList()) {
         Futures.getChecked(replay, IOException.class);
       }
       admin.flush(target);
@@ -46,7 +47,8 @@ record WalReplay(Connection remote, TableName table, TableName target, long time
   private long replayFile(FileSystem fileSystem, Path wal) throws IOException {
     long entryCount = 0;
     try (BufferedMutator mutator = remote.getBufferedMutator(target);
-        WALStreamReader reader = WALFactory.createStreamReader(fileSystem, wal, remote.getConfiguration())) {
+        WALStreamReader reader =
+            WALFactory.createStreamReader(fileSystem, wal, remote.getConfiguration())) {
       for (WAL.Entry entry = readEntry(reader); entry != null; entry = readEntry(reader)) {
         if (entry.getKey().getTableName().equals(table) && entry.getKey().getWriteTime() <= time) {
           mutator.mutate(buildPuts(entry.getEdit()));

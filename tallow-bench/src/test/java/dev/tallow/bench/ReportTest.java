@@ -38,7 +38,8 @@ class ReportTest {
   @Test
   void computesFiguresFromSamples() {
     Report report =
-        Report.compute(PLAN, SAMPLES, new Report.Observations(0.5, true, 1000, true, null, List.of()));
+        Report.compute(
+            PLAN, SAMPLES, new Report.Observations(0.5, true, 1000, true, null, List.of()));
     assertThat(report.recoveryPointAge().worst()).isEqualTo(8);
     assertThat(report.recoveryPointAge().median()).isEqualTo(3);
     assertThat(report.fullGoodput()).isEqualTo(0.9);
@@ -57,7 +58,12 @@ class ReportTest {
             PLAN,
             SAMPLES,
             new Report.Observations(
-                0.5, false, 67, true, null, List.of(new CheckResult(1, List.of("row r is missing")))));
+                0.5,
+                false,
+                67,
+                true,
+                null,
+                List.of(new CheckResult(1, List.of("row r is missing")))));
     assertThat(report.formatTable())
         .contains("not reached", "row r is missing", "above the cap of 67");
   }

@@ -50,7 +50,8 @@ public final class LinkEmulator {
       new LinkProxy(node.getProxiedHBasePort(), node.port(), toRemote, toSource);
     }
     if (!files.spec().listProxiedHBaseNodes().isEmpty()) {
-      new LinkProxy(files.spec().getProxiedTunnelPort(), files.spec().getTunnelPort(), toRemote, toSource);
+      new LinkProxy(
+          files.spec().getProxiedTunnelPort(), files.spec().getTunnelPort(), toRemote, toSource);
     }
     int controlPort = files.spec().getPort(Site.SOURCE, Role.LINK);
     HttpServer control = HttpServer.create(getListenAddress(controlPort), 0);

@@ -1,6 +1,5 @@
 package dev.tallow.server;
 
-import dev.tallow.storage.Storages;
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.RepositorySettings;
@@ -27,6 +26,7 @@ import dev.tallow.server.recovery.BranchService;
 import dev.tallow.server.recovery.RecoveryService;
 import dev.tallow.server.restore.RestoreService;
 import dev.tallow.server.standby.StandbyService;
+import dev.tallow.storage.Storages;
 import dev.tallow.storage.config.SettingsFile;
 import dev.tallow.storage.crypto.MasterKeys;
 import java.io.IOException;

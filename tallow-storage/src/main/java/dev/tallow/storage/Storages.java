@@ -1,6 +1,5 @@
 package dev.tallow.storage;
 
-import java.util.function.IntSupplier;
 import dev.tallow.core.store.CommitLog;
 import dev.tallow.core.store.ObjectStore;
 import dev.tallow.core.store.RunFormat;
@@ -8,6 +7,7 @@ import dev.tallow.core.store.Storage;
 import dev.tallow.storage.format.CborDocumentFormat;
 import dev.tallow.storage.format.ColumnarRunFormat;
 import dev.tallow.storage.log.ObjectCommitLog;
+import java.util.function.IntSupplier;
 
 /** Assembles a site's {@link Storage} from an object store and the standard formats. */
 public final class Storages {

@@ -121,14 +121,17 @@ final class AlphabetPacker {
   /** Reads the {@code length} bytes that {@link #pack} wrote. */
   static byte[] unpack(ByteInput input, int length) throws CorruptObjectException {
     ByteOutput symbols = new ByteOutput();
-    for (int count = input.readByte(); count > 0 && symbols.getSize() <= MAX_SYMBOL_COUNT; count = input.readByte()) {
+    for (int count = input.readByte();
+        count > 0 && symbols.getSize() <= MAX_SYMBOL_COUNT;
+        count = input.readByte()) {
       int first = input.readByte();
       for (int index = 0; index < count; index++) {
         symbols.writeByte(first + index);
       }
     }
     if (symbols.getSize() < 2 || symbols.getSize() > MAX_SYMBOL_COUNT) {
-      throw input.newError("an alphabet has " + symbols.getSize() + " symbols; expected 2 to " + MAX_SYMBOL_COUNT);
+      throw input.newError(
+          "an alphabet has " + symbols.getSize() + " symbols; expected 2 to " + MAX_SYMBOL_COUNT);
     }
     return new AlphabetPacker(symbols.toArray()).unpackGroups(input, length);
   }
@@ -137,7 +140,8 @@ final class AlphabetPacker {
   private byte[] unpackGroups(ByteInput input, int length) throws CorruptObjectException {
     int packedBytes = countPackedBytes(length);
     int offset = input.skip(packedBytes);
-    byte[] packed = Arrays.copyOfRange(input.getBuffer(), offset, offset + packedBytes + Long.BYTES);
+    byte[] packed =
+        Arrays.copyOfRange(input.getBuffer(), offset, offset + packedBytes + Long.BYTES);
     byte[] alphabet = Arrays.copyOf(symbols, 256);
     byte[] stream = new byte[length];
     double scale = (double) (1L << FRACTION_BITS) / groupRange;
@@ -146,7 +150,9 @@ final class AlphabetPacker {
     for (int start = 0; start < length; start += fractions.length * groupLength) {
       int groupCount = Math.min(fractions.length, countGroups(length - start));
       for (int index = 0; index < groupCount; index++, bitOffset += groupBits) {
-        long group = (ByteScan.getWord(packed, (int) (bitOffset >>> 3)) >>> (bitOffset & 7)) & ((1L << groupBits) - 1);
+        long group =
+            (ByteScan.getWord(packed, (int) (bitOffset >>> 3)) >>> (bitOffset & 7))
+                & ((1L << groupBits) - 1);
         if (group >= groupRange) {
           throw input.newError("the packed group " + group + " is not below " + groupRange);
         }
@@ -160,7 +166,8 @@ final class AlphabetPacker {
     return stream;
   }
 
-  private void extractDigits(long[] fractions, int count, byte[] stream, int first, byte[] alphabet) {
+  private void extractDigits(
+      long[] fractions, int count, byte[] stream, int first, byte[] alphabet) {
     int base = symbols.length;
     for (int index = 0; index < count; index++) {
       long product = fractions[index] * base;

@@ -69,9 +69,11 @@ final class BlockEncoder {
       previous = cell;
     }
     Positions.write(positionedCells, streams);
-    BlockValues.write(cells, columnIds, columnKeys.size(), zstdLevel > MAX_UNTYPED_LEVEL, version, streams);
+    BlockValues.write(
+        cells, columnIds, columnKeys.size(), zstdLevel > MAX_UNTYPED_LEVEL, version, streams);
     List<ByteOutput> frames = streams.encodeFrames(zstdLevel, version);
-    ByteOutput block = new ByteOutput(frames.stream().mapToInt(ByteOutput::getSize).sum() + Integer.BYTES);
+    ByteOutput block =
+        new ByteOutput(frames.stream().mapToInt(ByteOutput::getSize).sum() + Integer.BYTES);
     frames.forEach(frame -> block.writeBytes(frame.getBuffer(), 0, frame.getSize()));
     return Crc.seal(block);
   }

@@ -38,7 +38,12 @@ final class BlockValues {
    * @param version 1 writes text and random values as plain
    */
   static void write(
-      List<Cell> cells, int[] columnIds, int columnCount, boolean typed, int version, StreamSet.Writer streams) {
+      List<Cell> cells,
+      int[] columnIds,
+      int columnCount,
+      boolean typed,
+      int version,
+      StreamSet.Writer streams) {
     List<List<byte[]>> columns =
         Stream.<List<byte[]>>generate(ArrayList::new).limit(columnCount).toList();
     int[] byteCounts = new int[columnCount];
@@ -55,7 +60,9 @@ final class BlockValues {
     for (int id = 0; id < columnCount; id++) {
       NumberValues.Column number = numbers[id];
       FieldValues fields =
-          typed && version > 1 && number == null ? FieldValues.analyze(columns.get(id), byteCounts[id]) : null;
+          typed && version > 1 && number == null
+              ? FieldValues.analyze(columns.get(id), byteCounts[id])
+              : null;
       if (number != null) {
         modes.writeByte(NUMBERS + number.getMode());
       } else if (fields != null) {
@@ -129,7 +136,8 @@ final class BlockValues {
       } else if (mode == FIELDS) {
         sources[id] = new FieldValues.Reader(streams, rawBytes, FieldPieces.Reader::new)::read;
       } else if (mode == VERSION_1_FIELDS) {
-        sources[id] = new FieldValues.Reader(streams, rawBytes, FieldValues::openVersion1Field)::read;
+        sources[id] =
+            new FieldValues.Reader(streams, rawBytes, FieldValues::openVersion1Field)::read;
       } else {
         NumberValues.Column column = new NumberValues.Column(mode - NUMBERS);
         sources[id] = () -> numberReader.read(column);

@@ -1,6 +1,5 @@
 package dev.tallow.storage.format;
 
-import java.util.function.IntSupplier;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.tallow.core.model.ObjectRef;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.IntSupplier;
 
 /** Runs as columnar blocks followed by an index; docs/formats.md has the layout. */
 public final class ColumnarRunFormat implements RunFormat {

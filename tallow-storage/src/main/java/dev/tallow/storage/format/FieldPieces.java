@@ -61,8 +61,10 @@ final class FieldPieces {
         if (piece == null) {
           break;
         }
-        if (piece.hash == hash && Arrays.equals(piece.value, piece.start, piece.end, value, start, end)) {
-          references.writeUnsigned(piece == previous ? SAME_AS_PREVIOUS : EARLIER_PIECE + piece.index);
+        if (piece.hash == hash
+            && Arrays.equals(piece.value, piece.start, piece.end, value, start, end)) {
+          references.writeUnsigned(
+              piece == previous ? SAME_AS_PREVIOUS : EARLIER_PIECE + piece.index);
           previous = piece;
           return;
         }
@@ -102,7 +104,14 @@ final class FieldPieces {
         minLength = Math.min(minLength, length);
         maxLength = Math.max(maxLength, length);
         totalLength += length + 1;
-        int mismatch = Arrays.mismatch(first.value, first.start, first.start + prefixLength, piece.value, piece.start, piece.end);
+        int mismatch =
+            Arrays.mismatch(
+                first.value,
+                first.start,
+                first.start + prefixLength,
+                piece.value,
+                piece.start,
+                piece.end);
         prefixLength = mismatch < 0 ? prefixLength : mismatch;
         suffixLength = countCommonSuffix(first, piece, Math.min(suffixLength, length));
       }
@@ -112,10 +121,14 @@ final class FieldPieces {
       header.writeBytes(first.value, first.start, prefixLength);
       header.writeUnsigned(suffixLength);
       header.writeBytes(first.value, first.end - suffixLength, suffixLength);
-      header.writeUnsigned(minLength == maxLength ? minLength - prefixLength - suffixLength + 1 : 0);
+      header.writeUnsigned(
+          minLength == maxLength ? minLength - prefixLength - suffixLength + 1 : 0);
       bodies.reserve(totalLength);
       for (Piece piece : pieces) {
-        bodies.writeBytes(piece.value, piece.start + prefixLength, piece.end - piece.start - prefixLength - suffixLength);
+        bodies.writeBytes(
+            piece.value,
+            piece.start + prefixLength,
+            piece.end - piece.start - prefixLength - suffixLength);
         if (minLength != maxLength) {
           bodies.writeByte(0);
         }
@@ -124,7 +137,8 @@ final class FieldPieces {
 
     private static int countCommonSuffix(Piece left, Piece right, int limit) {
       int length = 0;
-      while (length < limit && left.value[left.end - 1 - length] == right.value[right.end - 1 - length]) {
+      while (length < limit
+          && left.value[left.end - 1 - length] == right.value[right.end - 1 - length]) {
         length++;
       }
       return length;
@@ -172,7 +186,10 @@ final class FieldPieces {
       }
       int start = offsets[(int) index];
       value.writeBytes(prefix);
-      value.writeBytes(bodies.getBuffer(), start, bodyLength < 0 ? offsets[(int) index + 1] - 1 - start : bodyLength);
+      value.writeBytes(
+          bodies.getBuffer(),
+          start,
+          bodyLength < 0 ? offsets[(int) index + 1] - 1 - start : bodyLength);
       value.writeBytes(suffix);
     }
   }

@@ -155,7 +155,8 @@ final class FieldValues {
   }
 
   /** Opens a field of format version 1, which stores every piece whole, with a terminator. */
-  static Field openVersion1Field(ByteInput header, StreamSet.Reader streams) throws CorruptObjectException {
+  static Field openVersion1Field(ByteInput header, StreamSet.Reader streams)
+      throws CorruptObjectException {
     byte[] name = header.readBytes(header.readBounded("field name length", MAX_NAME_BYTES));
     ByteInput pieces = streams.readStream();
     return value -> {
@@ -172,7 +173,8 @@ final class FieldValues {
     private int remainingBytes;
 
     /** Refuses values of more than {@code maxBytes} in all. */
-    Reader(StreamSet.Reader streams, int maxBytes, FieldOpener opener) throws CorruptObjectException {
+    Reader(StreamSet.Reader streams, int maxBytes, FieldOpener opener)
+        throws CorruptObjectException {
       remainingBytes = maxBytes;
       ByteInput header = streams.readStream();
       layout = streams.readStream();

@@ -1,7 +1,7 @@
 package dev.tallow.storage.format;
 
-import com.google.common.primitives.Ints;
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.store.Checksums;
@@ -29,7 +29,7 @@ final class RunWriter implements RunFormat.Writer {
   private boolean finished;
 
   RunWriter(int version, int zstdLevel, int targetBlockBytes) {
- this.version = version;
+    this.version = version;
     this.zstdLevel = zstdLevel;
     this.targetBlockBytes = targetBlockBytes;
   }

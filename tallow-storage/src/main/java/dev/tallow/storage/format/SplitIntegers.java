@@ -3,8 +3,8 @@ package dev.tallow.storage.format;
 import dev.tallow.core.store.CorruptObjectException;
 
 /**
- * Variable-length integers in two streams: first bytes, and all later bytes. The two have
- * very different distributions, so apart they compress better.
+ * Variable-length integers in two streams: first bytes, and all later bytes. The two have very
+ * different distributions, so apart they compress better.
  */
 final class SplitIntegers {
   private SplitIntegers() {}

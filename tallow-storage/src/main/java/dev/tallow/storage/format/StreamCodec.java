@@ -59,7 +59,9 @@ final class StreamCodec {
     }
     StreamSample sample = new StreamSample(stream.getBuffer(), length);
     byte[] symbols = sample.getSymbols();
-    if (symbols.length > AlphabetPacker.MAX_SYMBOL_COUNT || !sample.isUniform() || sample.hasRepetition()) {
+    if (symbols.length > AlphabetPacker.MAX_SYMBOL_COUNT
+        || !sample.isUniform()
+        || sample.hasRepetition()) {
       return false;
     }
     int start = output.getSize();

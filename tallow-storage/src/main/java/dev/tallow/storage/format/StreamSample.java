@@ -1,6 +1,5 @@
 package dev.tallow.storage.format;
 
-
 import com.google.common.primitives.Ints;
 
 /** The byte frequencies of a sample of one stream, which select its codec. */
@@ -40,30 +39,32 @@ final class StreamSample {
   }
 
   /**
-   * Tests whether entropy coding would save less than its overhead over equal
-   * code lengths for all symbols.
+   * Tests whether entropy coding would save less than its overhead over equal code lengths for all
+   * symbols.
    */
   boolean isUniform() {
     long collisions = 0;
     for (int count : counts) {
       collisions += (long) count * (count - 1);
     }
-    // Entropy coding saves about 0.72 × skew bits per byte. Its whole-bit codes lose about 0.05, and
+    // Entropy coding saves about 0.72 × skew bits per byte. Its whole-bit codes lose about 0.05,
+    // and
     // its table takes half a byte per symbol.
     int symbolCount = symbols.getSize();
     double skew = (double) collisions * symbolCount / sampledBytes / (sampledBytes - 1) - 1;
-    return symbolCount > 1
-        && skew <= Math.min(0.3, 0.07 + (5.0 * symbolCount + 110) / length);
+    return symbolCount > 1 && skew <= Math.min(0.3, 0.07 + (5.0 * symbolCount + 110) / length);
   }
 
   /**
-   * Tests whether over 1% of the eight-byte words that start with the most frequent symbol occur twice. Since
-   * the content selects the words, a repeated value is found at any distance and alignment.
+   * Tests whether over 1% of the eight-byte words that start with the most frequent symbol occur
+   * twice. Since the content selects the words, a repeated value is found at any distance and
+   * alignment.
    */
   boolean hasRepetition() {
     byte anchor = (byte) Ints.indexOf(counts, Ints.max(counts));
     int expectedCount = length / symbols.getSize();
-    long[] words = new long[Math.min(MAX_ANCHOR_SLOTS, Integer.highestOneBit(expectedCount + 4) * 4)];
+    long[] words =
+        new long[Math.min(MAX_ANCHOR_SLOTS, Integer.highestOneBit(expectedCount + 4) * 4)];
     int end = length - Long.BYTES + 1;
     int remainingRepeats = expectedCount / 100;
     for (int index = ByteScan.indexOf(stream, anchor, 0, end);

@@ -1,14 +1,14 @@
 package dev.tallow.storage.format;
 
-import java.util.BitSet;
 import dev.tallow.core.store.CorruptObjectException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
  * The streams of one block. Each large stream is compressed alone, with statistics of its own. The
- * small ones share a frame, because a frame's entropy tables would outweigh them. Packed streams need no
- * tables, and would spoil the shared ones.
+ * small ones share a frame, because a frame's entropy tables would outweigh them. Packed streams
+ * need no tables, and would spoil the shared ones.
  */
 final class StreamSet {
   private static final int MIN_SEPARATE_BYTES = 512;
@@ -49,7 +49,8 @@ final class StreamSet {
         ByteOutput stream = streams.get(index);
         ByteOutput frame = new ByteOutput(0);
         if (version == 1 || !StreamCodec.tryWritePacked(frame, stream)) {
-          if (stream.getSize() < (textIndexes.get(index) ? MIN_SEPARATE_TEXT_BYTES : MIN_SEPARATE_BYTES)) {
+          if (stream.getSize()
+              < (textIndexes.get(index) ? MIN_SEPARATE_TEXT_BYTES : MIN_SEPARATE_BYTES)) {
             shared.writeUnsigned(stream.getSize() + 1);
             shared.writeBytes(stream.getBuffer(), 0, stream.getSize());
             continue;

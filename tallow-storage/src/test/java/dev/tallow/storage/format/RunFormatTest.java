@@ -99,7 +99,8 @@ class RunFormatTest {
       @ForAll("keys") byte[] end,
       @ForAll boolean smallBlocks)
       throws IOException {
-    RunFormat.Encoded run = encode(new RunWriter(ColumnarRunFormat.VERSION, 3, smallBlocks ? 200 : 1 << 20), cells);
+    RunFormat.Encoded run =
+        encode(new RunWriter(ColumnarRunFormat.VERSION, 3, smallBlocks ? 200 : 1 << 20), cells);
     RunFormat.Reader reader = format.open("run", run.content());
     KeyRange range = new KeyRange(start, end);
     for (String table : TABLES) {
@@ -165,7 +166,9 @@ class RunFormatTest {
     }
     ObjectStore store = new FileObjectStore(root);
     for (RunFormat.Writer writer :
-        List.of(format.newWriter(RunFormat.Effort.LINK), new RunWriter(ColumnarRunFormat.VERSION, -5, 1))) {
+        List.of(
+            format.newWriter(RunFormat.Effort.LINK),
+            new RunWriter(ColumnarRunFormat.VERSION, -5, 1))) {
       RunFormat.Encoded run = encode(writer, cells);
       String name = "runs/" + run.object().name();
       store.create(name, run.content());

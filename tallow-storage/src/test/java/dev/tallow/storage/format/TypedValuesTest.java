@@ -1,11 +1,9 @@
 package dev.tallow.storage.format;
 
-import com.google.common.primitives.Bytes;
-import java.util.HexFormat;
-import java.util.Base64;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.tallow.core.model.Cell;
@@ -15,6 +13,8 @@ import dev.tallow.core.store.RunFormat;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -52,14 +52,15 @@ class TypedValuesTest {
   private static final int STREAMS_BEFORE_MODES = 14;
 
   /** The block that release 0.1.0 writes for {@link #createEvents}. */
-  private static final String VERSION_1_EVENTS = "4YABzQIAEEUKAPQS6QckDADrBwECAwQFBgcICQoLDA0ODxAREhMUFRYXGBkaGxwdHh8gISIjJCUmJygpKiss"
- + "LS4vMDEyMzQ1Njc4OTo7PD0+P0BBQkNERUZHSElKS0xNTk9QUVJTVFVWV1hZWltcXV5fYGFiY2RlZmdoaWpr"
- + "bG1ub3BxcnN0dXZ3eHl6e3x9fn+AgYKDhIWGh4iJiouMjY6PkJGSk5SVlpeYmZqbnJ2en6ChoqOkpaanqKmq"
- + "q6ytrq+wsbKztLW2t7i5uru8vb6/wMHCw8TFxsfIycrLzM3Oz9DR0tPU1dbX2Nna29zd3t/g4eLj5OXm5+jp"
- + "6uvs7e7v8PHy8/T19vf4+fr7/P3+/wEAAgMHAAEAAAEAAQECAAIBFAAHImtpbmQiOgkic3RhdHVzIjoAAAAA"
- + "BwC4kZS7utbLgGJ9oAQCPsGi5vgKEAHxfBkACKUAADADAQICAwEDAM0HiArkA5XkpzoswbsBDwAQVQAAGAEC"
- + "AAEAstN3Q4F9DgAITQAAEHsAAQDL9zsswZ0LJAAo/QAAuCJwYWdlIHZpZXcgb2YgYSB1c2VyIiwAAQB9M91n"
- + "E8G7ARUAEIUAAEgwfQAxfQAyfQABAKyjX44IzYtW";
+  private static final String VERSION_1_EVENTS =
+      "4YABzQIAEEUKAPQS6QckDADrBwECAwQFBgcICQoLDA0ODxAREhMUFRYXGBkaGxwdHh8gISIjJCUmJygpKiss"
+          + "LS4vMDEyMzQ1Njc4OTo7PD0+P0BBQkNERUZHSElKS0xNTk9QUVJTVFVWV1hZWltcXV5fYGFiY2RlZmdoaWpr"
+          + "bG1ub3BxcnN0dXZ3eHl6e3x9fn+AgYKDhIWGh4iJiouMjY6PkJGSk5SVlpeYmZqbnJ2en6ChoqOkpaanqKmq"
+          + "q6ytrq+wsbKztLW2t7i5uru8vb6/wMHCw8TFxsfIycrLzM3Oz9DR0tPU1dbX2Nna29zd3t/g4eLj5OXm5+jp"
+          + "6uvs7e7v8PHy8/T19vf4+fr7/P3+/wEAAgMHAAEAAAEAAQECAAIBFAAHImtpbmQiOgkic3RhdHVzIjoAAAAA"
+          + "BwC4kZS7utbLgGJ9oAQCPsGi5vgKEAHxfBkACKUAADADAQICAwEDAM0HiArkA5XkpzoswbsBDwAQVQAAGAEC"
+          + "AAEAstN3Q4F9DgAITQAAEHsAAQDL9zsswZ0LJAAo/QAAuCJwYWdlIHZpZXcgb2YgYSB1c2VyIiwAAQB9M91n"
+          + "E8G7ARUAEIUAAEgwfQAxfQAyfQABAKyjX44IzYtW";
 
   private static List<Cell> generateCells(Random random) {
     int oddOneIn = random.nextBoolean() ? 500 : Integer.MAX_VALUE;
@@ -81,7 +82,10 @@ class TypedValuesTest {
               Longs.toByteArray(odd ? Long.MIN_VALUE : Long.MAX_VALUE - row),
               HexFormat.of().toHexDigits(random.nextLong()).getBytes(StandardCharsets.UTF_8),
               "{\"hash\":\"%016x\",\"run\":%s,\"kind\":%d}"
-                  .formatted(random.nextLong(), "a".repeat(random.nextInt(2, 5)), random.nextInt(odd ? 1000 : 3))
+                  .formatted(
+                      random.nextLong(),
+                      "a".repeat(random.nextInt(2, 5)),
+                      random.nextInt(odd ? 1000 : 3))
                   .getBytes(StandardCharsets.UTF_8));
       for (int column = 0; column < values.size(); column++) {
         cells.add(
@@ -118,7 +122,8 @@ class TypedValuesTest {
   @Property(tries = 200)
   void textAndNumbersDecodeToTheSameBytes(@ForAll long seed) throws IOException {
     List<Cell> cells = generateCells(new Random(seed));
-    assertThat(decode(BlockEncoder.encode(cells, 6, ColumnarRunFormat.VERSION), cells)).isEqualTo(cells);
+    assertThat(decode(BlockEncoder.encode(cells, 6, ColumnarRunFormat.VERSION), cells))
+        .isEqualTo(cells);
   }
 
   @Property(tries = 500)
@@ -159,7 +164,13 @@ class TypedValuesTest {
 
   private static List<Cell> createEvents() {
     return IntStream.range(0, 1000)
-        .mapToObj(row -> createPut(row, "{\"kind\":\"page view of a user\",\"status\":%d}".formatted(row % 3).getBytes(StandardCharsets.UTF_8)))
+        .mapToObj(
+            row ->
+                createPut(
+                    row,
+                    "{\"kind\":\"page view of a user\",\"status\":%d}"
+                        .formatted(row % 3)
+                        .getBytes(StandardCharsets.UTF_8)))
         .toList();
   }
 
@@ -179,12 +190,15 @@ class TypedValuesTest {
       streams.readStream();
     }
     ByteInput modes = streams.readStream();
-    assertThat(Bytes.asList(modes.readBytes(modes.getRemaining()))).hasSize(5).allMatch(mode -> mode < 18);
+    assertThat(Bytes.asList(modes.readBytes(modes.getRemaining())))
+        .hasSize(5)
+        .allMatch(mode -> mode < 18);
   }
 
   @Test
   void readsFieldsOfFormatVersion1() throws IOException {
-    assertThat(decode(Base64.getDecoder().decode(VERSION_1_EVENTS), createEvents())).isEqualTo(createEvents());
+    assertThat(decode(Base64.getDecoder().decode(VERSION_1_EVENTS), createEvents()))
+        .isEqualTo(createEvents());
   }
 
   private static Cell createPut(int row, byte[] value) {

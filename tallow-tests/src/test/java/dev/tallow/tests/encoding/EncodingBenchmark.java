@@ -8,6 +8,7 @@ import dev.tallow.storage.format.ColumnarRunFormat;
 import dev.tallow.workload.traffic.Shape;
 import dev.tallow.workload.traffic.ShapeSample;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.lang.management.ManagementFactory;
 
 /**
  * Prints the run format's bytes per WAL byte and its speeds, for each shape and segment size.
@@ -38,22 +38,27 @@ public final class EncodingBenchmark {
       int batchBytes = Math.min(MAX_BATCH_BYTES, Math.max(2000, segmentBytes / 16));
       Map<String, LogSample> samples = new LinkedHashMap<>();
       for (Shape shape : Shape.values()) {
-        samples.put(shape.name(), new LogSample(new ShapeSample(shape, 1, batchBytes)::generateBatch));
+        samples.put(
+            shape.name(), new LogSample(new ShapeSample(shape, 1, batchBytes)::generateBatch));
       }
       for (String file : List.of(arguments).subList(2, arguments.length)) {
         Path path = Path.of(file);
-        samples.put(path.getFileName().toString(), new LogSample(LogSample.readLines(Files.readAllLines(path))));
+        samples.put(
+            path.getFileName().toString(),
+            new LogSample(LogSample.readLines(Files.readAllLines(path))));
       }
       System.out.printf(Locale.ROOT, "%5s kB", kilobytes);
       for (Map.Entry<String, LogSample> sample : samples.entrySet()) {
-        System.out.print("  " + sample.getKey() + " " + measureSample(sample.getValue(), segmentBytes, effort));
+        System.out.print(
+            "  " + sample.getKey() + " " + measureSample(sample.getValue(), segmentBytes, effort));
       }
       System.out.println();
     }
   }
 
   /** Speeds are the best of the repetitions, since the first ones include compilation. */
-  private static String measureSample(LogSample sample, int segmentBytes, RunFormat.Effort effort) throws IOException {
+  private static String measureSample(LogSample sample, int segmentBytes, RunFormat.Effort effort)
+      throws IOException {
     List<List<Cell>> segments = new ArrayList<>();
     double walBytes = 0;
     while (walBytes < SAMPLE_BYTES) {
@@ -74,10 +79,16 @@ public final class EncodingBenchmark {
       decodeNanos = Math.min(decodeNanos, getCpuNanos() - middle);
       encodeNanos = Math.min(encodeNanos, middle - start);
       if (!decoded.equals(segments)) {
-        throw new IllegalStateException("a run of " + segmentBytes + " bytes decodes to other cells");
+        throw new IllegalStateException(
+            "a run of " + segmentBytes + " bytes decodes to other cells");
       }
     }
-    return String.format(Locale.ROOT, "%.4f %4.0f/%4.0f", runs.stream().mapToLong(run -> run.length).sum() / walBytes, walBytes * 1e3 / encodeNanos, walBytes * 1e3 / decodeNanos);
+    return String.format(
+        Locale.ROOT,
+        "%.4f %4.0f/%4.0f",
+        runs.stream().mapToLong(run -> run.length).sum() / walBytes,
+        walBytes * 1e3 / encodeNanos,
+        walBytes * 1e3 / decodeNanos);
   }
 
   private static byte[] encodeRun(List<Cell> cells, RunFormat.Effort effort) {

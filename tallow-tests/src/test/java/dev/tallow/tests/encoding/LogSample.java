@@ -33,8 +33,10 @@ final class LogSample {
     byte[] name = {'d'};
     return time -> {
       String line = remaining.next();
-      byte[] row = HexFormat.of().toHexDigits(line.hashCode() * 0x9E3779B1).getBytes(StandardCharsets.UTF_8);
-      return List.of(new Put(row, time).addColumn(name, name, line.getBytes(StandardCharsets.UTF_8)));
+      byte[] row =
+          HexFormat.of().toHexDigits(line.hashCode() * 0x9E3779B1).getBytes(StandardCharsets.UTF_8);
+      return List.of(
+          new Put(row, time).addColumn(name, name, line.getBytes(StandardCharsets.UTF_8)));
     };
   }
 
@@ -67,7 +69,17 @@ final class LogSample {
         sequenceIds[region]++;
       }
       for (org.apache.hadoop.hbase.Cell cell : put.getFamilyCellMap().firstEntry().getValue()) {
-        cells.add(new Cell(put.getRow(), CellUtil.cloneFamily(cell), CellUtil.cloneQualifier(cell), cell.getTimestamp(), CellType.PUT, CellUtil.cloneValue(cell), Cell.EMPTY, commitTimes[region], sequenceIds[region]));
+        cells.add(
+            new Cell(
+                put.getRow(),
+                CellUtil.cloneFamily(cell),
+                CellUtil.cloneQualifier(cell),
+                cell.getTimestamp(),
+                CellType.PUT,
+                CellUtil.cloneValue(cell),
+                Cell.EMPTY,
+                commitTimes[region],
+                sequenceIds[region]));
       }
     }
     return cells;
