@@ -12,10 +12,10 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -37,6 +37,7 @@ final class FileTunnel implements Closeable {
   private final FileSystem remote;
   private final Socket sender;
   private final DataOutputStream output;
+  private final Map<String, FSDataOutputStream> files = new ConcurrentHashMap<>();
   private volatile long syncedMark;
   private volatile @Nullable IOException failure;
 
@@ -80,7 +81,6 @@ final class FileTunnel implements Closeable {
   }
 
   private void receiveFiles(Socket socket) {
-    Map<String, FSDataOutputStream> files = new HashMap<>();
     Set<FSDataOutputStream> unsynced = new HashSet<>();
     try (socket;
         DataInputStream input = new DataInputStream(new ZstdInputStream(socket.getInputStream()))) {
@@ -112,5 +112,8 @@ final class FileTunnel implements Closeable {
   @Override
   public void close() throws IOException {
     sender.close();
+    for (FSDataOutputStream file : files.values()) {
+      file.close();
+    }
   }
 }

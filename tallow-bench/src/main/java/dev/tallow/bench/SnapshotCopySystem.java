@@ -177,7 +177,7 @@ final class SnapshotCopySystem implements SystemUnderTest {
     if (sent == null || !sent.isDone()) {
       return Optional.empty();
     }
-    Full full = Futures.getChecked(sent, IOException.class);
+    Full full = Objects.requireNonNull(Futures.getChecked(sent, IOException.class));
     return Math.min(fullTunnel.getSyncedMark(), logTunnel.getSyncedMark()) >= full.endTime()
         ? Optional.of(full)
         : Optional.empty();
