@@ -23,14 +23,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * The rate at which 1, 2, 4 and 8 {@link SyntheticAgent}s seal a backlog of generated WALs into one
- * file store. Each is a process that {@code taskset} pins to one CPU.
+ * file store. Each is a process that {@code taskset} pins to CPUs of its own.
  */
 class AgentScalingBenchmark {
   private static final int MAX_AGENT_COUNT = 8;
   private static final long BYTES_PER_AGENT = Long.getLong("benchmark.megabytes", 1000) * 1_000_000;
 
-  /** Two where neighbouring CPU numbers share a core. */
-  private static final int CPU_STRIDE = Integer.getInteger("benchmark.cpu-stride", 2);
+  private static final int CPUS_PER_AGENT = Integer.getInteger("benchmark.cpus", 1);
 
   private static final int TENANT_COUNT = 400;
   private static final int SERVER_COUNT = 120;
@@ -65,10 +64,12 @@ class AgentScalingBenchmark {
   }
 
   private static Process startAgent(int index) throws IOException {
+    // Neighbouring CPU numbers may share a core.
+    int firstCpu = index * Math.max(2, CPUS_PER_AGENT);
     return new ProcessBuilder(
             "taskset",
             "-c",
-            Integer.toString(index * CPU_STRIDE),
+            firstCpu + "-" + (firstCpu + CPUS_PER_AGENT - 1),
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-Xms2g",
             "-Xmx2g",
