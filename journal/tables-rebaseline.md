@@ -22,6 +22,10 @@ change. A point that skipped a table would be a promise that a restore cannot ke
 A drop of the invalidated table does not end its gap. That would save an empty table full, but
 a drop can be the very operation that rolled back.
 
+The first version loaded the table at the standby in one step, which would stop the other tables for
+hours behind a large one. A load in the background needs a second watermark and a catch-up. Chosen:
+batches, each read at the time that the log has reached, with the log applied to the loaded rows in between.
+
 ## What needs no re-baseline
 
 | case | mechanism | rejected |

@@ -11,6 +11,11 @@ public final class StandbySettings {
           "standby.load-threads",
           8,
           "key ranges of baselines and large steps that one server applies at once");
+  public static final Setting<Long> LOAD_BATCH_SIZE =
+      Setting.ofSize(
+          "standby.load-batch-size",
+          "2GiB",
+          "raw bytes of an invalidated table that are loaded before the tenant's log is applied again");
   public static final Setting<Long> CAP =
       Setting.ofSize(
           "standby.cap",

@@ -1,5 +1,6 @@
 package dev.tallow.core.standby;
 
+import com.google.common.collect.Iterables;
 import dev.tallow.core.catalog.StandbyState;
 import dev.tallow.core.config.StandbySettings;
 import dev.tallow.core.image.TenantImage;
@@ -9,18 +10,17 @@ import dev.tallow.core.model.KeyRange;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces a tenant's copy at the standby, or some of its tables, with an image from the
- * repository.
+ * Replaces a tenant's copy at the standby, or one stale table, with an image from the repository.
  */
 final class BaselineLoader {
   private static final long RANGE_BYTES = 256L << 20;
@@ -41,36 +41,69 @@ final class BaselineLoader {
   StandbyState.Replica loadImage(long epoch) throws IOException, InterruptedException {
     replica.recordTarget(new StandbyCluster.Target(image.getCut(), true));
     replica.dropAllTables();
-    return loadTables(StandbyState.Replica.NONE.withFencedEpoch(epoch), table -> true);
-  }
-
-  /** Returns what the standby holds once it has replaced the stale tables {@code names}. */
-  StandbyState.Replica replaceTables(StandbyState.Replica before, Set<String> names)
-      throws IOException, InterruptedException {
-    replica.recordTarget(new StandbyCluster.Target(image.getCut(), false));
-    for (String name : names) {
-      replica.dropTable(name);
-    }
-    return loadTables(before, names::contains);
-  }
-
-  private StandbyState.Replica loadTables(StandbyState.Replica before, Predicate<String> selection)
-      throws IOException, InterruptedException {
-    Map<String, Boolean> tables = new TreeMap<>(before.tables());
-    Map<String, Long> staleTables = new TreeMap<>(before.staleTables());
-    tables.keySet().removeIf(selection);
-    staleTables.keySet().removeIf(selection);
+    Map<String, Boolean> tables = new TreeMap<>();
     for (TenantImage.TableImage table : image.getImage().getTables()) {
       String name = table.getSchema().name();
-      if (selection.test(name)) {
-        replica.createTable(table.getSchema(), table.getSplitKeys());
-        loadTable(table);
-        replica.setTableEnabled(name, table.isEnabled());
-        tables.put(name, table.isEnabled());
-      }
+      replica.createTable(table.getSchema(), table.getSplitKeys());
+      loadRanges(table, table.divide(RANGE_BYTES));
+      replica.setTableEnabled(name, table.isEnabled());
+      tables.put(name, table.isEnabled());
     }
     replica.applySettings(image.getImage().getSettings());
     replica.recordTarget(new StandbyCluster.Target(image.getCut(), false));
+    return completeLoad(StandbyState.Replica.NONE.withFencedEpoch(epoch), tables, Map.of());
+  }
+
+  /**
+   * What the standby holds after a batch.
+   *
+   * @param nextRow the first row that is not loaded; null if the table is complete
+   */
+  record Batch(StandbyState.Replica content, byte @Nullable [] nextRow) {}
+
+  /** Loads the next rows of a stale table, which is replaced if {@code firstRow} is empty. */
+  Batch loadBatch(StandbyState.Replica before, String name, byte[] firstRow)
+      throws IOException, InterruptedException {
+    replica.recordTarget(new StandbyCluster.Target(image.getCut(), false));
+    Map<String, Boolean> tables = new TreeMap<>(before.tables());
+    TenantImage.TableImage table = image.getImage().findTable(name).orElse(null);
+    if (table == null) {
+      replica.dropTable(name);
+      tables.remove(name);
+    } else {
+      if (firstRow.length == 0) {
+        replica.createTable(table.getSchema(), table.getSplitKeys());
+        tables.put(name, true);
+      }
+      List<KeyRange> ranges = selectBatch(table, new KeyRange(firstRow, Cell.EMPTY));
+      loadRanges(table, ranges);
+      byte[] nextRow = Iterables.getLast(ranges).end();
+      if (nextRow.length > 0) {
+        return new Batch(completeLoad(before, tables, before.staleTables()), nextRow);
+      }
+      replica.setTableEnabled(name, table.isEnabled());
+      tables.put(name, table.isEnabled());
+      replica.applySettings(image.getImage().getSettings());
+    }
+    Map<String, Long> staleTables = new TreeMap<>(before.staleTables());
+    staleTables.remove(name);
+    return new Batch(completeLoad(before, tables, staleTables), null);
+  }
+
+  private List<KeyRange> selectBatch(TenantImage.TableImage table, KeyRange remaining)
+      throws IOException {
+    long batchBytes = Math.max(1, context.settings().get().get(StandbySettings.LOAD_BATCH_SIZE));
+    long rangeBytes = Math.min(RANGE_BYTES, batchBytes);
+    return table.divide(rangeBytes).stream()
+        .filter(remaining::overlaps)
+        .map(remaining::intersect)
+        .limit(batchBytes / rangeBytes)
+        .toList();
+  }
+
+  private StandbyState.Replica completeLoad(
+      StandbyState.Replica before, Map<String, Boolean> tables, Map<String, Long> staleTables)
+      throws IOException {
     replica.advanceMark(before.mark(), image.getCut());
     StandbyState.Tombstones tombstones =
         new StandbyState.Tombstones(
@@ -81,9 +114,10 @@ final class BaselineLoader {
   }
 
   /** Queues only a few ranges at a time, so that a large table does not delay other baselines. */
-  private void loadTable(TenantImage.TableImage table) throws IOException, InterruptedException {
+  private void loadRanges(TenantImage.TableImage table, List<KeyRange> keys)
+      throws IOException, InterruptedException {
     int maxPendingCount = context.settings().get().get(StandbySettings.LOAD_THREADS);
-    Deque<KeyRange> ranges = new ArrayDeque<>(table.divide(RANGE_BYTES));
+    Deque<KeyRange> ranges = new ArrayDeque<>(keys);
     Deque<Future<?>> pending = new ArrayDeque<>();
     try {
       while (!ranges.isEmpty() || !pending.isEmpty()) {

@@ -9,6 +9,8 @@ import dev.tallow.core.catalog.StandbyState.Phase;
 import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.catalog.Window;
 import dev.tallow.core.config.StandbySettings;
+import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.NamespaceSettings;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.TenantId;
@@ -43,6 +45,7 @@ public final class StandbyApplier implements Closeable {
   private final TenantCatalog catalog;
   private final TenantId tenant;
   private @Nullable StandbyReplica replica;
+  private @Nullable PartialTable partialTable;
   private long epoch;
   private long epochEndTime;
   private long committedTarget;
@@ -75,6 +78,7 @@ public final class StandbyApplier implements Closeable {
       retryTime = context.clock().millis() + retryDelayMs;
       retryDelayMs = Math.min(2 * retryDelayMs, MAX_RETRY_DELAY_MS);
       nextCheckTime = 0;
+      partialTable = null;
       close();
       String error = String.valueOf(e.getMessage()).lines().findFirst().orElse(e.toString());
       // A single failure is routine when a region or the tenant moves.
@@ -135,12 +139,13 @@ public final class StandbyApplier implements Closeable {
 
   private boolean followLog(CatalogState state) throws IOException, InterruptedException {
     StandbyState standby = state.standby();
-    Set<String> loadableTables = listLoadableTables(state);
-    if (!loadableTables.isEmpty()) {
-      return runClaimed(() -> loadStaleTables(state, loadableTables));
-    }
+
     long reach = Chains.findContiguousEnd(state, standby.watermark());
     Optional<Step> step = reach < standby.target() ? Optional.empty() : Step.plan(state, reach);
+    Optional<String> table = selectTableToLoad(state, step.isPresent());
+    if (table.isPresent()) {
+      return runClaimed(() -> loadStaleTable(state, table.get()));
+    }
     if (step.isPresent()) {
       return runClaimed(() -> applyStep(state, step.get()));
     }
@@ -159,37 +164,48 @@ public final class StandbyApplier implements Closeable {
     return false;
   }
 
-  /** Lists the stale tables that are restorable at the time that the other tables have reached. */
-  private static Set<String> listLoadableTables(CatalogState state) {
+  /** Selects a stale table that is restorable at the time that the other tables have reached. */
+  private Optional<String> selectTableToLoad(CatalogState state, boolean hasStep) {
     Set<String> tables = new TreeSet<>(state.standby().replica().staleTables().keySet());
     if (tables.isEmpty() || state.standby().hasPendingStep()) {
-      return Set.of();
+      return Optional.empty();
     }
     long cut = StandbyStatus.computeAppliedTime(state);
     Chains.listChains(state).stream()
         .filter(chain -> chain.restores(cut, table -> false))
         .reduce((older, newer) -> newer)
         .ifPresentOrElse(chain -> tables.removeAll(chain.listInvalidTables(cut)), tables::clear);
-    return tables;
+    if (partialTable == null || !tables.contains(partialTable.name())) {
+      partialTable = null;
+      return tables.stream().findFirst();
+    }
+    return hasStep && cut < partialTable.resumeTime()
+        ? Optional.empty()
+        : Optional.of(partialTable.name());
   }
 
-  private void loadStaleTables(CatalogState state, Set<String> tables)
+  private void loadStaleTable(CatalogState state, String table)
       throws IOException, InterruptedException {
     long cut = StandbyStatus.computeAppliedTime(state);
+    byte[] firstRow = partialTable == null ? Cell.EMPTY : partialTable.loadedRows().end();
     StandbyState.Replica before = state.standby().replica().withFencedEpoch(epoch);
-    Map<String, Long> staleTables = new TreeMap<>(before.staleTables());
-    // A table that the copy lacks is only ahead of the sync point while it is loaded.
-    Sets.intersection(tables, before.tables().keySet())
-        .forEach(table -> staleTables.put(table, 0L));
-    try (PinnedImage image = new PinnedImage(context, epoch, cut, tables::contains)) {
-      commitProgress(Phase.FOLLOWING, cut, cut, before.withStaleTables(staleTables));
-      commitProgress(
-          Phase.FOLLOWING,
-          cut,
-          cut,
-          new BaselineLoader(context, claimCopy(), image).replaceTables(before, tables));
-      LOG.info(
-          "the standby of {} has the tables {} at {}", tenant, tables, Instant.ofEpochMilli(cut));
+    // A table that the copy lacked is only ahead of the sync point while it is loaded.
+    if (partialTable == null && before.tables().containsKey(table)) {
+      Map<String, Long> staleTables = new TreeMap<>(before.staleTables());
+      staleTables.put(table, 0L);
+      before = before.withStaleTables(staleTables);
+    }
+    try (PinnedImage image = new PinnedImage(context, epoch, cut, table::equals)) {
+      commitProgress(Phase.FOLLOWING, cut, cut, before);
+      BaselineLoader.Batch batch =
+          new BaselineLoader(context, claimCopy(), image).loadBatch(before, table, firstRow);
+      commitProgress(Phase.FOLLOWING, cut, cut, batch.content());
+      byte[] nextRow = batch.nextRow();
+      partialTable =
+          nextRow == null
+              ? null
+              : new PartialTable(
+                  table, new KeyRange(Cell.EMPTY, nextRow), catalog.refresh().logEnd());
     }
   }
 
@@ -213,10 +229,13 @@ public final class StandbyApplier implements Closeable {
     StandbyState.Replica before = state.standby().replica().withFencedEpoch(epoch);
     commitProgress(Phase.FOLLOWING, step.from(), step.to(), before);
     claimCopy().recordTarget(new StandbyCluster.Target(step.to(), false));
+    if (partialTable != null && !partialTable.survives(step)) {
+      partialTable = null;
+    }
     StepApplier.RepairListener listener =
         () -> commitProgress(Phase.FOLLOWING, step.from(), step.to(), before.withRepairing());
     try (StepApplier applier =
-        new StepApplier(context, claimCopy(), epoch, state, step, listener)) {
+        new StepApplier(context, claimCopy(), epoch, state, step, partialTable, listener)) {
       commitProgress(Phase.FOLLOWING, step.to(), step.to(), applier.applyStep());
     } catch (PinnedImage.UnavailableException e) {
       requireBaseline(catalog.refresh(), String.valueOf(e.getMessage()));
@@ -393,6 +412,8 @@ public final class StandbyApplier implements Closeable {
                 }
                 return current.withEpoch(Math.max(current.epoch(), fencedEpoch) + 1);
               });
+      // Any epoch in between may have changed the table.
+      partialTable = claimed.epoch() == epoch + 1 ? partialTable : null;
       epoch = claimed.epoch();
       committedTarget = claimed.target();
       replica = context.cluster().claim(tenant, epoch);

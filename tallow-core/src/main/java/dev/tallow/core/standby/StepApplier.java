@@ -8,6 +8,7 @@ import dev.tallow.core.image.LogRange;
 import dev.tallow.core.image.TenantImage;
 import dev.tallow.core.link.AsyncTasks;
 import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.CellCursors;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.Operation;
 import dev.tallow.core.model.RefusedException;
@@ -29,6 +30,7 @@ final class StepApplier implements Closeable {
   private final StandbyReplica replica;
   private final CatalogState state;
   private final Step step;
+  private final @Nullable PartialTable partialTable;
   private final long epoch;
   private final RepairListener repairListener;
   private final Map<String, Boolean> tables;
@@ -49,7 +51,9 @@ final class StepApplier implements Closeable {
       long epoch,
       CatalogState state,
       Step step,
+      @Nullable PartialTable partialTable,
       RepairListener repairListener) {
+    this.partialTable = partialTable;
     this.repairListener = repairListener;
     this.context = context;
     this.replica = replica;
@@ -73,7 +77,7 @@ final class StepApplier implements Closeable {
     try (LogRange log =
         new LogRange(context.storage(), context.catalog(), state, step.from(), step.to())) {
       for (String table : tables.keySet()) {
-        if (!staleTables.containsKey(table) && log.getRawBytes(table) > 0) {
+        if (takesLog(table) && log.getRawBytes(table) > 0) {
           applyCells(table, log);
         }
       }
@@ -84,6 +88,19 @@ final class StepApplier implements Closeable {
     }
     replica.advanceMark(state.standby().replica().mark(), step.to());
     return new StandbyState.Replica(epoch, tables, tombstones, false, step.to(), staleTables);
+  }
+
+  private boolean takesLog(String table) {
+    return !staleTables.containsKey(table)
+        || (partialTable != null && partialTable.name().equals(table));
+  }
+
+  /** Omits the rows that a later batch of the table's load will include. */
+  private CellCursor selectLoadedRows(String table, CellCursor cells) {
+    PartialTable partial = partialTable;
+    return partial != null && partial.name().equals(table)
+        ? CellCursors.filter(cells, cell -> partial.loadedRows().contains(cell.row()))
+        : cells;
   }
 
   private void applyOperation(Operation operation) throws IOException {
@@ -152,7 +169,7 @@ final class StepApplier implements Closeable {
             step.purgesTombstones(schema.name()),
             () -> openImage(schema.name()));
     try (cells) {
-      TableStep tableStep = new TableStep(writer, cells, options);
+      TableStep tableStep = new TableStep(writer, selectLoadedRows(schema.name(), cells), options);
       if (asFiles) {
         tableStep.loadFiles(replica);
       } else {
@@ -165,7 +182,7 @@ final class StepApplier implements Closeable {
   private synchronized TenantImage.TableImage openImage(String table) throws IOException {
     if (image == null) {
       repairListener.recordRepair();
-      image = new PinnedImage(context, epoch, step.to(), name -> !staleTables.containsKey(name));
+      image = new PinnedImage(context, epoch, step.to(), this::takesLog);
     }
     image.renewPin();
     return image

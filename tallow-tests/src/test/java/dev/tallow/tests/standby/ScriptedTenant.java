@@ -3,6 +3,7 @@ package dev.tallow.tests.standby;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.core.catalog.Backup;
+import dev.tallow.core.catalog.ChainScheduler;
 import dev.tallow.core.catalog.Chains;
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.catalog.StandbyState;
@@ -48,6 +49,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.apache.hadoop.hbase.HRegionLocation;
@@ -72,6 +74,7 @@ final class ScriptedTenant implements Closeable {
   final TenantCatalog catalog;
   final SlowStorage slowStorage = new SlowStorage();
   final Map<String, String> settings = new HashMap<>();
+  private final Repository repository;
   private final Connection connection;
   private final StandbyApplier applier;
   private final AtomicLong time = new AtomicLong(System.currentTimeMillis());
@@ -85,7 +88,8 @@ final class ScriptedTenant implements Closeable {
     this.connection = connection;
     InstantSource clock = () -> Instant.ofEpochMilli(time.get());
     storage = Storages.open(slowStorage.wrapStore(new FileObjectStore(directory)));
-    catalog = new Repository(storage, clock).open(id);
+    repository = new Repository(storage, clock);
+    catalog = repository.open(id);
     applier =
         new StandbyApplier(
             new StandbyContext(
@@ -110,6 +114,47 @@ final class ScriptedTenant implements Closeable {
         .create(
             catalog.getFullDirectory(backupId) + "/manifest", storage.documents().encode(manifest));
     catalog.storeFull(backupId, new Backup.Stored("manifest", logFrom, cut), 1, 1);
+  }
+
+  /**
+   * Stores a table full in which the table has one chunk with one cell for each of {@code rows}.
+   */
+  void completeTableFull(String... rows) throws IOException {
+    sealSegment();
+    new ChainScheduler(repository, () -> new Settings(settings)).runOnce(id);
+    String backupId = catalog.refresh().findRunningFull().orElseThrow().id();
+    String directory = catalog.getFullDirectory(backupId);
+    List<FullManifest.Chunk> chunks = new ArrayList<>();
+    for (String row : rows) {
+      RunFormat.Writer writer = storage.getRunFormat(id).newWriter(RunFormat.Effort.FAST);
+      writer.append(TABLE, addCell(CellType.PUT, row, "d:full", 1).withPosition(0, 0));
+      RunFormat.Encoded run = writer.finish();
+      storage.objects().create(directory + "/" + run.object().name(), run.content());
+      chunks.add(
+          new FullManifest.Chunk(
+              new KeyRange(Bytes.toBytes(row), Bytes.toBytes(row + "\0")), List.of(run.object())));
+    }
+    cells.clear();
+    long cut = sealSegment();
+    FullManifest.TableBaseline table =
+        new FullManifest.TableBaseline(
+            SchemaConverter.fromHBase(describeTable().build()),
+            true,
+            cut,
+            cut,
+            List.of(),
+            List.of(),
+            chunks);
+    FullManifest manifest = new FullManifest(cut, cut, NamespaceSettings.DEFAULT, List.of(table));
+    storage.objects().create(directory + "/manifest", storage.documents().encode(manifest));
+    catalog.storeFull(backupId, new Backup.Stored("manifest", cut, cut, Set.of(TABLE)), 1, 1);
+  }
+
+  /** Runs the applier until the standby's table has {@code cell}. */
+  void runApplierUntil(String cell) throws IOException, InterruptedException {
+    while (scanStandby().stream().noneMatch(visible -> visible.startsWith(cell))) {
+      assertThat(applier.runOnce()).as("the applier has work before %s appears", cell).isTrue();
+    }
   }
 
   void advanceClock(Duration duration) {
