@@ -42,6 +42,7 @@ final class StreamReader implements Closeable {
   private final String server;
   private final RegionEpochs epochs;
   private @Nullable WalFileReader reader;
+private boolean recoversPendingChanges;
 
   /** The final length of the file of {@link #reader}, once it is known. */
   private OptionalLong closedLength = OptionalLong.empty();
@@ -216,7 +217,7 @@ final class StreamReader implements Closeable {
     RegionEventDescriptor event = WALEdit.getRegionEventDescriptor(first);
     if (event != null && event.getEventType() == RegionEventDescriptor.EventType.REGION_OPEN) {
       refreshEpochs(batch);
-      addEntry(batch, key, epoch -> new WalEntry.RegionOpen());
+      addEntry(batch, key, epoch -> new WalEntry.RegionOpen()); checkRecovery(batch, key);
     }
     BulkLoadDescriptor load = WALEdit.getBulkLoadDescriptor(first);
     if (load != null) {
@@ -240,7 +241,17 @@ final class StreamReader implements Closeable {
     }
   }
 
-  private void convertBulkLoad(Batch batch, WALKey key, BulkLoadDescriptor descriptor)
+  /** A version 0.1.0 plugin ignores the changes that a newer one left pending. */
+private void checkRecovery(Batch batch, WALKey key) throws IOException {
+  String region = Bytes.toString(key.getEncodedRegionName());
+  recoversPendingChanges = recoversPendingChanges || cluster.control().getServer(server).recoversPendingChanges();
+  if (!recoversPendingChanges && cluster.control().hasPendingChanges(region)) {
+    String message = "region " + region + " was recovered on " + server + " by an older plugin";
+    batch.addLoss(SourceCluster.createTableLoss(batch.position.file() + "/" + region, key.getTableName(), message));
+  }
+}
+
+private void convertBulkLoad(Batch batch, WALKey key, BulkLoadDescriptor descriptor)
       throws IOException {
     TableName table = key.getTableName();
     List<String> files = new ArrayList<>();

@@ -41,7 +41,10 @@ public final class ControlDirectory {
     return new PendingChanges(records, encodedRegion);
   }
 
-  public JournalFiles getJournal() {
+  /** Whether a bulk load or a purge of the region may have committed without its marker. */
+public boolean hasPendingChanges(String encodedRegion) throws IOException { return !getPendingChanges(encodedRegion).read(this).isEmpty(); }
+
+public JournalFiles getJournal() {
     return new JournalFiles(records);
   }
 
