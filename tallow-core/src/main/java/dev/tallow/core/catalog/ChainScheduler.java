@@ -6,12 +6,14 @@ import dev.tallow.core.config.Settings;
 import dev.tallow.core.model.Event;
 import dev.tallow.core.model.Gap;
 import dev.tallow.core.model.TenantId;
+import dev.tallow.core.work.Ownership;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** Starts a tenant's fulls and commits its incrementals when its policy makes them due. */
@@ -23,8 +25,12 @@ public final class ChainScheduler {
 
   private final Repository repository;
   private final Supplier<Settings> settings;
+  private final IntSupplier lowestVersion;
 
-  public ChainScheduler(Repository repository, Supplier<Settings> settings) {
+  /** {@code lowestVersion} is that of the live servers; see {@link Ownership#getLowestVersion}. */
+  public ChainScheduler(
+      Repository repository, Supplier<Settings> settings, IntSupplier lowestVersion) {
+    this.lowestVersion = lowestVersion;
     this.repository = repository;
     this.settings = settings;
   }
@@ -80,7 +86,14 @@ public final class ChainScheduler {
     if (state.findRunningFull().isPresent() || update.getTime() < getRetryTime(state, name)) {
       return;
     }
-    if (catalog.addBaselineIfNeeded(update)) {
+    Chains.Chain chain = Chains.findLiveChain(state).orElse(null);
+    if (chain == null) {
+      catalog.addFull(update, Backup.Reason.BASELINE, false);
+      return;
+    }
+    if (!chain.listInvalidTables(state.logEnd()).isEmpty()
+        && lowestVersion.getAsInt() >= TableGap.FORMAT_VERSION) {
+      catalog.addTableFull(update, chain.anchor());
       return;
     }
     Duration interval = settings.get().get(PolicySettings.FULL_INTERVAL, name);

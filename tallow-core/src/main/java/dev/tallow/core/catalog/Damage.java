@@ -25,8 +25,10 @@ final class Damage {
     update.failUnrestorableBackups();
     update.settleRunningFull();
     CatalogState state = update.getState();
-    if (!state.dropped() && state.findRunningFull().isEmpty()) {
-      repository.addBaselineIfNeeded(update);
+    if (!state.dropped()
+        && state.findRunningFull().isEmpty()
+        && Chains.findLiveChain(state).isEmpty()) {
+      repository.addFull(update, Backup.Reason.BASELINE, false);
     }
   }
 

@@ -12,6 +12,9 @@ import java.util.List;
  * @param to the cut of the table full that ends the gap; {@link Long#MAX_VALUE} until there is one
  */
 public record TableGap(String table, long from, long to, String cause) {
+  /** The first version of the servers that reads table fulls and stale standby tables. */
+  public static final int FORMAT_VERSION = 2;
+
   public boolean contains(long cut) {
     return from <= cut && cut < to;
   }

@@ -188,17 +188,8 @@ public final class TenantRepository implements TenantCatalog {
                     "the full of tenant " + tenant + " ended as it started; try again"));
   }
 
-  /** Starts a full of what the end of the log cannot restore; returns false if that is nothing. */
-  boolean addBaselineIfNeeded(CatalogUpdate update) {
-    Chains.Chain chain = Chains.findLiveChain(update.getState()).orElse(null);
-    if (chain == null) {
-      addFull(update, Backup.Reason.BASELINE, false);
-    } else if (!chain.listInvalidTables(chain.window().to()).isEmpty()) {
-      addFull(update, Backup.Reason.TABLE_BASELINE, false, chain.anchor().id());
-    } else {
-      return false;
-    }
-    return true;
+  void addTableFull(CatalogUpdate update, Backup anchor) {
+    addFull(update, Backup.Reason.TABLE_BASELINE, false, anchor.id());
   }
 
   void addFull(CatalogUpdate update, Backup.Reason reason, boolean resend) {

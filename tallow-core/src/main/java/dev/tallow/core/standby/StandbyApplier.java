@@ -6,6 +6,7 @@ import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.Chains;
 import dev.tallow.core.catalog.StandbyState;
 import dev.tallow.core.catalog.StandbyState.Phase;
+import dev.tallow.core.catalog.TableGap;
 import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.catalog.Window;
 import dev.tallow.core.config.StandbySettings;
@@ -142,6 +143,10 @@ public final class StandbyApplier implements Closeable {
 
     long reach = Chains.findContiguousEnd(state, standby.watermark());
     Optional<Step> step = reach < standby.target() ? Optional.empty() : Step.plan(state, reach);
+    if (step.filter(Step::invalidatesTable).isPresent()
+        && context.lowestVersion().getAsInt() < TableGap.FORMAT_VERSION) {
+      return false;
+    }
     Optional<String> table = selectTableToLoad(state, step.isPresent());
     if (table.isPresent()) {
       return runClaimed(() -> loadStaleTable(state, table.get()));

@@ -5,12 +5,14 @@ import dev.tallow.core.config.Settings;
 import dev.tallow.core.store.Storage;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
  * What one tenant's applier works with.
  *
  * @param loadExecutor runs the key ranges of baselines and steps, for all tenants
+ * @param lowestVersion of the live servers
  */
 public record StandbyContext(
     TenantCatalog catalog,
@@ -18,4 +20,5 @@ public record StandbyContext(
     StandbyCluster cluster,
     Supplier<Settings> settings,
     InstantSource clock,
-    Executor loadExecutor) {}
+    Executor loadExecutor,
+    IntSupplier lowestVersion) {}

@@ -58,6 +58,10 @@ record Step(long from, long to, List<Operation> operations) {
         .filter(timed -> timed.commitTime() > from && timed.commitTime() <= to);
   }
 
+  boolean invalidatesTable() {
+    return operations.stream().anyMatch(Operation.InvalidateTable.class::isInstance);
+  }
+
   boolean purgesTombstones(String table) {
     return operations.stream()
         .anyMatch(

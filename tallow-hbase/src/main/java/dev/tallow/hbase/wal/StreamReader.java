@@ -42,7 +42,7 @@ final class StreamReader implements Closeable {
   private final String server;
   private final RegionEpochs epochs;
   private @Nullable WalFileReader reader;
-private boolean recoversPendingChanges;
+  private boolean recoversPendingChanges;
 
   /** The final length of the file of {@link #reader}, once it is known. */
   private OptionalLong closedLength = OptionalLong.empty();
@@ -217,7 +217,8 @@ private boolean recoversPendingChanges;
     RegionEventDescriptor event = WALEdit.getRegionEventDescriptor(first);
     if (event != null && event.getEventType() == RegionEventDescriptor.EventType.REGION_OPEN) {
       refreshEpochs(batch);
-      addEntry(batch, key, epoch -> new WalEntry.RegionOpen()); checkRecovery(batch, key);
+      addEntry(batch, key, epoch -> new WalEntry.RegionOpen());
+      checkRecovery(batch, key);
     }
     BulkLoadDescriptor load = WALEdit.getBulkLoadDescriptor(first);
     if (load != null) {
@@ -242,16 +243,19 @@ private boolean recoversPendingChanges;
   }
 
   /** A version 0.1.0 plugin ignores the changes that a newer one left pending. */
-private void checkRecovery(Batch batch, WALKey key) throws IOException {
-  String region = Bytes.toString(key.getEncodedRegionName());
-  recoversPendingChanges = recoversPendingChanges || cluster.control().getServer(server).recoversPendingChanges();
-  if (!recoversPendingChanges && cluster.control().hasPendingChanges(region)) {
-    String message = "region " + region + " was recovered on " + server + " by an older plugin";
-    batch.addLoss(SourceCluster.createTableLoss(batch.position.file() + "/" + region, key.getTableName(), message));
+  private void checkRecovery(Batch batch, WALKey key) throws IOException {
+    String region = Bytes.toString(key.getEncodedRegionName());
+    recoversPendingChanges =
+        recoversPendingChanges || cluster.control().getServer(server).recoversPendingChanges();
+    if (!recoversPendingChanges && cluster.control().hasPendingChanges(region)) {
+      String message = "region " + region + " was recovered on " + server + " by an older plugin";
+      batch.addLoss(
+          SourceCluster.createTableLoss(
+              batch.position.file() + "/" + region, key.getTableName(), message));
+    }
   }
-}
 
-private void convertBulkLoad(Batch batch, WALKey key, BulkLoadDescriptor descriptor)
+  private void convertBulkLoad(Batch batch, WALKey key, BulkLoadDescriptor descriptor)
       throws IOException {
     TableName table = key.getTableName();
     List<String> files = new ArrayList<>();

@@ -42,9 +42,11 @@ public final class ControlDirectory {
   }
 
   /** Whether a bulk load or a purge of the region may have committed without its marker. */
-public boolean hasPendingChanges(String encodedRegion) throws IOException { return !getPendingChanges(encodedRegion).read(this).isEmpty(); }
+  public boolean hasPendingChanges(String encodedRegion) throws IOException {
+    return !getPendingChanges(encodedRegion).read(this).isEmpty();
+  }
 
-public JournalFiles getJournal() {
+  public JournalFiles getJournal() {
     return new JournalFiles(records);
   }
 

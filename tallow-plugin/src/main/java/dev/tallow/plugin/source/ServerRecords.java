@@ -39,10 +39,14 @@ public final class ServerRecords {
   }
 
   void markCovered() throws IOException {
-    records.createMarker(directory + "recovers"); records.createMarker(directory + "covered"); }
+    records.createMarker(directory + "recovers");
+    records.createMarker(directory + "covered");
+  }
 
-/** Whether the server logs the {@link PendingChanges} of the regions that it opens. */
-public boolean recoversPendingChanges() throws IOException { return records.exists(directory + "recovers"); }
+  /** Whether the server logs the {@link PendingChanges} of the regions that it opens. */
+  public boolean recoversPendingChanges() throws IOException {
+    return records.exists(directory + "recovers");
+  }
 
   /** Whether the server ran the plugin, so that its presence records name all its tenants. */
   public boolean isCovered() throws IOException {

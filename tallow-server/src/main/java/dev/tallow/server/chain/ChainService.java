@@ -21,7 +21,8 @@ public final class ChainService {
   public static void start(ServerContext context, Repository repository) {
     Supplier<Duration> interval =
         () -> context.settings().get().get(CatalogSettings.MAINTENANCE_INTERVAL);
-    ChainScheduler scheduler = new ChainScheduler(repository, context.settings());
+    ChainScheduler scheduler =
+        new ChainScheduler(repository, context.settings(), context.ownership()::getLowestVersion);
     Collector collector = new Collector(repository, context.settings(), context.clock());
     LogCompactor compactor = new LogCompactor(repository, context.settings());
     PollLimiter limiter = new PollLimiter(repository, context.clock());

@@ -113,7 +113,8 @@ public final class StandbyService implements Closeable {
             cluster,
             context.settings(),
             context.clock(),
-            loadExecutor));
+            loadExecutor,
+            context.ownership()::getLowestVersion));
   }
 
   @Override

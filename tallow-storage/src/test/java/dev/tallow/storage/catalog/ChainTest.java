@@ -18,6 +18,7 @@ import dev.tallow.core.model.Operation;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.Segment;
 import dev.tallow.core.model.TimedOperation;
+import dev.tallow.core.work.Ownership;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -91,7 +92,8 @@ class ChainTest {
     Backup first = fixture.completeFull();
     long gapEnd = fixture.appendGap();
     long afterGap = fixture.appendRow();
-    new ChainScheduler(fixture.repository, () -> new Settings(Map.of())).runOnce(TENANT);
+    new ChainScheduler(fixture.repository, () -> new Settings(Map.of()), () -> Ownership.VERSION)
+        .runOnce(TENANT);
     assertThat(catalog.refresh().findRunningFull().orElseThrow().full().reason())
         .isEqualTo(Backup.Reason.BASELINE);
     Backup second = fixture.completeFull();
@@ -178,7 +180,8 @@ class ChainTest {
     fixture.completeFull();
     Settings settings =
         new Settings(Map.of("policy.incremental-interval", "5s", "policy.full-interval", "20s"));
-    ChainScheduler scheduler = new ChainScheduler(fixture.repository, () -> settings);
+    ChainScheduler scheduler =
+        new ChainScheduler(fixture.repository, () -> settings, () -> Ownership.VERSION);
     for (int i = 0; i < 30; i++) {
       fixture.appendRow();
       scheduler.runOnce(TENANT);

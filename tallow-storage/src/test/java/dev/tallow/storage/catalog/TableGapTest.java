@@ -16,11 +16,13 @@ import dev.tallow.core.model.Operation;
 import dev.tallow.core.model.Segment;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.model.TimedOperation;
+import dev.tallow.core.work.Ownership;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,6 +35,7 @@ class TableGapTest {
   private RepositoryFixture fixture;
   private TenantCatalog catalog;
   private Backup anchor;
+  private int lowestVersion = Ownership.VERSION;
 
   @BeforeEach
   void completeAnchor(@TempDir Path directory) throws IOException {
@@ -148,6 +151,15 @@ class TableGapTest {
     assertThat(scheduleFull().full().reason()).isEqualTo(Backup.Reason.BASELINE);
   }
 
+  @Test
+  void noTableFullStartsWhileAnOlderServerRuns() throws IOException {
+    invalidateTable("a");
+    lowestVersion = 1;
+    assertThatThrownBy(this::scheduleFull).isInstanceOf(NoSuchElementException.class);
+    lowestVersion = 2;
+    assertThat(scheduleFull().isTableFull()).isTrue();
+  }
+
   private long invalidateTable(String table) throws IOException {
     long time = fixture.time.addAndGet(1_000);
     List<TimedOperation> operations =
@@ -157,7 +169,8 @@ class TableGapTest {
   }
 
   private Backup scheduleFull() throws IOException {
-    new ChainScheduler(fixture.repository, () -> new Settings(Map.of())).runOnce(TENANT);
+    new ChainScheduler(fixture.repository, () -> new Settings(Map.of()), () -> lowestVersion)
+        .runOnce(TENANT);
     return catalog.refresh().findRunningFull().orElseThrow();
   }
 

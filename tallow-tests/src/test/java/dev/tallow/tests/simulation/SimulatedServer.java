@@ -12,6 +12,7 @@ import dev.tallow.core.standby.StandbyApplier;
 import dev.tallow.core.standby.StandbyCluster;
 import dev.tallow.core.standby.StandbyContext;
 import dev.tallow.core.store.Storage;
+import dev.tallow.core.work.Ownership;
 import dev.tallow.core.work.TaskRunner;
 import java.util.HashMap;
 import java.util.Map;
@@ -32,7 +33,7 @@ final class SimulatedServer {
     this.repository = new Repository(storage, process);
     this.receiver = new LogReceiver(repository, process, Runnable::run);
     Supplier<Settings> settings = () -> simulation.settings;
-    repeatForOwned(3, new ChainScheduler(repository, settings)::runOnce);
+    repeatForOwned(3, new ChainScheduler(repository, settings, () -> Ownership.VERSION)::runOnce);
     double maintenanceTicks = simulation.getMaintenanceTicks();
     this.fulls = new FullServer(storage, repository, process, settings, process);
     process.repeat(
@@ -54,7 +55,8 @@ final class SimulatedServer {
                                 standby,
                                 settings,
                                 process,
-                                Runnable::run)))
+                                Runnable::run,
+                                () -> Ownership.VERSION)))
                 .runOnce());
     repeatForOwned(maintenanceTicks, new Collector(repository, settings, process)::runOnce);
     repeatForOwned(maintenanceTicks, new LogCompactor(repository, settings)::runOnce);

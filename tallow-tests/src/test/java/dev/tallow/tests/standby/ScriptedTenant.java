@@ -32,6 +32,7 @@ import dev.tallow.core.standby.StandbyContext;
 import dev.tallow.core.standby.StandbyStatus;
 import dev.tallow.core.store.RunFormat;
 import dev.tallow.core.store.Storage;
+import dev.tallow.core.work.Ownership;
 import dev.tallow.hbase.CellConverter;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.storage.Storages;
@@ -98,7 +99,8 @@ final class ScriptedTenant implements Closeable {
                 cluster,
                 () -> new Settings(settings),
                 clock,
-                task -> new Thread(task).start()));
+                task -> new Thread(task).start(),
+                () -> Ownership.VERSION));
     sealSegment();
     completeFull();
   }
@@ -121,7 +123,8 @@ final class ScriptedTenant implements Closeable {
    */
   void completeTableFull(String... rows) throws IOException {
     sealSegment();
-    new ChainScheduler(repository, () -> new Settings(settings)).runOnce(id);
+    new ChainScheduler(repository, () -> new Settings(settings), () -> Ownership.VERSION)
+        .runOnce(id);
     String backupId = catalog.refresh().findRunningFull().orElseThrow().id();
     String directory = catalog.getFullDirectory(backupId);
     List<FullManifest.Chunk> chunks = new ArrayList<>();
