@@ -129,6 +129,8 @@ class TableGapTest {
     assertThat(fixture.getBackup(damaged.id()).state()).isEqualTo(Backup.State.FAILED);
     assertThat(fixture.getBackup(later.id()).state()).isEqualTo(Backup.State.FAILED);
     assertThat(Chains.planLatest(TENANT, catalog.refresh()).cut()).isEqualTo(invalidated - 1);
+    // The scheduler backs off after failed fulls.
+    fixture.time.addAndGet(60_000);
     assertThat(completeTableFull("a", "b").state()).isEqualTo(Backup.State.COMPLETE);
     assertThat(new Verifier(fixture.repository).verify(TENANT, Verifier.Depth.CHECKSUM).problems())
         .isEmpty();

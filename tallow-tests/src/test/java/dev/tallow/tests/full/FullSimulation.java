@@ -3,6 +3,7 @@ package dev.tallow.tests.full;
 import com.google.common.reflect.Reflection;
 import dev.tallow.core.capture.CaptureClock;
 import dev.tallow.core.catalog.Backup;
+import dev.tallow.core.catalog.ChainScheduler;
 import dev.tallow.core.catalog.Chains;
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.catalog.RestorePlan;
@@ -56,6 +57,7 @@ final class FullSimulation implements CaptureClock {
   final Repository repository;
   final Spool spool;
   final Random random;
+  Runnable beforeResolvedTime = () -> {};
   double faultProbability;
   int chunkBudget = Integer.MAX_VALUE;
   long now = 1_700_000_000_000L;
@@ -122,6 +124,13 @@ final class FullSimulation implements CaptureClock {
     return runToEnd(catalog, catalog.startFull(Backup.Reason.OPERATOR, false));
   }
 
+  /** Runs the full that the scheduler starts. */
+  Backup runDueFull(TenantCatalog catalog) throws IOException, InterruptedException {
+    new ChainScheduler(repository, () -> settings, () -> Ownership.VERSION)
+        .runOnce(catalog.getTenant());
+    return runToEnd(catalog, catalog.refresh().findRunningFull().orElseThrow());
+  }
+
   /** Runs until the full has ended. */
   Backup runToEnd(TenantCatalog catalog, Backup full) throws IOException, InterruptedException {
     for (int i = 0; i < 2000; i++) {
@@ -174,6 +183,7 @@ final class FullSimulation implements CaptureClock {
 
   @Override
   public OptionalLong getResolvedTime(String tenant) {
+    beforeResolvedTime.run();
     return OptionalLong.of(now);
   }
 

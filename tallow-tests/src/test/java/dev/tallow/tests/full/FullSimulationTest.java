@@ -123,6 +123,46 @@ class FullSimulationTest {
     assertRestores(simulation.runFull(catalog));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aTableFullSendsOnlyItsTablesDifferencesDespiteFaults(long seed) throws Exception {
+    start(seed, Map.of("full.chunk-size", "64KB"));
+    putRows(table, 2000, 3, 40);
+    putRows(simulation.source.getTable("acme", "other"), 2000, 3, 40);
+    Backup anchor = simulation.runFull(catalog);
+    simulation.faultProbability = 0.04;
+    for (int round = 0; round < 2; round++) {
+      putRows(table, 10, 3, 40);
+      simulation.appendOperation(catalog, new Operation.InvalidateTable(TABLE, "restored"));
+      Backup full = simulation.runDueFull(catalog);
+
+      assertRestores(full);
+      assertThat(full.findStored().orElseThrow().tables()).containsExactly(TABLE);
+      assertThat(simulation.restoreTable(catalog, full, "other")).hasSize(6000);
+      assertThat(full.linkBytes()).isLessThan(anchor.linkBytes() / 20);
+    }
+    assertRestores(simulation.runFull(catalog));
+    assertThat(listEventTypes()).doesNotContain("chain_mismatch");
+  }
+
+  @Test
+  void aTableFullIncludesATableThatIsInvalidatedAfterItsRequest() throws Exception {
+    start(1, Map.of());
+    simulation.runFull(catalog);
+    simulation.appendOperation(catalog, new Operation.InvalidateTable("clone", "cloned"));
+    simulation.beforeResolvedTime =
+        () -> {
+          simulation.beforeResolvedTime = () -> {};
+          putRows(table, 100, 1, 50);
+          simulation.appendOperation(catalog, new Operation.InvalidateTable(TABLE, "restored"));
+        };
+
+    Backup full = simulation.runDueFull(catalog);
+
+    assertRestores(full);
+    assertThat(full.findStored().orElseThrow().tables()).containsExactlyInAnyOrder("clone", TABLE);
+  }
+
   @Test
   void aTableThatTheListingMissedGetsASnapshot() throws Exception {
     start(1, Map.of());

@@ -204,8 +204,8 @@ class SourceScenarioIT {
             0,
             0);
     new TableLoader(source).load(tenant.getTable("t"), CellCursor.of(List.of(tombstone)));
-
     tenant.assertCopiesEqualSource();
+    tenant.assertRebaselinedTables("t");
   }
 
   @Test

@@ -237,7 +237,7 @@ class TableChangeIT {
   }
 
   @Test
-  void aCompactionAfterALoadExposesNoLoadedCellThatATombstoneMasked() throws Exception {
+  void writesThatOverlapALoadExposeNoMaskedOrReplacedCell() throws Exception {
     ComparedTenant tenant = TENANTS.get("purged");
     TableName table = tenant.getTable("t");
     deleteRow(table, "masked0");
@@ -257,6 +257,14 @@ class TableChangeIT {
     assertThat(tenant.recordCut().tables().get("t")).noneMatch(cell -> cell.startsWith("masked0"));
     tenant.assertCopiesEqualSource();
     tenant.assertNoRebaseline();
+
+    // HBase prefers this put to the load, whose marker follows it.
+    load = startBlocked(Hook.LOAD_COMMIT, table, () -> tenant.loadRows("t", "raced", 2, "a"));
+    tenant.putCell("t", "raced0", "a", ComparedTenant.LOAD_TIMESTAMP);
+    endInterference(Hook.LOAD_COMMIT, table);
+    load.get();
+    tenant.assertCopiesEqualSource();
+    tenant.assertRebaselinedTables("t");
   }
 
   @Test
