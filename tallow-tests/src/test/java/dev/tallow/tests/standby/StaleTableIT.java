@@ -54,7 +54,7 @@ class StaleTableIT {
     tenant.logCreateTable(tenant.describeTable());
     tenant.logCell(PUT, "r1", "d:old", 1);
     tenant.applyAndCompare();
-    validTime = tenant.getSyncPoint();
+    validTime = tenant.sealSegment();
     tenant.logOperation(new Operation.InvalidateTable(ScriptedTenant.TABLE, "restored"));
     tenant.logCell(PUT, "r1", "d:skipped", 1);
     tenant.sealSegment();
