@@ -1,6 +1,5 @@
 package dev.tallow.core.standby;
 
-import com.google.common.collect.Iterables;
 import dev.tallow.core.catalog.StandbyState;
 import dev.tallow.core.config.StandbySettings;
 import dev.tallow.core.image.TenantImage;
@@ -77,7 +76,7 @@ final class BaselineLoader {
       }
       List<KeyRange> ranges = selectBatch(table, new KeyRange(firstRow, Cell.EMPTY));
       loadRanges(table, ranges);
-      byte[] nextRow = Iterables.getLast(ranges).end();
+      byte[] nextRow = ranges.get(ranges.size() - 1).end();
       if (nextRow.length > 0) {
         return new Batch(completeLoad(before, tables, before.staleTables()), nextRow);
       }

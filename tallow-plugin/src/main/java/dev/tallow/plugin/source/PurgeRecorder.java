@@ -127,6 +127,8 @@ final class PurgeRecorder extends ForwardingScanner {
     } catch (IOException e) {
       // Without a WAL, the store keeps its input files until the next opening, which logs the
       // purge.
+      // One during a pause of this server has deleted the intent.
+      recorder.beginPurge(store.getRegionInfo(), intent);
       runAfterCommit(
           () -> {
             recordLoss("a major compaction could not be logged: " + e);

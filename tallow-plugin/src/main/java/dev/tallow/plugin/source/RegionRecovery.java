@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.io.HFileLink;
@@ -47,19 +48,33 @@ final class RegionRecovery {
     load.findConflict().ifPresent(this::recordLoss);
     for (PurgeIntent intent : pending.purges()) {
       HStore store = region.getStore(intent.marker().family());
-      if (store == null) {
-        continue;
-      }
-      boolean replaced =
-          intent.inputFiles().stream().allMatch(name -> findFile(store, name).isEmpty());
-      if (replaced && hasOutput(store, intent.marker())) {
+      if (store != null && isCommitted(intent, store)) {
         purges.add(intent.marker());
-      } else if (replaced || !store.getStoreEngine().requireWritingToTmpDirFirst()) {
-        // With a file-based tracker, the marker precedes the commit.
-        recordLoss(
-            "a server stopped during a major compaction whose outcome the log may not match");
       }
     }
+  }
+
+  /** A paused server can leave its intent and its output after the region has opened elsewhere. */
+  private boolean isCommitted(PurgeIntent intent, HStore store) throws IOException {
+    boolean hasOutput = false;
+    boolean hasMajorOutput = false;
+    boolean hasMinorResult = false;
+    for (HStoreFile file : store.getStorefiles()) {
+      Set<String> inputs =
+          ProtobufUtil.toCompactedStoreFiles(
+              file.getMetadataValue(HStoreFile.COMPACTION_EVENT_KEY));
+      boolean isOutput = inputs.containsAll(intent.inputFiles());
+      hasOutput |= isOutput;
+      hasMajorOutput |= isOutput && file.isMajorCompactionResult();
+      hasMinorResult |= !inputs.isEmpty() && !file.isMajorCompactionResult();
+    }
+    // A minor compaction may have copied the tombstones. A file-based tracker commits after the
+    // marker.
+    if (hasOutput ? hasMinorResult : !store.getStoreEngine().requireWritingToTmpDirFirst()) {
+      recordLoss("a server stopped during a major compaction whose outcome the log may not match");
+      return false;
+    }
+    return hasMajorOutput;
   }
 
   private boolean isCommitted(LoadIntent intent, boolean released) throws IOException {
@@ -90,13 +105,6 @@ final class RegionRecovery {
       recordLoss("a write replaced a cell of a bulk load before its server stopped");
     }
     return true;
-  }
-
-  private static boolean hasOutput(HStore store, PurgeMarker purge) {
-    return store.getStorefiles().stream()
-        .anyMatch(
-            file ->
-                file.isMajorCompactionResult() && file.getMaxSequenceId() <= purge.maxSequenceId());
   }
 
   private static Optional<HStoreFile> findFile(HStore store, String name) {

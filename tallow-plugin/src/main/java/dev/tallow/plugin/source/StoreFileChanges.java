@@ -116,8 +116,12 @@ final class StoreFileChanges {
       loadSequenceId = region.getMVCC().getWritePoint();
     }
     RunningLoad load = loads.remove(Thread.currentThread());
-    // The next opening logs the files of a load that its server's abort interrupted.
-    if (load == null || load.getIntents().isEmpty() || (!succeeded && services.isAborted())) {
+    if (load == null || load.getIntents().isEmpty()) {
+      return;
+    }
+    if (!succeeded && services.isAborted()) {
+      // The next opening logs the files. One during a pause of this server has deleted the intents.
+      recorder.get().beginLoad(load.getIntents());
       return;
     }
     if (succeeded) {
