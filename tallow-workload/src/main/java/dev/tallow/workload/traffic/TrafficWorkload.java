@@ -40,7 +40,9 @@ public final class TrafficWorkload implements Workload {
   private static final int BATCHES_PER_SECOND = 200;
   private static final int MAX_BATCH_BYTES = 256 * 1024;
   private static final int PRELOAD_BATCH_BYTES = 1024 * 1024;
-  private static final int MAX_REGION_COUNT = 8;
+  private static final int MAX_REGION_COUNT = 32;
+  private static final int MAX_REGION_COUNT_BY_SHARE = 8;
+  private static final long BYTES_PER_SECOND_PER_REGION = 800_000;
   private static final double SHARE_PER_REGION = 0.04;
 
   /** A tenant's table. The first streams belong to the writers and the others to preloads. */
@@ -215,6 +217,10 @@ public final class TrafficWorkload implements Workload {
             Math.min(MAX_WRITER_COUNT, plan.walBytesPerSecond() / WRITER_BYTES_PER_SECOND));
   }
 
+  private static int getRegionCount(TrafficPlan plan, double share) {
+    return (int) Math.max(Math.min(MAX_REGION_COUNT_BY_SHARE, 1 + share / SHARE_PER_REGION), Math.min(MAX_REGION_COUNT, share * plan.walBytesPerSecond() / BYTES_PER_SECOND_PER_REGION));
+  }
+
   private static TenantTable createTable(
       Connection source, TrafficPlan plan, int index, Shape shape, double share, long seed)
       throws IOException {
@@ -224,8 +230,7 @@ public final class TrafficWorkload implements Workload {
             .setColumnFamily(ColumnFamilyDescriptorBuilder.of(RowStream.FAMILY))
             .build();
     RecordedTable table =
-        RecordedTable.create(
-            source, descriptor, (int) Math.min(MAX_REGION_COUNT, 1 + share / SHARE_PER_REGION));
+        RecordedTable.create(source, descriptor, getRegionCount(plan, share));
     double rowBytes = RowStream.estimateRowBytes(shape);
     int rowsPerBatch =
         (int)
