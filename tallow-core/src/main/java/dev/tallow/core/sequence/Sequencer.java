@@ -43,6 +43,14 @@ public final class Sequencer implements CaptureClock {
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
   private static final int MIN_PARTS_FOR_EARLY_SEAL = 2;
 
+  /**
+   * A segment of this size compresses nearly as well as a larger one, and reaches the standby
+   * sooner.
+   */
+  private static final long BUSY_SEGMENT_BYTES = 4 << 20;
+
+  private static final int BUSY_SEALS_PER_INTERVAL = 4;
+
   /** The last part's encoding and the commit overlap nothing, so a backlog has long segments. */
   private static final int PARTS_PER_SEGMENT = 8;
 
@@ -239,6 +247,8 @@ public final class Sequencer implements CaptureClock {
     boolean ready =
         (due && (firstTime <= limit || state.isDiscarding()))
             || limit - firstTime >= 2 * interval
+            || (limit - firstTime >= interval / BUSY_SEALS_PER_INTERVAL
+                && SealPlan.findSizeLimit(timeline, from, BUSY_SEGMENT_BYTES) <= limit)
             || SealPlan.findSizeLimit(timeline, from, MIN_PARTS_FOR_EARLY_SEAL * partBytes)
                 <= limit;
     if (!ready) {

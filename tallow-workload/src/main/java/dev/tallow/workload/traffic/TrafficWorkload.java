@@ -218,7 +218,11 @@ public final class TrafficWorkload implements Workload {
   }
 
   private static int getRegionCount(TrafficPlan plan, double share) {
-    return (int) Math.max(Math.min(MAX_REGION_COUNT_BY_SHARE, 1 + share / SHARE_PER_REGION), Math.min(MAX_REGION_COUNT, share * plan.walBytesPerSecond() / BYTES_PER_SECOND_PER_REGION));
+    return (int)
+        Math.max(
+            Math.min(MAX_REGION_COUNT_BY_SHARE, 1 + share / SHARE_PER_REGION),
+            Math.min(
+                MAX_REGION_COUNT, share * plan.walBytesPerSecond() / BYTES_PER_SECOND_PER_REGION));
   }
 
   private static TenantTable createTable(
@@ -229,8 +233,7 @@ public final class TrafficWorkload implements Workload {
                 TableName.valueOf(plan.tenants().get(index), plan.table()))
             .setColumnFamily(ColumnFamilyDescriptorBuilder.of(RowStream.FAMILY))
             .build();
-    RecordedTable table =
-        RecordedTable.create(source, descriptor, getRegionCount(plan, share));
+    RecordedTable table = RecordedTable.create(source, descriptor, getRegionCount(plan, share));
     double rowBytes = RowStream.estimateRowBytes(shape);
     int rowsPerBatch =
         (int)
