@@ -70,8 +70,8 @@ public final class Server {
     ReturnBudget returnBudget = new ReturnBudget(file, () -> ownership.getMembers().size());
     RestoreService restores = daemon.register(RestoreService.start(context, returnBudget));
     LinkHandlers handlers = daemon.register(LinkServer.start(context)).getHandlers();
-    FullReceiver.start(context, handlers);
     SealRequests seals = new SealRequests();
+ FullReceiver.start(context, handlers, seals);
     handlers.register(ServerLink.LIST_SEAL_REQUESTS, (poll, payload) -> seals.listTenants());
 
     BranchService.start(context, repository, standby, handlers, returnBudget);

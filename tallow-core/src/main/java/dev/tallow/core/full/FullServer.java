@@ -1,5 +1,6 @@
 package dev.tallow.core.full;
 
+import dev.tallow.core.config.CaptureSettings;
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.Catalog;
 import dev.tallow.core.catalog.CatalogState;
@@ -81,6 +82,27 @@ public final class FullServer implements FullRemote {
       full.refresher().get();
       full.coordinator().advance(full.coordinator().getState());
     }
+  }
+
+  /**
+   * Whether a full that an operator started waits for log that the source has probably not sealed
+   * yet. Log that is older than one seal interval waits for the link instead.
+   */
+  public boolean needsEarlySeal(TenantId tenant) throws IOException {
+    CatalogState state = catalog.open(tenant).getState();
+    Backup backup = state.findRunningFull().orElse(null);
+    if (backup == null || backup.full() == null || backup.full().reason() != Backup.Reason.OPERATOR) {
+      return false;
+    }
+    long cut = backup.findStored().map(Backup.Stored::cut).orElse(0L);
+    Running full = running.get(tenant);
+    if (full != null) {
+      for (FullState.Table table : full.coordinator().getState().tables()) {
+        cut = Math.max(cut, table.cut());
+      }
+    }
+    long intervalMillis = settings.get().get(CaptureSettings.SEAL_INTERVAL).toMillis();
+    return cut > Math.max(state.logEnd(), clock.millis() - intervalMillis);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tallow.hbase.restore;
 
+import dev.tallow.core.work.ParallelCalls;
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.SelectionSettings;
 import dev.tallow.core.image.TenantImage;

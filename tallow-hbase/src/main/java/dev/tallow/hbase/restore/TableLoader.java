@@ -1,5 +1,6 @@
 package dev.tallow.hbase.restore;
 
+import dev.tallow.core.work.ParallelCalls;
 import com.google.common.io.Closer;
 import dev.tallow.core.image.LayeredHistory;
 import dev.tallow.core.image.VisibleRowCounter;

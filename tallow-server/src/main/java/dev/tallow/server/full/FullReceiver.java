@@ -1,5 +1,6 @@
 package dev.tallow.server.full;
 
+import dev.tallow.core.link.SealRequests;
 import dev.tallow.core.full.FullServer;
 import dev.tallow.rpc.LinkHandlers;
 import dev.tallow.rpc.RpcMethod;
@@ -16,7 +17,7 @@ public final class FullReceiver {
 
   private FullReceiver() {}
 
-  public static void start(ServerContext context, LinkHandlers handlers) {
+  public static void start(ServerContext context, LinkHandlers handlers, SealRequests seals) {
     FullServer server =
         new FullServer(
             context.storage(),
@@ -35,7 +36,7 @@ public final class FullReceiver {
     context
         .tasks()
         .repeatForEach(
-            "full", () -> STEP_INTERVAL, THREAD_COUNT, server::listActiveTenants, server::runOnce);
+            "full", () -> STEP_INTERVAL, THREAD_COUNT, server::listActiveTenants, tenant -> { server.runOnce(tenant); if (server.needsEarlySeal(tenant)) { seals.add(tenant.name()); } });
   }
 
   @FunctionalInterface

@@ -1,5 +1,8 @@
 package dev.tallow.server.recovery;
 
+import java.util.concurrent.ExecutorService;
+import java.util.ArrayList;
+import dev.tallow.core.work.ParallelCalls;
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.Branches;
 import dev.tallow.core.catalog.CatalogState;
@@ -21,7 +24,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Failback, hold, erase and drill. These routes are for operators only. */
-record RecoveryRoutes(ServerContext context, Repository repository, Eraser eraser) {
+record RecoveryRoutes(ServerContext context, Repository repository, Eraser eraser, ExecutorService holdExecutor) {
   private static final int MAX_REASON_LENGTH = 500;
 
   List<Route> listRoutes() {
@@ -100,10 +103,11 @@ record RecoveryRoutes(ServerContext context, Repository repository, Eraser erase
   private RecoveryViews.Hold setHold(ApiRequest request, Controls.@Nullable Hold hold)
       throws IOException {
     List<TenantId> tenants = listIds(request.findParameter("tenant"));
+    List<ParallelCalls.Call<String>> calls = new ArrayList<>();
     for (TenantId tenant : tenants) {
-      repository.open(tenant).setHold(hold);
+      calls.add(() -> { repository.open(tenant).setHold(hold); return tenant.toString(); });
     }
-    return new RecoveryViews.Hold(hold != null, tenants.stream().map(TenantId::toString).toList());
+    return new RecoveryViews.Hold(hold != null, ParallelCalls.callAll(holdExecutor, calls));
   }
 
   private RecoveryViews.Erasure eraseTenant(ApiRequest request)

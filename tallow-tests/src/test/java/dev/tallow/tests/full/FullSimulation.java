@@ -143,6 +143,10 @@ final class FullSimulation implements CaptureClock {
     throw new AssertionError("full " + full.id() + " did not end");
   }
 
+  boolean needsEarlySeal(TenantCatalog catalog) throws IOException {
+    return server.needsEarlySeal(catalog.getTenant());
+  }
+
   /** Runs every task once. */
   void step() throws IOException, InterruptedException {
     now += 2000;

@@ -96,6 +96,25 @@ class FullSimulationTest {
   }
 
   @Test
+  void onlyAnOperatorsFullRequestsASealAndOnlyForOneInterval() throws Exception {
+    start(1, Map.of("log.seal-interval", "12s"));
+    TenantCatalog scheduled = simulation.addTenant("scheduled");
+    String operatorFull = catalog.startFull(Backup.Reason.OPERATOR, false).id();
+    String scheduledFull = scheduled.startFull(Backup.Reason.SCHEDULED, false).id();
+    assertThat(simulation.needsEarlySeal(catalog)).isFalse();
+
+    simulation.now += 1000;
+    Backup.Stored stored = new Backup.Stored("manifest", catalog.getState().logEnd(), simulation.now);
+    catalog.storeFull(operatorFull, stored, 0, 0);
+    scheduled.storeFull(scheduledFull, stored, 0, 0);
+    assertThat(simulation.needsEarlySeal(catalog)).isTrue();
+    assertThat(simulation.needsEarlySeal(scheduled)).isFalse();
+
+    simulation.now += 12_000;
+    assertThat(simulation.needsEarlySeal(catalog)).isFalse();
+  }
+
+  @Test
   void aChangeThatTheLogLacksIsReported() throws Exception {
     start(1, Map.of());
     putRows(table, 1000, 1, 50);

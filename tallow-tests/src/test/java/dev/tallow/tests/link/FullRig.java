@@ -1,5 +1,6 @@
 package dev.tallow.tests.link;
 
+import dev.tallow.core.link.SealRequests;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.agent.full.FullService;
 import dev.tallow.core.capture.CaptureClock;
@@ -50,8 +51,7 @@ final class FullRig implements CaptureClock {
               server.tasks(),
               null,
               server.storage(),
-              repository),
-          server.link());
+              repository), server.link(), new SealRequests());
     }
     List<String> agents =
         IntStream.range(0, rig.agents.size()).mapToObj(index -> "agent-" + index).toList();

@@ -3,6 +3,8 @@ package dev.tallow.tests.speed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.time.Instant;
+import java.util.Collection;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Role;
 import dev.tallow.devcluster.Site;
@@ -53,7 +55,7 @@ class CommandBenchmark {
               .withHeap(Role.SERVER, "2g")
               .withHeap(Role.NAMENODE, "2g")
               .withSetting("repository.maintenance-interval", "1m")
-              .withSetting("capture.interval", "2s")
+              .withSetting("capture.interval", "200ms")
               .withSetting("log.seal-interval", "12s"));
 
   private final TallowCli cli = new TallowCli(FIXTURE.getCluster().getConfigFile());
@@ -71,7 +73,9 @@ class CommandBenchmark {
             FIXTURE.getConnection(Site.SOURCE),
             TrafficPlan.of(WRITING_TENANT_COUNT, List.of(Shape.JSON), 100_000, 1))) {
       traffic.start();
+      // An agent baselines 32 tenants per two capture passes, so the set-up uses a short interval.
       createTenants();
+      FIXTURE.getCluster().updateSetting("capture.interval", "2s");
       measureBackgroundCpu();
       String backup = cli.listBackups("tenant000").get(0).id();
       for (String command : listReads(backup)) {
@@ -96,15 +100,20 @@ class CommandBenchmark {
         .atMost(Duration.ofSeconds(Long.getLong("benchmark.timeout-seconds", 1200)))
         .pollInterval(Duration.ofSeconds(3))
         .ignoreExceptionsInstanceOf(IOException.class)
-        .until(
-            () ->
-                cli.getStatus().values().stream()
-                        .filter(tenant -> Math.min(tenant.restorableTo(), tenant.syncPoint()) > 0)
-                        .count()
-                    >= TENANT_COUNT);
+        .until(() -> countProtectedTenants() >= TENANT_COUNT);
     System.out.printf(
         "BENCHMARK %d tenants protected: %.0f s%n",
         TENANT_COUNT, (System.nanoTime() - start) / 1e9);
+  }
+
+  private long countProtectedTenants() throws IOException, InterruptedException {
+    Collection<TallowCli.TenantStatus> tenants = cli.getStatus().values();
+    long restorableCount = tenants.stream().filter(tenant -> tenant.restorableTo() > 0).count();
+    long syncedCount = tenants.stream().filter(tenant -> tenant.syncPoint() > 0).count();
+    System.out.printf(
+        "%s: %d tenants, %d restorable, %d with a standby%n",
+        Instant.now(), tenants.size(), restorableCount, syncedCount);
+    return Math.min(restorableCount, syncedCount);
   }
 
   private static void measureBackgroundCpu() throws IOException, InterruptedException {

@@ -1,4 +1,4 @@
-package dev.tallow.hbase.restore;
+package dev.tallow.core.work;
 
 import com.google.common.base.Throwables;
 import java.io.IOException;
@@ -12,17 +12,17 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 
 /** Runs calls that may throw {@link IOException} in parallel. */
-final class ParallelCalls {
+public final class ParallelCalls {
   private ParallelCalls() {}
 
   @FunctionalInterface
-  interface Call<T> extends Callable<T> {
+  public interface Call<T> extends Callable<T> {
     @Override
     T call() throws IOException;
   }
 
   /** Returns the results in order, or throws the first failure once every call has ended. */
-  static <T> List<T> callAll(ExecutorService executor, List<Call<T>> calls) throws IOException {
+  public static <T> List<T> callAll(ExecutorService executor, List<Call<T>> calls) throws IOException {
     try {
       List<T> results = new ArrayList<>();
       for (Future<T> result : executor.invokeAll(calls)) {
