@@ -26,8 +26,8 @@ alternating runs with both sites on one otherwise idle 32-vCPU machine.
 | Tallow | 5,084, 5,662, 5,886 | 5.7, 5.4, 5.0 | 338, 312, 291 |
 
 The medians differ by 16% and 90%; the target is 3% and 5%. The cause is not isolated: the agent and
-the server were still being compiled, and shared the RegionServer's CPUs and disk. The next
-measurements are the plugin without agents, and agents on machines of their own.
+the server were still being compiled, and shared the RegionServer's CPUs and disk. speed-tenant-writes.md
+continues from here.
 
 ## Early seal
 

@@ -18,3 +18,54 @@ measured at that size.
 
 Three consecutive `backup start --incremental` took 3.5, 12.3 and 11.9 s without the early seal, and
 5.2, 6.5 and 6.1 s with it. The rest is the poll, two capture passes and the command's start.
+
+## The catalog's upper bound
+
+Three runs on an idle machine of 32 vCPUs, with one client JVM and one DataNode:
+
+| | per second |
+| --- | --- |
+| commits, 64 threads | 1,152, 1,181, 1,120 |
+| commits, 400 threads | 1,076, 1,196, 1,163 |
+| bare objects of 200 bytes, 400 threads | 1,273, 1,423, 1,364 |
+
+Commits run at 85% of the rate at which HDFS's client creates files at all. The two listings and the
+trimming were the suspects, and can be worth 15% at most. More threads change nothing, and the CPUs
+are 44% idle. In thread dumps a third of the committers wait in `Thread.start`, as do the streamer
+threads that they started: the client starts two threads per file, and a JVM starts threads one at a
+time. A DataNode also starts two per block. The bound is therefore one per server process and per
+DataNode, not one of the catalog. Several of each were not measured.
+
+| option | why not |
+| --- | --- |
+| The commit's bytes in an extended attribute of an empty file | No block and no thread, but `hdfs dfs -cp` and `distcp` drop attributes by default, so a copied repository would lose its catalog. |
+| One object for the commits of many tenants | Tenants would wait for each other, and the format would change. |
+| A client that speaks the DataNode protocol without threads | HBase's asynchronous one cannot sync a block. |
+
+## Thousands of tenants
+
+A profile of the server during the creation of 1,500 tenants had 29% of its samples in listings.
+
+| cause | share | change |
+| --- | --- | --- |
+| Every thread that found the tenant list or the idle ranges outdated listed them itself. | 16% | Callers share one load. |
+| The scheduler and the standby each list every tenant's log every second. | 7% and 11% | Above 500 tenants, each polls unchanged tenants at 500 a second. |
+| The members were sorted again for every tenant. | 2% | Once per pass. |
+
+These are shares of one profile on a loaded machine; the changes were not timed apart.
+
+The set-up that had never finished is bound by HBase, which creates 38 namespaces a second, and by an
+agent's limit of 32 unsnapshotted fulls, each of which waits for two capture passes.
+
+## Start-up
+
+A command spent 39% of its CPU time loading classes from 234 jars. On a loaded machine, `status` took
+1.29 to 1.53 s, and 0.79 to 0.95 s with a dynamic class-data archive. The archive is a static one,
+since JDK 17 leaves picocli's old class files out of a dynamic one.
+
+| who lists the classes | verdict |
+| --- | --- |
+| The build | An archive fits one JVM build and one set of paths and modification times. |
+| Each command, with `ArchiveClassesAtExit` | The first run takes 1.7 s longer, and a failed dump would fail a command that had succeeded. |
+| A training program with a mock server | More code, and it misses the site's TLS set-up. |
+| The first `status` that reads a report; a background JVM dumps | Chosen. |
