@@ -71,7 +71,7 @@ public final class Server {
     RestoreService restores = daemon.register(RestoreService.start(context, returnBudget));
     LinkHandlers handlers = daemon.register(LinkServer.start(context)).getHandlers();
     SealRequests seals = new SealRequests();
- FullReceiver.start(context, handlers, seals);
+    FullReceiver.start(context, handlers, seals);
     handlers.register(ServerLink.LIST_SEAL_REQUESTS, (poll, payload) -> seals.listTenants());
 
     BranchService.start(context, repository, standby, handlers, returnBudget);

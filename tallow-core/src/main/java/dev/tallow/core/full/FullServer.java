@@ -1,10 +1,10 @@
 package dev.tallow.core.full;
 
-import dev.tallow.core.config.CaptureSettings;
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.Catalog;
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.config.CaptureSettings;
 import dev.tallow.core.config.FullSettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.model.RefusedException;
@@ -91,7 +91,9 @@ public final class FullServer implements FullRemote {
   public boolean needsEarlySeal(TenantId tenant) throws IOException {
     CatalogState state = catalog.open(tenant).getState();
     Backup backup = state.findRunningFull().orElse(null);
-    if (backup == null || backup.full() == null || backup.full().reason() != Backup.Reason.OPERATOR) {
+    if (backup == null
+        || backup.full() == null
+        || backup.full().reason() != Backup.Reason.OPERATOR) {
       return false;
     }
     long cut = backup.findStored().map(Backup.Stored::cut).orElse(0L);

@@ -22,7 +22,8 @@ public final class ParallelCalls {
   }
 
   /** Returns the results in order, or throws the first failure once every call has ended. */
-  public static <T> List<T> callAll(ExecutorService executor, List<Call<T>> calls) throws IOException {
+  public static <T> List<T> callAll(ExecutorService executor, List<Call<T>> calls)
+      throws IOException {
     try {
       List<T> results = new ArrayList<>();
       for (Future<T> result : executor.invokeAll(calls)) {

@@ -1,6 +1,5 @@
 package dev.tallow.hbase.restore;
 
-import dev.tallow.core.work.ParallelCalls;
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.SelectionSettings;
 import dev.tallow.core.image.TenantImage;
@@ -10,6 +9,7 @@ import dev.tallow.core.model.NamespaceSettings;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.restore.RestoreSpec;
 import dev.tallow.core.restore.RestoreTarget;
+import dev.tallow.core.work.ParallelCalls;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.SchemaConverter;

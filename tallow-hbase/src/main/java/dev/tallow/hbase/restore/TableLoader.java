@@ -1,6 +1,5 @@
 package dev.tallow.hbase.restore;
 
-import dev.tallow.core.work.ParallelCalls;
 import com.google.common.io.Closer;
 import dev.tallow.core.image.LayeredHistory;
 import dev.tallow.core.image.VisibleRowCounter;
@@ -8,6 +7,7 @@ import dev.tallow.core.link.ReturnBudget;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.work.ParallelCalls;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.tallow.server.full;
 
-import dev.tallow.core.link.SealRequests;
 import dev.tallow.core.full.FullServer;
+import dev.tallow.core.link.SealRequests;
 import dev.tallow.rpc.LinkHandlers;
 import dev.tallow.rpc.RpcMethod;
 import dev.tallow.rpc.full.FullMethods;
@@ -36,7 +36,16 @@ public final class FullReceiver {
     context
         .tasks()
         .repeatForEach(
-            "full", () -> STEP_INTERVAL, THREAD_COUNT, server::listActiveTenants, tenant -> { server.runOnce(tenant); if (server.needsEarlySeal(tenant)) { seals.add(tenant.name()); } });
+            "full",
+            () -> STEP_INTERVAL,
+            THREAD_COUNT,
+            server::listActiveTenants,
+            tenant -> {
+              server.runOnce(tenant);
+              if (server.needsEarlySeal(tenant)) {
+                seals.add(tenant.name());
+              }
+            });
   }
 
   @FunctionalInterface

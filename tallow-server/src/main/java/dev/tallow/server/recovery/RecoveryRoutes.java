@@ -1,8 +1,5 @@
 package dev.tallow.server.recovery;
 
-import java.util.concurrent.ExecutorService;
-import java.util.ArrayList;
-import dev.tallow.core.work.ParallelCalls;
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.Branches;
 import dev.tallow.core.catalog.CatalogState;
@@ -12,6 +9,7 @@ import dev.tallow.core.catalog.Failover;
 import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.restore.DrillRunner;
+import dev.tallow.core.work.ParallelCalls;
 import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.ApiRequest;
 import dev.tallow.rpc.api.RecoveryViews;
@@ -19,12 +17,15 @@ import dev.tallow.rpc.api.Route;
 import dev.tallow.server.ServerContext;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ExecutorService;
 import org.jspecify.annotations.Nullable;
 
 /** Failback, hold, erase and drill. These routes are for operators only. */
-record RecoveryRoutes(ServerContext context, Repository repository, Eraser eraser, ExecutorService holdExecutor) {
+record RecoveryRoutes(
+    ServerContext context, Repository repository, Eraser eraser, ExecutorService holdExecutor) {
   private static final int MAX_REASON_LENGTH = 500;
 
   List<Route> listRoutes() {
@@ -105,7 +106,11 @@ record RecoveryRoutes(ServerContext context, Repository repository, Eraser erase
     List<TenantId> tenants = listIds(request.findParameter("tenant"));
     List<ParallelCalls.Call<String>> calls = new ArrayList<>();
     for (TenantId tenant : tenants) {
-      calls.add(() -> { repository.open(tenant).setHold(hold); return tenant.toString(); });
+      calls.add(
+          () -> {
+            repository.open(tenant).setHold(hold);
+            return tenant.toString();
+          });
     }
     return new RecoveryViews.Hold(hold != null, ParallelCalls.callAll(holdExecutor, calls));
   }

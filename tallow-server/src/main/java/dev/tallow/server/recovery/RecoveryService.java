@@ -19,7 +19,7 @@ import java.util.List;
 public final class RecoveryService {
   private static final Duration DRILL_INTERVAL = Duration.ofSeconds(1);
   private static final int DRILL_THREAD_COUNT = 4;
- private static final int HOLD_THREAD_COUNT = 32;
+  private static final int HOLD_THREAD_COUNT = 32;
 
   private RecoveryService() {}
 
@@ -50,6 +50,8 @@ public final class RecoveryService {
         "erasure",
         () -> context.settings().get().get(CatalogSettings.MAINTENANCE_INTERVAL),
         eraser::deleteLeftovers);
-    return new RecoveryRoutes(context, repository, eraser, tasks.newExecutor("hold", HOLD_THREAD_COUNT)).listRoutes();
+    return new RecoveryRoutes(
+            context, repository, eraser, tasks.newExecutor("hold", HOLD_THREAD_COUNT))
+        .listRoutes();
   }
 }

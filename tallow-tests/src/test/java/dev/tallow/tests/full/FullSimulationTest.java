@@ -104,7 +104,8 @@ class FullSimulationTest {
     assertThat(simulation.needsEarlySeal(catalog)).isFalse();
 
     simulation.now += 1000;
-    Backup.Stored stored = new Backup.Stored("manifest", catalog.getState().logEnd(), simulation.now);
+    Backup.Stored stored =
+        new Backup.Stored("manifest", catalog.getState().logEnd(), simulation.now);
     catalog.storeFull(operatorFull, stored, 0, 0);
     scheduled.storeFull(scheduledFull, stored, 0, 0);
     assertThat(simulation.needsEarlySeal(catalog)).isTrue();

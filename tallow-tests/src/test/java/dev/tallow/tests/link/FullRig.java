@@ -1,6 +1,5 @@
 package dev.tallow.tests.link;
 
-import dev.tallow.core.link.SealRequests;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.agent.full.FullService;
 import dev.tallow.core.capture.CaptureClock;
@@ -12,6 +11,7 @@ import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.full.SnapshotSource;
 import dev.tallow.core.image.TenantImage;
 import dev.tallow.core.image.TenantImages;
+import dev.tallow.core.link.SealRequests;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.KeyRange;
@@ -51,7 +51,9 @@ final class FullRig implements CaptureClock {
               server.tasks(),
               null,
               server.storage(),
-              repository), server.link(), new SealRequests());
+              repository),
+          server.link(),
+          new SealRequests());
     }
     List<String> agents =
         IntStream.range(0, rig.agents.size()).mapToObj(index -> "agent-" + index).toList();

@@ -3,8 +3,6 @@ package dev.tallow.tests.speed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import java.time.Instant;
-import java.util.Collection;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Role;
 import dev.tallow.devcluster.Site;
@@ -23,7 +21,9 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
