@@ -29,7 +29,7 @@ import org.apache.hadoop.hbase.wal.WALKey;
  */
 public record ColumnReset(byte[] row, byte[] family, byte[] qualifier, List<Cell> survivors) {
   private static final String ATTRIBUTE = "tallow.resets";
-  private static final int MAX_ATTRIBUTE_BYTES = 64 << 20;
+  static final int MAX_ATTRIBUTE_BYTES = 64 << 20;
 
   /** Returns the resets that belong to a WAL entry. */
   public static List<ColumnReset> readFrom(WALKey key) throws IOException {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.HConstants.OperationStatusCode;
@@ -29,7 +30,12 @@ import org.apache.hadoop.hbase.util.Bytes;
 final class UncoveredVersions {
   private UncoveredVersions() {}
 
-  /** No other write to the region, and no bulk load, may be in progress. */
+  /**
+   * No other write to the region, and no bulk load, may be in progress.
+   *
+   * @throws IOException if the versions exceed the size limit of the batch's resets, which hold
+   *     them too. A small request could otherwise exhaust the RegionServer's heap.
+   */
   static void addRewrites(MiniBatchOperationInProgress<Mutation> batch, HRegion region)
       throws IOException {
     Map<byte[], List<Cell>> cellsByRow = new TreeMap<>(Bytes.BYTES_COMPARATOR);
@@ -45,12 +51,21 @@ final class UncoveredVersions {
         }
       }
     }
+    AtomicLong byteCount = new AtomicLong();
     try {
       for (Map.Entry<byte[], Integer> row : deleteIndexes.entrySet()) {
         Put rewrite = new Put(row.getKey());
         List<Cell> written = cellsByRow.getOrDefault(row.getKey(), List.of());
         ColumnReset.readColumns(
-            written, region, column -> addVersions(column, written, region, rewrite));
+            written,
+            region,
+            column -> {
+              if (byteCount.addAndGet(addVersions(column, written, region, rewrite))
+                  > ColumnReset.MAX_ATTRIBUTE_BYTES) {
+                throw new IOException(
+                    "one batch uncovers more than " + ColumnReset.MAX_ATTRIBUTE_BYTES + " bytes");
+              }
+            });
         addOperation(batch, row.getValue(), rewrite);
       }
     } catch (NotServingRegionException expected) {
@@ -58,7 +73,8 @@ final class UncoveredVersions {
     }
   }
 
-  private static void addVersions(
+  /** Returns the serialized size of the versions that it adds to {@code rewrite}. */
+  private static long addVersions(
       ColumnReset column, List<Cell> written, HRegion region, Put rewrite) throws IOException {
     Set<Long> deleted = new HashSet<>();
     Set<Long> overwritten = new HashSet<>();
@@ -73,6 +89,7 @@ final class UncoveredVersions {
     long oldestTimestamp =
         System.currentTimeMillis() - region.getStore(column.family()).getScanInfo().getTtl();
     int deletedCount = 0;
+    long byteCount = 0;
     for (int index = 0; index < column.survivors().size(); index++) {
       Cell version = column.survivors().get(index);
       int limit =
@@ -85,8 +102,10 @@ final class UncoveredVersions {
           && index - deletedCount < limit
           && !overwritten.contains(version.getTimestamp())) {
         rewrite.add(column.copySurvivor(version));
+        byteCount += version.getSerializedSize();
       }
     }
+    return byteCount;
   }
 
   private static void addOperation(

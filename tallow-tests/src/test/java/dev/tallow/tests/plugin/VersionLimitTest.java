@@ -15,14 +15,10 @@ import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.HBaseConfiguration;
 import org.apache.hadoop.hbase.KeepDeletedCells;
-import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Put;
-import org.apache.hadoop.hbase.client.RegionInfo;
-import org.apache.hadoop.hbase.client.RegionInfoBuilder;
 import org.apache.hadoop.hbase.client.Scan;
-import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.coprocessor.CoprocessorHost;
 import org.apache.hadoop.hbase.coprocessor.ObserverContext;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessor;
@@ -38,7 +34,6 @@ import org.apache.hadoop.hbase.regionserver.ScanType;
 import org.apache.hadoop.hbase.regionserver.Store;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionLifeCycleTracker;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequest;
-import org.apache.hadoop.hbase.wal.WALFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -258,26 +253,7 @@ class VersionLimitTest {
 
   private HRegion createRegion(ColumnFamilyDescriptorBuilder family, boolean plugin)
       throws IOException {
-    Configuration configuration = HBaseConfiguration.create();
-    configuration.set("hbase.rootdir", directory.toUri().toString());
-    configuration.set(WALFactory.WAL_PROVIDER, "filesystem");
-    configuration.setBoolean("hbase.unsafe.stream.capability.enforce", false);
-    configuration.setBoolean("hbase.hregion.memstore.mslab.enabled", false);
-    TableName name = TableName.valueOf("t");
-    RegionInfo info = RegionInfoBuilder.newBuilder(name).build();
-    WALFactory wals = new WALFactory(configuration, "test");
-    resources.register(wals::close);
-    HRegion region =
-        HRegion.createHRegion(
-            info,
-            new org.apache.hadoop.fs.Path(directory.toUri()),
-            configuration,
-            TableDescriptorBuilder.newBuilder(name)
-                .setColumnFamily(family.build())
-                .setDurability(org.apache.hadoop.hbase.client.Durability.ASYNC_WAL)
-                .build(),
-            wals.getWAL(info));
-    resources.register(region::close);
+    HRegion region = LocalRegions.createRegion(directory, family, resources);
     if (plugin) {
       installCoprocessor(region, Observer.class);
     }

@@ -1,0 +1,45 @@
+package dev.tallow.tests.plugin;
+
+import com.google.common.io.Closer;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.HBaseConfiguration;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.RegionInfo;
+import org.apache.hadoop.hbase.client.RegionInfoBuilder;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.wal.WALFactory;
+
+/** Real regions on the local file system, without a RegionServer. */
+public final class LocalRegions {
+  private LocalRegions() {}
+
+  /** Registers the region and its WAL with {@code resources}. */
+  public static HRegion createRegion(
+      Path directory, ColumnFamilyDescriptorBuilder family, Closer resources) throws IOException {
+    Configuration configuration = HBaseConfiguration.create();
+    configuration.set("hbase.rootdir", directory.toUri().toString());
+    configuration.set(WALFactory.WAL_PROVIDER, "filesystem");
+    configuration.setBoolean("hbase.unsafe.stream.capability.enforce", false);
+    configuration.setBoolean("hbase.hregion.memstore.mslab.enabled", false);
+    TableName name = TableName.valueOf("t");
+    RegionInfo info = RegionInfoBuilder.newBuilder(name).build();
+    WALFactory wals = new WALFactory(configuration, "test");
+    resources.register(wals::close);
+    HRegion region =
+        HRegion.createHRegion(
+            info,
+            new org.apache.hadoop.fs.Path(directory.toUri()),
+            configuration,
+            TableDescriptorBuilder.newBuilder(name)
+                .setColumnFamily(family.build())
+                .setDurability(org.apache.hadoop.hbase.client.Durability.ASYNC_WAL)
+                .build(),
+            wals.getWAL(info));
+    resources.register(region::close);
+    return region;
+  }
+}
