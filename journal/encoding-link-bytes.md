@@ -104,3 +104,28 @@ Not shipped:
 
 Transposing the packer's loops, so that they are long and independent, was expected to double its speed. Unpacking
 rose by about a tenth.
+
+## Small segments
+
+The `scaled` profile (400 tenants, 417 kB/s in all, 12 s seal interval) ships 24 segments a second, and
+half of its tenants write under 4 kB per segment. One run of about three minutes each gave 0.486 link bytes per
+raw byte with format 1 and 0.477 with format 2. The random size of blobs alone moves such a run by ±0.005.
+Counters in the agents' connections divided the second figure:
+
+| part | per raw byte |
+| --- | --- |
+| runs | 0.464 |
+| TLS, HTTP/2 and gRPC headers, 36 bytes per message | 0.0045 |
+| shipment headers, 40 bytes per segment | 0.0023 |
+| polls, status reports and idle ranges | 0.0033 |
+| frame headers and reports to the arbiter | 0.003 |
+
+The guess had been that the protocol was the excess. It is a quarter of the way to the 2 MB ratio of 0.421:
+even a free protocol would miss 0.46, so it was left alone. The rest is in the runs, which cannot share column names,
+JSON names or entropy tables: a 4 kB run of YCSB has 190 bytes besides its values, and JSON takes 0.25 instead of 0.08.
+By the tables above, dictionaries would save about 0.014. The generator also writes 1% too many
+blobs and 3% too few series, since it estimates row sizes from 300 rows; that adds about 0.005 to every mix.
+
+Sealing small tenants less often would save more, and was not made the default: it multiplies their
+recovery-point age to save 2% of a link that has room, and a backlog is merged anyway. `log.seal-interval`
+offers that trade.
