@@ -37,3 +37,10 @@ log alone. With the production fulls and standby applier, of the first 200 seeds
 
 In that first version, on a machine shared with other work, 1,500 seeds took 44 s on 8 threads, and the week of 400 tenants
 130 s on one. The profile is flat; commit logs are about half of it.
+
+## Deletes
+
+15% of writes also delete a column or the row, and regions compact. The shared column's fixed timestamp
+puts it under every tombstone until a purge, which is the order-dependent case. The history keeps each
+row's stored cells, and copies are compared by what is visible. 150 seeds passed on the first run, so a
+planted bug that drops purges from the log shows that the check can fail.

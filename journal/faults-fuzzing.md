@@ -1,0 +1,45 @@
+# Fuzzing the parsers
+
+## Problem
+
+The property tests flipped bits and expected a checksum to notice. Nothing tested the code behind a
+valid checksum, nor WALs, whose only checksum is HDFS's.
+
+## Set-up
+
+Jazzer 0.30, one JVM per target. Two things failed first.
+
+| attempt | result |
+| --- | --- |
+| Jazzer on the tests' class path | It scans the whole class path for hooks: 20 s, then out of memory at 128 MiB. The target now has its own class loader, and Jazzer starts in 2 s. |
+| Runs as the writer encodes them | A mutation inside a zstd frame almost always breaks the frame. A second target takes a block with its streams stored uncompressed. |
+
+Seeds for documents are random records built by reflection, so a new field or state machine is fuzzed
+without a change to the test.
+
+## Findings
+
+| parser | input | effect | fix |
+| --- | --- | --- | --- |
+| stream | a false decoded length | up to 256 MiB allocated for 20 bytes | a large stream with a high ratio is first decoded into a scratch buffer |
+| WAL | a false cell count | out of memory, which ends an agent, and then the next one | checked against the rest of the file |
+| WAL | an unknown codec class or cell type | an unchecked exception on every pass: capture stalls for good | a damaged WAL, so a reported gap |
+| capture batch | an unknown cell type | unchecked exception | `CorruptObjectException` |
+| commit log | a change with a missing field | `NullPointerException` on replay | `CorruptObjectException` |
+| plugin record | an unknown journal kind | unchecked exception | `IOException` |
+| row ids of a full | a partial id | unchecked exception | `CorruptObjectException` |
+| API body | invalid UTF-32 | not reported as a bad request | status 400 |
+
+The commit log and the cell count needed a run of 60 s; the rest came within 30,000 inputs. Reading
+HBase's parser showed three more allocations by declared length (header, key field, cell), and reading
+the batch decoder two; those were bounded without a failing input. Runs, blocks, link frames and YAML
+had no finding.
+
+The last run gave each target 60 s: 12.3 million inputs, from 31,000 for WALs to 3.6 million for
+sketches, with no finding.
+
+## The WAL parser
+
+HBase's reader allocates before it reads. The options were a parser of our own, which would have to
+reproduce the dictionaries and value compression, or a look ahead before each of its allocations. The
+second was chosen. It needed a seek that stays inside the read buffer. Its cost was not measured.
