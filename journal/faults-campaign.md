@@ -12,6 +12,8 @@ One machine of 32 cores that other work kept at a load of 40 to 200, unless stat
 | 13 | one round | stopped for a newer build; none until then |
 | 22, separate machines, power loss | 535 and 9 power losses | 3 wrong rows in 5 restores, 1 `chain_mismatch` |
 | 23, separate machines, clock skew | 323 and 50 steps | 1 wrong row, 2 `chain_mismatch` |
+| 14, with every fix below | 721 | none |
+| 25 and 26, the runs on separate machines again, on the same build | 310 and 10 power losses; 197 and 50 steps | none |
 
 | finding | cause | fix |
 | --- | --- | --- |
