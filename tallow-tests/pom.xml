@@ -44,6 +44,12 @@
       <artifactId>jazzer</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.apache.hadoop</groupId>
+      <artifactId>hadoop-minikdc</artifactId>
+      <version>3.4.2</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -45,6 +45,10 @@ record NodeCommands(Installation installation, ClusterFiles files) {
         "-Dlog4j.configuration=" + installation.home().resolve("config/log4j.properties").toUri());
     command.add("-Dtallow.log.libraries=" + (isTallow ? "WARN" : "INFO"));
     command.add("-Dtallow.log.level=INFO");
+    String kerberosConfig = System.getProperty("java.security.krb5.conf");
+    if (kerberosConfig != null) {
+      command.add("-Djava.security.krb5.conf=" + kerberosConfig);
+    }
     command.add("-Djava.io.tmpdir=" + Files.createDirectories(files.directory().resolve("tmp")));
     command.addAll(List.of("-cp", String.join(":", buildClasspath(node))));
     return command;

@@ -18,8 +18,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryNTimes;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.ConnectionFactory;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -84,6 +88,18 @@ public final class ClusterFixture implements BeforeAllCallback, AfterAllCallback
         .as("exit code of tallow %s: %s", List.of(arguments), result)
         .isZero();
     return result.parseJson();
+  }
+
+  /** A new master aborts if its predecessor's session expires while it deletes that one's node. */
+  public void waitUntilMasterSessionExpires(Site site) {
+    try (CuratorFramework zooKeeper =
+        CuratorFrameworkFactory.newClient(
+            cluster.getZooKeeperAddress(site), new RetryNTimes(10, 500))) {
+      zooKeeper.start();
+      Awaitility.await()
+          .atMost(COMMAND_TIMEOUT)
+          .until(() -> zooKeeper.checkExists().forPath("/hbase/master") == null);
+    }
   }
 
   @Override

@@ -273,6 +273,8 @@ class DisasterIT {
   void returningSourceIsFencedAndKeepsItsUnshippedWrites() throws Exception {
     DevCluster cluster = FIXTURE.getCluster();
     cluster.setLinkUp(true);
+    cluster.startNode("source-zookeeper-1");
+    FIXTURE.waitUntilMasterSessionExpires(Site.SOURCE);
     for (String node : listSourceNodes()) {
       cluster.startNode(node);
     }

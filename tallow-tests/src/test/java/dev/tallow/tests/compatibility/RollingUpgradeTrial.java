@@ -1,0 +1,108 @@
+package dev.tallow.tests.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.devcluster.DevCluster;
+import dev.tallow.devcluster.Node;
+import dev.tallow.devcluster.Role;
+import dev.tallow.devcluster.Site;
+import dev.tallow.devcluster.client.TallowCli;
+import dev.tallow.tests.harness.ClusterFixture;
+import dev.tallow.tests.harness.ExternalProgram;
+import dev.tallow.workload.Cut;
+import dev.tallow.workload.history.HistoryWorkload;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.ConnectionFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Follows the rolling upgrade of docs/install.md under load, from an earlier release to this build.
+ * Run it with {@code -Dit.test=RollingUpgradeTrial -Dupgrade.from=DIRECTORY_OF_THAT_RELEASE}.
+ */
+class RollingUpgradeTrial {
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final List<String> TENANTS = List.of("acme", "globex", "initech", "umbrella");
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  private DevCluster cluster;
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    if (cluster != null) {
+      cluster.stop();
+    }
+  }
+
+  @Test
+  void everyCutOfTheUpgradeRestoresExactly() throws Exception {
+    ExternalProgram.runCommand(
+        directory,
+        "",
+        List.of(
+            Path.of(System.getProperty("upgrade.from"), "bin/tallow").toString(),
+            "dev",
+            "up",
+            "--dir=" + directory.resolve("cluster"),
+            "--agents=2",
+            "--servers=2",
+            "--region-servers=2",
+            "--port-base=" + ClusterFixture.getPortBase()));
+    cluster = DevCluster.open(directory.resolve("cluster"));
+    TallowCli cli = new TallowCli(cluster.getConfigFile());
+    try (Connection source =
+            ConnectionFactory.createConnection(cluster.loadConfiguration(Site.SOURCE));
+        Connection remote =
+            ConnectionFactory.createConnection(cluster.loadConfiguration(Site.REMOTE));
+        HistoryWorkload history = new HistoryWorkload(source, 7, 200)) {
+      for (String tenant : TENANTS) {
+        history.addTable(tenant, "t");
+      }
+      history.start();
+      waitUntilCurrent(cli, "the start of the load");
+      List<Long> cuts = new ArrayList<>(List.of(waitUntilCurrent(cli, "the baselines")));
+      for (Role role : List.of(Role.SERVER, Role.AGENT, Role.MASTER, Role.REGIONSERVER)) {
+        for (Node node : cluster.getSpec().listNodes()) {
+          if (node.role() == role) {
+            cluster.killNode(node.getName());
+            cluster.startNode(node.getName());
+
+            cuts.add(waitUntilCurrent(cli, node.getName()));
+            if (role == Role.SERVER || role == Role.AGENT) {
+              cli.runJson(
+                  "backup", "start", TENANTS.get(cuts.size() % TENANTS.size()), "--full", "--wait");
+            }
+          }
+        }
+      }
+      history.stop();
+      long end = waitUntilCurrent(cli, "the end of the load");
+
+      cli.runJson("check");
+      for (String tenant : TENANTS) {
+        history.check(tenant, remote, tenant, Cut.at(end)).requireValid();
+        for (long cut : cuts) {
+          history.check(tenant, remote, cli.restoreTime(tenant, cut), Cut.at(cut)).requireValid();
+        }
+      }
+      cli.runJson("verify", "--deep");
+      assertThat(cli.runJson("events").findValuesAsText("type"))
+          .doesNotContain("capture_loss", "cap_breach", "corruption", "repository_loss");
+    }
+  }
+
+  private static long waitUntilCurrent(TallowCli cli, String step) throws Exception {
+    long time = System.currentTimeMillis();
+    cli.waitUntilCurrent(TENANTS, time, TIMEOUT);
+    System.out.printf("UPGRADE current %d ms after %s%n", System.currentTimeMillis() - time, step);
+    return time;
+  }
+}
