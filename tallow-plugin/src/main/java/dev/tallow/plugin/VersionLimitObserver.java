@@ -32,7 +32,7 @@ public abstract class VersionLimitObserver implements RegionObserver {
   /** HBase calls the two hooks of one scanner on one thread. */
   private final Map<Thread, LiftedLimits> liftedLimits = new ConcurrentHashMap<>();
 
-  private record LiftedLimits(Store store, ScanOptions options, int maxVersions) {}
+  private record LiftedLimits(Store store, ScanType type, ScanOptions options, int maxVersions) {}
 
   /** Whether the region's next flush or compaction is changed. */
   protected abstract boolean limitsVersions(Store store);
@@ -98,7 +98,7 @@ public abstract class VersionLimitObserver implements RegionObserver {
       // Changed options do not inherit the store's purge delay.
       options.setTimeToPurgeDeletes(((HStore) store).getScanInfo().getTimeToPurgeDeletes());
     }
-    liftedLimits.put(Thread.currentThread(), new LiftedLimits(store, options, maxVersions));
+    liftedLimits.put(Thread.currentThread(), new LiftedLimits(store, type, options, maxVersions));
   }
 
   /** Applies the limits that were lifted, or those that a later coprocessor has set instead. */
@@ -112,6 +112,7 @@ public abstract class VersionLimitObserver implements RegionObserver {
     return new VersionLimitScanner(
         scanner,
         (HStore) store,
+        lifted.type(),
         options.getMinVersions() == UNLIMITED ? family.getMinVersions() : options.getMinVersions(),
         options.getMaxVersions() == lifted.maxVersions()
             ? family.getMaxVersions()

@@ -11,6 +11,7 @@ import org.apache.hadoop.hbase.KeyValueUtil;
 import org.apache.hadoop.hbase.PrivateCellUtil;
 import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.InternalScanner;
+import org.apache.hadoop.hbase.regionserver.ScanType;
 import org.apache.hadoop.hbase.regionserver.querymatcher.DeleteTracker.DeleteResult;
 import org.apache.hadoop.hbase.regionserver.querymatcher.NewVersionBehaviorTracker;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,12 @@ final class VersionLimitScanner extends ForwardingScanner {
   private final int maxVersions;
   private final long oldestTimestamp;
   private final long smallestReadPoint;
-  private final boolean keepsDeletedCells;
+
+  /**
+   * KEEP_DELETED_CELLS purges no tombstone, so a covered one ends with the versions that it masks.
+   * That needs all of the store's files: a time-range scan would show those of any other file.
+   */
+  private final boolean dropsCoveredTombstones;
 
   /** Present under NEW_VERSION_BEHAVIOR, where the input is all of the store's files. */
   private final @Nullable NewVersionBehaviorTracker tracker;
@@ -43,13 +49,20 @@ final class VersionLimitScanner extends ForwardingScanner {
   private long visibleCount;
 
   VersionLimitScanner(
-      InternalScanner input, HStore store, int minVersions, int maxVersions, long oldestTimestamp) {
+      InternalScanner input,
+      HStore store,
+      ScanType type,
+      int minVersions,
+      int maxVersions,
+      long oldestTimestamp) {
     super(input);
     this.minVersions = minVersions;
     this.maxVersions = maxVersions;
     this.oldestTimestamp = oldestTimestamp;
     this.smallestReadPoint = store.getSmallestReadPoint();
-    this.keepsDeletedCells = store.getScanInfo().getKeepDeletedCells() != KeepDeletedCells.FALSE;
+    this.dropsCoveredTombstones =
+        type == ScanType.COMPACT_DROP_DELETES
+            && store.getScanInfo().getKeepDeletedCells() != KeepDeletedCells.FALSE;
     this.tracker =
         store.getScanInfo().isNewVersionBehavior()
             ? new NewVersionBehaviorTracker(
@@ -123,13 +136,11 @@ final class VersionLimitScanner extends ForwardingScanner {
     if (isFamilyTombstone(tombstone)) {
       return true;
     }
-    // KEEP_DELETED_CELLS purges no tombstone, so a covered one ends with the versions that it
-    // masks.
     boolean covered = columnTombstoneTimestamp != NONE;
     if (PrivateCellUtil.isDeleteColumns(tombstone)) {
       columnTombstoneTimestamp = tombstone.getTimestamp();
     }
-    return !(keepsDeletedCells && tracker == null && covered && storedCount >= maxVersions);
+    return !(dropsCoveredTombstones && tracker == null && covered && storedCount >= maxVersions);
   }
 
   private boolean acceptPut(Cell put) {

@@ -17,6 +17,7 @@ import org.apache.hadoop.hbase.HBaseConfiguration;
 import org.apache.hadoop.hbase.KeepDeletedCells;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Delete;
+import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.coprocessor.CoprocessorHost;
@@ -244,6 +245,62 @@ class VersionLimitTest {
     assertThat(raw).hasSizeLessThan(rawCount);
     if (keepDeleted == KeepDeletedCells.FALSE) {
       assertThat(raw).isEqualTo(expected);
+    }
+  }
+
+  /**
+   * Timestamps rise, as servers assign them, and no version is deleted, so HBase's answer is fixed.
+   */
+  @ParameterizedTest
+  @CsvSource({"1,0,FALSE", "3,0,FALSE", "3,1,FALSE", "3,0,TRUE", "3,1,TRUE", "3,1,TTL", "1,0,TRUE"})
+  void tenantReadsEqualThoseOfStockHBaseAcrossFlushesAndCompactions(
+      int maxVersions, int minVersions, KeepDeletedCells keepDeleted) throws IOException {
+    ColumnFamilyDescriptorBuilder family =
+        createFamily(maxVersions).setKeepDeletedCells(keepDeleted);
+    if (minVersions > 0) {
+      family.setMinVersions(minVersions).setTimeToLive(3600);
+    }
+    HRegion stock = LocalRegions.createRegion(directory.resolve("stock"), family, resources);
+    HRegion limited = createRegion(family, true);
+    HRegion unflushed =
+        LocalRegions.createRegion(
+            directory.resolve("unflushed"),
+            createFamily(Integer.MAX_VALUE)
+                .setKeepDeletedCells(
+                    keepDeleted == KeepDeletedCells.FALSE ? keepDeleted : KeepDeletedCells.TRUE),
+            resources);
+    Random random = new Random(maxVersions);
+    for (int round = 0; round < 8; round++) {
+      // With a TTL, the first rounds' cells have expired.
+      long start = (round < 4 ? 0 : System.currentTimeMillis()) + round * 1000L;
+      for (long timestamp = start; timestamp < start + 1000; timestamp++) {
+        byte[] row = Integer.toString(random.nextInt(200)).getBytes(StandardCharsets.UTF_8);
+        byte[] qualifier = {(byte) ('a' + random.nextInt(2))};
+        Mutation mutation =
+            switch (random.nextInt(10)) {
+              case 0 -> new Delete(row).addFamily(KEY, timestamp);
+              case 1 -> new Delete(row).addColumns(KEY, qualifier, timestamp);
+              default -> new Put(row).addColumn(KEY, qualifier, timestamp, EMPTY);
+            };
+        for (HRegion region : List.of(stock, limited, unflushed)) {
+          region.batchMutate(new Mutation[] {mutation});
+        }
+      }
+      for (HRegion region : List.of(stock, limited)) {
+        region.flush(true);
+        if (round % 2 == 1) {
+          region.compact(round % 4 == 3);
+        }
+      }
+      assertThat(scanCells(limited, new Scan()))
+          .isNotEmpty()
+          .isEqualTo(scanCells(stock, new Scan()));
+      // In a time range, stock HBase may also show deleted cells whose tombstones it has lost.
+      Scan range = new Scan().setTimeRange(0, start + 500);
+      List<String> stockCells = scanCells(stock, range);
+      List<String> undeletedCells = scanCells(unflushed, range);
+      undeletedCells.retainAll(stockCells);
+      assertThat(scanCells(limited, range)).isSubsetOf(stockCells).containsAll(undeletedCells);
     }
   }
 
