@@ -174,6 +174,28 @@ class CapIT {
     checkRestore(burst, BURSTING, cli.getStatus().get(BURSTING).restorableTo());
   }
 
+  @Test
+  @Order(5)
+  void loweredCapAppliesWithoutARestart() throws Exception {
+    long start = System.currentTimeMillis();
+    FIXTURE.runJson("tenant", "pause", BURSTING);
+    long walBytes = burst.getWalBytes();
+    burst.start();
+    await().atMost(TIMEOUT).until(() -> burst.getWalBytes() > walBytes + 17_000_000);
+    burst.stop();
+    await().atMost(TIMEOUT).until(() -> cli.getStatus().get(BURSTING).retainedBytes() > 15_000_000);
+    assertThat(listGapEvents(BURSTING, start)).isEmpty();
+
+    FIXTURE.getCluster().updateSetting("log.cap", CAP_BYTES / 2 + "B");
+    await().atMost(TIMEOUT).until(() -> !listGapEvents(BURSTING, start).isEmpty());
+    await().atMost(TIMEOUT).until(() -> monitor.measureBytes() < CAP_BYTES / 4);
+
+    FIXTURE.getCluster().updateSetting("log.cap", CAP_BYTES + "B");
+    FIXTURE.runJson("tenant", "resume", BURSTING);
+    waitUntilCurrent();
+    assertThat(listGapEvents(STEADY, start)).isEmpty();
+  }
+
   private static void archiveWals() throws Exception {
     try (Admin admin = FIXTURE.getConnection(Site.SOURCE).getAdmin()) {
       for (TableName table : admin.listTableNames((Pattern) null, true)) {
