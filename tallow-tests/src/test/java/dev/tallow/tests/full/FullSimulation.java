@@ -1,5 +1,6 @@
 package dev.tallow.tests.full;
 
+import dev.tallow.core.full.ChunkReply;
 import com.google.common.reflect.Reflection;
 import dev.tallow.core.capture.CaptureClock;
 import dev.tallow.core.catalog.Backup;
@@ -60,7 +61,11 @@ final class FullSimulation implements CaptureClock {
   Runnable beforeResolvedTime = () -> {};
   double faultProbability;
   int chunkBudget = Integer.MAX_VALUE;
-  long now = 1_700_000_000_000L;
+  
+/** Uploads that are acknowledged, and that the repository then lacks. */
+ int lostUploadCount;
+
+ long now = 1_700_000_000_000L;
 
   private final Settings settings;
   private final InstantSource clock = () -> Instant.ofEpochMilli(now);
@@ -230,7 +235,11 @@ final class FullSimulation implements CaptureClock {
     if (drawFault()) {
       restartServer();
     }
-    arguments[0] = copyOverLink(arguments[0]);
+    if (arguments[0] instanceof ChunkRequest request && request.step() == ChunkRequest.Step.UPLOAD && lostUploadCount > 0) {
+lostUploadCount--;
+return ChunkReply.of(ChunkReply.Outcome.STORED);
+}
+arguments[0] = copyOverLink(arguments[0]);
     try {
       if (drawFault()) {
         method.invoke(server, arguments);

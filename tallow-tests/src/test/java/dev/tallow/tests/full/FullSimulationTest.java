@@ -56,6 +56,16 @@ class FullSimulationTest {
     assertThat(listEventTypes()).doesNotContain("chain_mismatch");
   }
 
+  @Test
+  void uploadThatTheRepositoryLacksIsSentAgain() throws Exception {
+    start(1, Map.of("full.chunk-size", "64KB"));
+    putRows(table, 1000, 3, 40);
+    simulation.lostUploadCount = 2;
+
+    assertRestores(simulation.runFull(catalog));
+    assertThat(simulation.lostUploadCount).isZero();
+  }
+
   /**
    * T7. Each update changes one of a row's cells; the changes are encoded without commit positions.
    */
