@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The tenants whose log a client of this server waits for. Agents poll them and seal early. A lost
@@ -29,6 +30,7 @@ public final class SealRequests {
   }
 
   public Tenants listTenants() {
-    return new Tenants(tenants.stream().sorted().toList());
+    // The cache's size counts expired entries, on which a sized stream fails.
+    return new Tenants(List.copyOf(new TreeSet<>(tenants)));
   }
 }

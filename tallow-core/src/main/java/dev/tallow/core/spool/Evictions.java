@@ -1,5 +1,6 @@
 package dev.tallow.core.spool;
 
+import com.google.common.collect.Lists;
 import dev.tallow.core.model.Event;
 import dev.tallow.core.model.Events;
 import dev.tallow.core.model.Gap;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Builds the changes that turn a tenant's log into a reported gap. */
 public final class Evictions {
@@ -72,7 +74,14 @@ public final class Evictions {
         : List.of(Segment.ofGap(from, drop.from(), gap), drop);
   }
 
-  /** Lists the changes that end an eviction. */
+  /** Whether a gap that starts now would extend an earlier gap's event and get none of its own. */
+  static boolean endsWithOpenGap(SpoolState state) {
+    return Lists.reverse(state.events()).stream()
+        .takeWhile(event -> !event.type().equals(Events.REBASELINE_STARTED))
+        .anyMatch(event -> Objects.equals(event.gapTo(), state.sealedTo()));
+  }
+
+  /** Lists the changes that end an eviction or an open gap. */
   static List<SpoolChange> listAdmissionChanges(SpoolState state, long now) {
     List<SpoolChange> changes = new ArrayList<>();
     changes.add(new SpoolChange.SetEviction(null));

@@ -246,7 +246,7 @@ public final class TenantQueue implements TenantSpool {
   public SpoolState admitBaseline() throws IOException {
     return commit(
         state ->
-            state.isDiscarding() && state.mode().isProtected()
+            (state.isDiscarding() || Evictions.endsWithOpenGap(state)) && state.mode().isProtected()
                 ? Evictions.listAdmissionChanges(state, clock.millis())
                 : List.of());
   }

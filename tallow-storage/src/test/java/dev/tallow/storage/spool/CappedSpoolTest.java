@@ -6,6 +6,7 @@ import dev.tallow.core.config.Settings;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellType;
 import dev.tallow.core.model.Event;
+import dev.tallow.core.model.Gap;
 import dev.tallow.core.model.Segment;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.spool.BacklogMerger;
@@ -216,6 +217,28 @@ class CappedSpoolTest {
         .isEqualTo(200 * encodeRow(state.tenant(), 1).object().rawBytes());
     assertThat(measurePartBytes()).isEqualTo(state.getRetainedBytes());
     queue.release(state.tenant(), state.sealedTo());
+    assertThat(measurePartBytes()).isZero();
+  }
+
+  @Test
+  void loweredCapIsReportedAnewAfterTheRebaselineOfAnIdleTenant() throws IOException {
+    TenantSpool queue = spool.open("acme");
+    TenantId tenant = queue.register().tenant();
+    Gap dropped = new Gap(Gap.Cause.CAP_BREACH, "a batch was dropped");
+    queue.append(Segment.ofGap(0, time.addAndGet(1_000), dropped));
+    queue.release(tenant, time.get());
+    queue.admitBaseline();
+    for (int i = 0; i < 100; i++) {
+      seal(queue);
+    }
+
+    texts.put("log.cap", queue.getState().getRetainedBytes() + "B");
+    new SpoolCollector(spool).runOnce("acme");
+
+    assertThat(queue.refresh().events())
+        .filteredOn(event -> event.type().equals("cap_breach"))
+        .extracting(event -> event.time())
+        .containsExactly(1_001_000L, time.get());
     assertThat(measurePartBytes()).isZero();
   }
 

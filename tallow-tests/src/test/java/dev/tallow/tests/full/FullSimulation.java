@@ -1,6 +1,5 @@
 package dev.tallow.tests.full;
 
-import dev.tallow.core.full.ChunkReply;
 import com.google.common.reflect.Reflection;
 import dev.tallow.core.capture.CaptureClock;
 import dev.tallow.core.catalog.Backup;
@@ -10,6 +9,7 @@ import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.catalog.RestorePlan;
 import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.config.Settings;
+import dev.tallow.core.full.ChunkReply;
 import dev.tallow.core.full.ChunkRequest;
 import dev.tallow.core.full.FullAgentContext;
 import dev.tallow.core.full.FullRemote;
@@ -61,11 +61,11 @@ final class FullSimulation implements CaptureClock {
   Runnable beforeResolvedTime = () -> {};
   double faultProbability;
   int chunkBudget = Integer.MAX_VALUE;
-  
-/** Uploads that are acknowledged, and that the repository then lacks. */
- int lostUploadCount;
 
- long now = 1_700_000_000_000L;
+  /** Uploads that are acknowledged, and that the repository then lacks. */
+  int lostUploadCount;
+
+  long now = 1_700_000_000_000L;
 
   private final Settings settings;
   private final InstantSource clock = () -> Instant.ofEpochMilli(now);
@@ -235,11 +235,13 @@ final class FullSimulation implements CaptureClock {
     if (drawFault()) {
       restartServer();
     }
-    if (arguments[0] instanceof ChunkRequest request && request.step() == ChunkRequest.Step.UPLOAD && lostUploadCount > 0) {
-lostUploadCount--;
-return ChunkReply.of(ChunkReply.Outcome.STORED);
-}
-arguments[0] = copyOverLink(arguments[0]);
+    if (arguments[0] instanceof ChunkRequest request
+        && request.step() == ChunkRequest.Step.UPLOAD
+        && lostUploadCount > 0) {
+      lostUploadCount--;
+      return new ChunkReply(ChunkReply.Outcome.STORED, 0, List.of(), Cell.EMPTY);
+    }
+    arguments[0] = copyOverLink(arguments[0]);
     try {
       if (drawFault()) {
         method.invoke(server, arguments);

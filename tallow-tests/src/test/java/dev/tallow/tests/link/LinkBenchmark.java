@@ -26,8 +26,9 @@ import java.util.stream.IntStream;
  * Drains a backlog through the link emulator, and prints the goodput and the time at which tenants
  * are caught up. Arguments: an empty directory, link Mbps, configured Mbps, round trip in ms,
  * tenant count (Zipf sizes), and the backlog in seconds of link time. System properties: {@code
- * agents}, {@code servers}, {@code connection.mbps}, {@code set.KEY} (a configuration key), {@code largest.percent} (the first tenant's
- * share), {@code timeline} (prints each second's MB), and those of {@link SlowStorage}.
+ * agents}, {@code servers}, {@code connection.mbps}, {@code set.KEY} (a configuration key), {@code
+ * largest.percent} (the first tenant's share), {@code timeline} (prints each second's MB), and
+ * those of {@link SlowStorage}.
  */
 final class LinkBenchmark {
   private static final int MAX_PART_BYTES = 13 << 20;
@@ -57,9 +58,10 @@ final class LinkBenchmark {
   static void startProcesses(LinkRig rig, SlowStorage slowStorage)
       throws IOException, InterruptedException {
     rig.toRemote.setConnectionMbps(Integer.getInteger("connection.mbps", Integer.MAX_VALUE));
-    System.getProperties().stringPropertyNames().stream().filter(name -> name.startsWith("set."))
-.forEach(name -> rig.setSetting(name.substring("set.".length()), System.getProperty(name)));
-slowStorage.setEnabled(true);
+    System.getProperties().stringPropertyNames().stream()
+        .filter(name -> name.startsWith("set."))
+        .forEach(name -> rig.setSetting(name.substring("set.".length()), System.getProperty(name)));
+    slowStorage.setEnabled(true);
     rig.startServers(Integer.getInteger("servers", 2));
     rig.startAgents(Integer.getInteger("agents", 3));
     while (rig.agents.stream().noneMatch(agent -> agent.link().isUp())) {
