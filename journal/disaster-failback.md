@@ -42,6 +42,8 @@ next to the kill switch, which RegionServers already poll.
 
 `promote --all` for 401 tenants with the source killed took 34.5 s in one run, at a host load average
 of 115, with eight requests in flight. The sequential command was not measured.
+`PromotionBenchmark`, which also kills the source under load, took 40.5 s, and 44.4 s until one client had
+written to each of the 400 tenants in turn, at a load average between 100 and 190.
 
 A link poll can report a step while the agent is still running it. The first version then ran the
 step again after it had ended, so the agent now remembers the last step that ended.

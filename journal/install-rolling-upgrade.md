@@ -16,6 +16,14 @@ took 200 recorded requests a second, and a full ran after each of the four daemo
 
 That is one run on a 32-core host at a load average above 100. A rollback was not tried.
 
+A second run, to 06c6a2a with run format 2 and table fulls, **failed**. Every restart was followed by
+current backups and standbys, `check` passed, and the 22 restores and standbys of two tenants were
+exact. Then a restore of the third was refused: its cut lay in a reported gap of 14 s. The RegionServer's
+log shows that SIGKILL hit it, still on the 0.1.0 plugin, while it committed a compaction of that tenant,
+which that plugin turns into a gap with or without an upgrade. The fourth tenant, `verify` and the events
+were not checked, and the run was not repeated. The guide now asks for an orderly stop; the trial
+still kills, so it can meet this case again.
+
 ## Kerberos
 
 Only the login had been tested. With secured HDFS and HBase and enforced permissions, the guide's
