@@ -69,3 +69,12 @@ since JDK 17 leaves picocli's old class files out of a dynamic one.
 | Each command, with `ArchiveClassesAtExit` | The first run takes 1.7 s longer, and a failed dump would fail a command that had succeeded. |
 | A training program with a mock server | More code, and it misses the site's TLS set-up. |
 | The first `status` that reads a report; a background JVM dumps | Chosen. |
+
+## The slowest commands
+
+| command | finding | result |
+| --- | --- | --- |
+| `backup start --full --wait` | Waited for the next seal, and took up to 22.8 s. An operator's full now requests a seal. | At most 13.6 s; 13.1 s with a seal interval of 120 s. The median stayed at 11.6 s. |
+| `hold --all` | One commit after another, now 32 at once. | 9.0 s with 4,000 tenants; not timed before. |
+| `check` | 17 s with 4,000 tenants, 5 s with 10. | Not profiled. |
+| `status` with 4,000 tenants | 1.2 s of CPU time, of which 46% in the compiler's threads and 7% in merging the reports. | Left as it is. |

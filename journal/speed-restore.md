@@ -29,3 +29,22 @@ threads at 34%, the JIT compiler at up to 38%, the HDFS client's threads at 12%,
 and the benchmark's own polling at 4%. Within the loading threads, copying values out of a decoded
 block is the largest item (17%). Next: cells that refer to the block instead of owning their values,
 and not parsing Hadoop's XML configuration for every key range (6% of those threads).
+
+## Third round
+
+A whole-process profile of warm restores of 1 GB, on a loaded machine:
+
+| item | share before | change | share after |
+| --- | --- | --- | --- |
+| Parsing Hadoop's XML for each HFile and each bulk load | 5.9% | A plain copy of the store's configuration. The bulk-load tool still parses it. | 3.1% |
+| HDFS's streamer and response threads | 9.5% | Packets of 512 KiB. HBase and HDFS fell from 21 to 13 CPU seconds, though the benchmark also began to drop each restored table. | 5.3% |
+| The benchmark's own polling | 3.2% | Every 100 ms, as the command does. This is no gain of the product. | 1.0% |
+| Reading 672 part indexes, one after another | 3.1% | Eight at once, which shortens only the wait. | 3.0% |
+| Merging the log into the spill file | 9.1% on every server | Each server has a consecutive share of the table, and merges only that. | 9.8% on one |
+
+Each change has only these shares; none was timed alone. Transparent huge pages gained nothing: 82 and
+97 MB/s per core without them, 84 and 90 with. Reusing one buffer for KeyValues would need
+`beforeShipped` on every open writer for an estimated 4%, and was left out again.
+
+On one disk, 1, 2, 4 and 8 servers of one thread restored 2,147 MB in 14.6, 10.1, 9.0 and 8.8 s (the
+better of two runs each). That floor is about the same as with one server of four threads.
