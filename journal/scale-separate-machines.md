@@ -39,8 +39,7 @@ restarted with each change while the load ran, so the figures below are single o
   200 GB of `log.cap` (1.25 GB usable per shard) was too little to recover from 100 s of delay.
 - A shard's read, write and commit do not overlap. One RegionServer that writes faster than its shard
   moves falls behind whatever the number of agents.
-- One tenant's standby step runs on one thread.
-- The link idles between repeated fulls, and a full's workers wait for each chunk's receipt.
+- The link idles between repeated fulls.
 
 ## Power loss
 
@@ -60,5 +59,4 @@ them. Worst age with a full in flight: 28 s, against 400 s and rising. Onboardin
 the first table to every baseline, took under 100 s in both runs.
 
 The catch-up took twice its bound. After 50 s only the largest tenant was late, and it gained about
-25 MB/s while the link had room. The cause was not found; its backlog merge and its single shipper are
-the candidates.
+25 MB/s while the link had room. The cause was not found; link-one-tenant.md follows it up.

@@ -26,9 +26,9 @@ import java.util.stream.IntStream;
  * Drains a backlog through the link emulator, and prints the goodput and the time at which tenants
  * are caught up. Arguments: an empty directory, link Mbps, configured Mbps, round trip in ms,
  * tenant count (Zipf sizes), and the backlog in seconds of link time. System properties: {@code
- * agents}, {@code servers}, {@code connection.mbps}, {@code part.mebibytes}, {@code set.KEY} (a configuration key), {@code
- * largest.percent} (the first tenant's share), {@code timeline} (prints each second's MB), and
- * those of {@link SlowStorage}.
+ * agents}, {@code servers}, {@code connection.mbps}, {@code part.mebibytes}, {@code set.KEY} (a
+ * configuration key), {@code largest.percent} (the first tenant's share), {@code timeline} (prints
+ * each second's MB), and those of {@link SlowStorage}.
  */
 final class LinkBenchmark {
   private static final int MAX_PART_BYTES = Integer.getInteger("part.mebibytes", 13) << 20;
