@@ -43,3 +43,24 @@ relies on pass n + 2 beginning after pass n was seen committed. Instead one pass
 stores up to eight batches, three at a time, behind a single sample and commit. The collector reads
 the tenants' queues during the pass, shards are refreshed concurrently, and the interval runs from
 start to start.
+
+## Retained bytes (T8)
+
+With 400 tenants and a four-minute outage, the peak was 0.53 bytes per raw byte against a bound of
+0.48. The excess was batches: uncompressed, and kept for up to two seal intervals, because a collector
+read another agent's queue only once per interval and deleted a pass later.
+
+Slices are now zstd frames at level 1. Faster levels have no entropy coding, and so cannot shrink
+random text at all; they were not timed. The collector reads a queue when its seal is due, and runs
+just before the pass that deletes the batches. The same run then peaked at 0.476 (578 MB for 1,213 MB,
+link ratio 0.436, one agent, a table of 100 MB instead of 500 MB). The two changes were not measured
+apart. During its catch-up the spool held 32 MB of batches and 1.6 MB of commit logs, so what remains
+is one seal interval of log that is both in batches and in segments.
+
+Compressing and decompressing batches takes 9% of an agent's CPU time.
+
+## Rolling upgrade
+
+The first plan was to stop all agents for this upgrade. An agent of 0.1.0 fails on the new field of an
+extent, seals nothing, and its tenants would get a gap once they had filled half of a shard. Batches
+are therefore compressed only while no such agent is a member.
