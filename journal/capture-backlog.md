@@ -64,3 +64,12 @@ Compressing and decompressing batches takes 9% of an agent's CPU time.
 The first plan was to stop all agents for this upgrade. An agent of 0.1.0 fails on the new field of an
 extent, seals nothing, and its tenants would get a gap once they had filled half of a shard. Batches
 are therefore compressed only while no such agent is a member.
+
+## Result
+
+On an idle machine, with every change, the worst age in `CaptureBenchmark` peaked at 123 s and was 15 s
+after 65 s; the old code was at 149 s and rising. The age rises at first in both, because below half of
+a shard the streams share a pass equally and quiet servers catch up first. With only the first commit
+(the three rules, compression and overlapped batches, which were not measured apart) it was 38 s after
+100 s, on an overloaded machine, and sealers mostly waited for part writes. Parts are now written
+beside the encoders, and a backlog's segments have up to eight parts.

@@ -26,3 +26,5 @@ files.
 ## Decision
 
 12 s stays. It keeps the age under half of the 30 s goal, and 400 tenants at about 33 seals a second.
+
+At 1 kB/s per tenant the interval does decide link bytes; encoding-link-bytes.md has that measurement.

@@ -35,6 +35,8 @@ restarted with each change while the load ran, so the figures below are single o
 
 ## Open
 
+The first two were fixed later; see capture-backlog.md.
+
 - Full shards make capture slower, so a backlog that fills them does not drain by itself. At 83 MB/s,
   200 GB of `log.cap` (1.25 GB usable per shard) was too little to recover from 100 s of delay.
 - A shard's read, write and commit do not overlap. One RegionServer that writes faster than its shard

@@ -15,6 +15,29 @@ whole heap, because the profile showed full collections. No gain was measurable 
 size: live log gave 22, 28 and 34 MB/s per core before and 32, 27 and 26 after, in alternating runs.
 G1 was not timed.
 
+### Second profile
+
+The budget at 40 MB/s per core is 25 ms per MB. Work that the design cannot avoid is about 45% of the
+profile below (reading and parsing WALs 10%, zstd for batches and parts 17%, columnar encoding 6%, the
+HDFS client about 12%). At the 26 ms per MB measured with it, the roofline is about 85 MB/s per core.
+
+| share of the agent's CPU time, on an overloaded machine | with compressed batches | with `CellSorter` |
+| --- | --- | --- |
+| garbage collector | 23% (full collections 9%) | 12% (3%) |
+| JIT compiler | 9% | 11% |
+| zstd | 14% | 17% |
+| MB/s per core, live and backlog, one run each | 30, 27 | 38, 38 |
+
+Cells that waited for their part were up to five objects each and survived young collections.
+`CellSorter` keeps them serialized in recycled buffers and sorts rows by an 8-byte prefix. It costs one
+more copy of each cell. Overlapping part writes with encoding came in the same commit.
+
+On an otherwise idle machine, beside 0.1.0, the medians of three runs were 33 against 28 MB/s per core
+on live log and 36 against 29 on a backlog. The live ranges overlap (32 to 39, 28 to 34), so only the
+backlog's gain is established. The target is still missed. Those runs had phases of 19 s, in which the
+compiler is still busy, and also include run format 2 and earlier seals of busy tenants. Compressing
+batches for T8 costs 9%; without it the backlog figure would be about at the target.
+
 ## T11
 
 TenantWriteBenchmark: 8 closed-loop writers of 1 kB rows, the second of two 12 s phases, three
