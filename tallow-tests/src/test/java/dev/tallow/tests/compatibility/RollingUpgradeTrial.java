@@ -1,4 +1,5 @@
 package dev.tallow.tests.compatibility;
+import static org.awaitility.Awaitility.await;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -72,7 +73,7 @@ class RollingUpgradeTrial {
       for (Role role : List.of(Role.SERVER, Role.AGENT, Role.MASTER, Role.REGIONSERVER)) {
         for (Node node : cluster.getSpec().listNodes()) {
           if (node.role() == role) {
-            cluster.killNode(node.getName());
+            stopNode(node);
             cluster.startNode(node.getName());
 
             cuts.add(waitUntilCurrent(cli, node.getName()));
@@ -97,6 +98,17 @@ class RollingUpgradeTrial {
       assertThat(cli.runJson("events").findValuesAsText("type"))
           .doesNotContain("capture_loss", "cap_breach", "corruption", "repository_loss");
     }
+  }
+
+  /** The guide asks for an orderly stop of HBase's processes. Daemons may be killed. */
+  private void stopNode(Node node) throws Exception {
+    if (node.role() == Role.SERVER || node.role() == Role.AGENT) {
+      cluster.killNode(node.getName());
+      return;
+    }
+    long pid = cluster.listNodes().stream().filter(status -> status.name().equals(node.getName())).findAny().orElseThrow().pid();
+    ProcessHandle.of(pid).orElseThrow().destroy();
+    await().atMost(TIMEOUT).until(() -> cluster.listNodes().stream().noneMatch(status -> status.name().equals(node.getName()) && status.running()));
   }
 
   private static long waitUntilCurrent(TallowCli cli, String step) throws Exception {
