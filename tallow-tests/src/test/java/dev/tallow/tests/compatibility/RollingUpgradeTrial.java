@@ -1,7 +1,7 @@
 package dev.tallow.tests.compatibility;
-import static org.awaitility.Awaitility.await;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Node;
@@ -106,9 +106,19 @@ class RollingUpgradeTrial {
       cluster.killNode(node.getName());
       return;
     }
-    long pid = cluster.listNodes().stream().filter(status -> status.name().equals(node.getName())).findAny().orElseThrow().pid();
+    long pid =
+        cluster.listNodes().stream()
+            .filter(status -> status.name().equals(node.getName()))
+            .findAny()
+            .orElseThrow()
+            .pid();
     ProcessHandle.of(pid).orElseThrow().destroy();
-    await().atMost(TIMEOUT).until(() -> cluster.listNodes().stream().noneMatch(status -> status.name().equals(node.getName()) && status.running()));
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                cluster.listNodes().stream()
+                    .noneMatch(status -> status.name().equals(node.getName()) && status.running()));
   }
 
   private static long waitUntilCurrent(TallowCli cli, String step) throws Exception {
