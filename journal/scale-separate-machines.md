@@ -33,7 +33,7 @@ restarted with each change while the load ran, so the figures below are single o
 | | with the shards half full, capture reads only the most delayed backlog, seals constantly and copies stragglers | `log.cap` raised to 5 TB | link 20 to 40 MB/s, median age 36 to 12 s, p99 falling from 310 s; the worst still rose, to 400 s |
 | | a shard reads, writes and commits in turn, about 10 MB/s here | new run with 24 shards and 8 agents; the default now follows `log.cap` | the figures in docs/scale.md |
 
-## Open
+## Open after the first runs
 
 The first two were fixed later; see capture-backlog.md.
 
@@ -62,3 +62,35 @@ the first table to every baseline, took under 100 s in both runs.
 
 The catch-up took twice its bound. After 50 s only the largest tenant was late, and it gained about
 25 MB/s while the link had room. The cause was not found; link-one-tenant.md follows it up.
+
+## The third run, and the other profiles
+
+`bench --attach` now drives the link emulator itself, so that a run of 90 minutes needs no operator, and
+a failed status read is retried. The figures are in docs/scale.md. Two rehearsals with 40 source
+RegionServers came first; neither was left to finish its checks.
+
+| observation | cause | change | effect |
+| --- | --- | --- | --- |
+| writes fell to 60 MB/s and the link to 65 MB/s during a full | the load generator and the emulator shared one host's tunnel, about 200 MB/s in all | the emulator is controlled over its port from any host | the link at 92 to 100 MB/s |
+| writes still fell to 32 to 70 MB/s | the large tenant had four regions, and the full's reads saturated their 2-core hosts | one region per 800 kB/s, and 120 hosts | 83 MB/s throughout; the two were not separated |
+| standby lag up to 37 s in a 4-minute window, mostly for the largest tenants | their segments took longest to ship and apply | a tenant with 4 MiB waiting is sealed four times per interval | at most 30 s for the first 9 minutes, then 35 s; the cluster changed too, so this is not its gain alone |
+| the last tenant of a catch-up gained 20 to 30 MB/s on an idle link, as in the second run | first guess: one TCP connection, which was one limit. The next was 32 MiB parts waiting in the send buffer | `link.send-buffer` from 256 to 400 MiB | goodput in that tail from 55–60% to 71–95%; catch-up from 1.9 to about 1.3 times its bound |
+
+Still open:
+
+- The largest tenant's standby exceeded 30 s in a quarter of the samples late in the run, with no fault. The
+  cause was not traced. In a rehearsal, a bulk load failed and was retried while a standby region split.
+- After a catch-up, that standby trails its backups by minutes: consecutive steps do not overlap.
+- A status request waited for a paused server, so the pause has no usable measurement.
+- The tables had 10 GB. Set-up took 6 minutes at that size, so 50 GB is within reach, but the checker scans
+  a table on one thread, at about 10 GB in three minutes.
+
+## The violation in `scaled`
+
+The run ended with exit code 1. Row `0000-0-w12` lacked the write of time 22.243 s, in the restore at cut 22.352 s,
+and the standby's scan at the same sync point differed in one bucket. The checker requires writes
+acknowledged 100 ms before a cut. The hosts have no time synchronization, and after two hours their clocks
+were between 57 ms behind and 127 ms ahead of the client, by the best of 20 UDP round trips. The row's region
+was on the host that was 127 ms ahead. Restores of that row at the cut plus 5, 15, 30 and 60 ms had the write.
+So it was committed at about 22.355 s by that host's clock, and nothing was lost. The run was not repeated with
+a larger uncertainty.
