@@ -17,6 +17,7 @@ import dev.tallow.hbase.wal.PluginMonitor;
 import dev.tallow.plugin.PluginSettings;
 import dev.tallow.storage.config.SettingsFile;
 import dev.tallow.tests.harness.ClusterFixture;
+import dev.tallow.tests.harness.ExternalProgram;
 import dev.tallow.tests.restore.InterferingObserver.Hook;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -59,6 +60,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Snapshot operations, schema changes and interrupted changes of one table, through to restores and
@@ -71,6 +73,7 @@ class TableChangeIT {
   @RegisterExtension static final ClusterFixture FIXTURE = new ClusterFixture(createSpec());
 
   private static final Map<String, ComparedTenant> TENANTS = new HashMap<>();
+  @TempDir private static java.nio.file.Path directory;
   private static DevCluster cluster;
   private static HBaseSite source;
   private static RestoreClient client;
@@ -410,14 +413,21 @@ class TableChangeIT {
     // The load's own flush is refused, and it waits for the running one.
     await()
         .atMost(RestoreClient.TIMEOUT)
-        .until(
-            () ->
-                fileSystem.globStatus(getRootPath("staging/*" + table.getNamespaceAsString() + "*"))
-                        .length
-                    > 0);
+        .until(() -> dumpServerThreads().contains("HRegion.waitForFlushes("));
     endInterference(Hook.FLUSH, table);
     flush.get();
     load.get();
+  }
+
+  private static String dumpServerThreads() throws Exception {
+    Long pid =
+        cluster.listNodes().stream()
+            .filter(node -> node.name().equals(SERVER))
+            .findAny()
+            .orElseThrow()
+            .pid();
+    return ExternalProgram.runCommand(
+        directory, "", List.of(System.getProperty("java.home") + "/bin/jstack", pid.toString()));
   }
 
   private interface Action {
