@@ -13,7 +13,10 @@ One machine of 32 cores that other work kept at a load of 40 to 200, unless stat
 | 22, separate machines, power loss | 535 and 9 power losses | 3 wrong rows in 5 restores, 1 `chain_mismatch` |
 | 23, separate machines, clock skew | 323 and 50 steps | 1 wrong row, 2 `chain_mismatch` |
 | 14, with every fix below | 721 | none |
-| 25 and 26, the runs on separate machines again, on the same build | 310 and 10 power losses; 197 and 50 steps | none |
+| 15, without the outage over the cap | 419 | none |
+| 25 and 26, the runs on separate machines again, on the build of seed 14 | 310 and 10 power losses; 197 and 50 steps | none |
+| 31, on 446037d | 815 | six `cap_breach` events from one released WAL; a standby stalled behind a stuck HBase procedure |
+| 32, on 446037d, at the same time | 1,078 | none |
 
 | finding | cause | fix |
 | --- | --- | --- |
@@ -24,6 +27,18 @@ One machine of 32 cores that other work kept at a load of 40 to 200, unless stat
 
 Wrong guess: that process faults find the most. The runs on separate machines have few of them, so
 regions moved and compacted two to three times as often, and they found the wrong rows within minutes.
+
+## Open
+
+- Seed 31 spent five fault-free minutes waiting for one restore, whose staging region HBase had left
+  on a dead server. No WAL rolled meanwhile, so they grew to 12 MB, and the next stall of capture
+  overran the 15 MB for held files. The chains continued, presumably because capture read the file
+  before the cleaner deleted it; a missing file always becomes a gap. Whether a restore across that
+  time was judged is not known. Charging only a WAL's uncaptured bytes would understate the disk that
+  it holds, so the rule was left as it is.
+- The stalled standby's thread was in `modifyNamespace`, and an assignment in that tenant's namespace
+  never finished after the RegionServer answered "already online". That the one waits for the other's
+  namespace lock is inferred, not shown. A fence outside the namespace descriptor would avoid it.
 
 ## The harness
 
