@@ -36,7 +36,8 @@ seven minutes, with the dev cluster's short intervals.
 | Table fulls | Six random sequences of 24 snapshots, clones, snapshot restores, truncations, drops and schema changes, three of them during kills and an outage. Of 288 restores of a tenant or a table, 212 equalled a scan of the source and 76 were refused for a gap. 32 standby scans equalled the source. | Held. The refusals were not compared with the events' ranges |
 
 A repeat on 84edc7a, which has the same product code, left out the random sequences and three of the faults.
-It had 91,024 writes, and all 96 scans passed.
+It had 91,024 writes, and all 96 scans passed. The later change of `link.send-buffer`'s default (cbf3749)
+was not audited. The [fault campaign](../docs/fault-campaign.md) reports its own failures on the audited commit.
 
 Not audited: failback, bulk loads, TTLs, MOB and `NEW_VERSION_BEHAVIOR` on a cluster; S3, Kerberos, power
 loss, clock skew, the run format's codecs and the published figures. The code that was read is the
@@ -63,6 +64,7 @@ RegionServers retried a transition report 66,000 times, and then slept for 200 s
 | `RestoreDifferentialIT` uses files of one block | Less strict, and justified: HBase's own scan is wrong otherwise, and `docs/plugin.md` states that limit. No test now compares these families across several blocks. The test also gained a cut, and flushes of the standby. |
 | `CaptureBacklogIT` expects no cell | Not less strict: the source's answer changed, and all three copies are still compared. The former case, which a 0.1.0 log can hold, keeps only a unit test. |
 | `CaptureBacklogIT` writes incompressible data | Not less strict: batches are compressed now, so JSON would no longer overfill their 30 MB. The test does not assert that they filled. |
+| `TableChangeIT` holds a flush until the load waits for it | Not less strict: no assertion changed, and the set-up now waits for the intended overlap. |
 | The campaign's audits since 06f258d | Stricter: a RegionServer's death no longer justifies a gap. |
 | `RollingUpgradeTrial` stops HBase with SIGTERM | Less strict, after a failure, and the guide gained that requirement after the same failure. Acceptable, since the gap was reported and is the 0.1.0 plugin's. A crash under mixed plugins is now untested. |
 | Three simulation invariants exempt excluded namespaces | Acceptable. Only one scripted test excludes any, and it asserts their windows and recovery points itself. The order invariant skips only writes from before the tenant id. The other two exemptions outlast the exclusion. |
