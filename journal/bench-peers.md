@@ -90,3 +90,14 @@ across before the median tenant is back. So the time is not spent waiting for th
 read, store and commit their roughly ten parts at once, on one DataNode, while the standby starts to apply them; in
 those seconds a status read slows from 0.2 s to 1 s. That cost does not grow with the outage, since merges bound the
 number of parts. Merging small queues down to three parts might halve it, for more writes throughout an outage, and was not built.
+
+## The three-run comparison
+
+The figures are in `docs/performance.md`. On a quiet machine tuned replication fills 95% of the link, so the
+factors of T6 fell from 14 and 5.5 to 11 and 4. Against the baseline, only the bytes of JSON, records and YCSB and the
+retained bytes improved by more than the spread of the runs. The baseline was built with the current `tallow-bench`,
+without its peers and faults.
+
+Catch-up ends at the worst age seen with log alone. For the snapshot peer that is under a second, and depends on the phase
+between its copy loop and the sampler: one run never ended, and another reported 58 s although every tenant was in
+target after 40 s. A tolerance of one sample interval would fix that, and is not built.
