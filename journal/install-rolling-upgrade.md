@@ -24,6 +24,9 @@ which that plugin turns into a gap with or without an upgrade. The fourth tenant
 were not checked, and the run was not repeated. The guide now asks for an orderly stop; the trial
 still kills, so it can meet this case again.
 
+The trial then changed to stop masters and RegionServers with SIGTERM, as the guide says. One run of it, to
+c849956, passed. A crash under mixed plugins is now untested.
+
 ## Kerberos
 
 Only the login had been tested. With secured HDFS and HBase and enforced permissions, the guide's

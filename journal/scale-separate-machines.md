@@ -94,3 +94,9 @@ were between 57 ms behind and 127 ms ahead of the client, by the best of 20 UDP 
 was on the host that was 127 ms ahead. Restores of that row at the cut plus 5, 15, 30 and 60 ms had the write.
 So it was committed at about 22.355 s by that host's clock, and nothing was lost. The run was not repeated with
 a larger uncertainty.
+
+## No verdict for `tamsin`
+
+The benchmark prints its checks only at the end. Four of six restores had completed, two of them of the
+largest tenant, when the machines were last read; they were shut down before the report was fetched. The
+ratio and the bound come from the time series. Printing each check as it ends would have kept the verdicts.
