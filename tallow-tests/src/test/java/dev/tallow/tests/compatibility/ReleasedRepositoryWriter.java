@@ -14,6 +14,7 @@ import dev.tallow.workload.traffic.TrafficPlan;
 import dev.tallow.workload.traffic.TrafficWorkload;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,12 +25,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * Writes a repository for {@link ReleasedRepositoryIT} to {@code target/released-repository}. Run
- * it once per release with {@code -Dit.test=ReleasedRepositoryWriter}, and copy that directory to
- * {@code src/test/released/VERSION}.
+ * Writes a repository for {@link ReleasedRepositoryCases} to {@code target/released-repository}.
+ * Run it once per release with {@code -Dit.test=ReleasedRepositoryWriter}, and copy that directory
+ * to {@code src/test/released/VERSION}.
  */
 class ReleasedRepositoryWriter {
-  private static final String TENANT = ReleasedRepositoryIT.TENANT;
+  private static final String TENANT = ReleasedRepositoryCases.TENANT;
   private static final Path OUTPUT = Path.of("target/released-repository").toAbsolutePath();
 
   @RegisterExtension
@@ -80,6 +81,10 @@ class ReleasedRepositoryWriter {
         cli.runIncremental(TENANT);
         if (round == 1) {
           FIXTURE.runJson("backup", "start", TENANT, "--full", "--wait");
+          admin.snapshot("original", TableName.valueOf(TENANT, Shape.JSON.name()));
+          admin.cloneSnapshot("original", TableName.valueOf(TENANT, "clone"));
+          cli.waitUntilCurrent(List.of(TENANT), System.currentTimeMillis(), Duration.ofMinutes(5));
+          assertThat(cli.listBackups(TENANT)).anyMatch(backup -> backup.type().equals("table"));
         } else if (round == 2) {
           admin.disableTable(TableName.valueOf(TENANT, Shape.SERIES.name()));
           admin.truncateTable(TableName.valueOf(TENANT, Shape.SERIES.name()), true);
