@@ -28,18 +28,21 @@ final class CatalogUpdate {
   private final long now;
   private final List<CatalogChange> changes = new ArrayList<>();
   private final @Nullable Segment idleRange;
+  private final CatalogState committedState;
   private CatalogState state;
 
   CatalogUpdate(TenantId tenant, CatalogState state, @Nullable Segment idleRange, long now) {
     this.tenant = tenant;
+    this.committedState = state;
     this.state = state;
     this.idleRange = idleRange;
     this.now = now;
   }
 
-  /** Returns an update on this one's state whose steps the caller may adopt or drop. */
-  CatalogUpdate copy() {
-    return new CatalogUpdate(tenant, state, idleRange, now);
+  /** Undoes every step, so that nothing is committed. */
+  void discardChanges() {
+    state = committedState;
+    changes.clear();
   }
 
   CatalogState getState() {

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Starts a tenant's fulls and commits its incrementals when its policy makes them due. */
 public final class ChainScheduler {
@@ -44,15 +45,10 @@ public final class ChainScheduler {
     if (new Branches(repository).isBeingReplaced(catalog.getState())) {
       return;
     }
-    catalog.commit(
-        update -> {
-          List<CatalogChange> due = listDueChanges(catalog, update);
-          due.forEach(update::add);
-        });
+    catalog.commit(update -> addDueChanges(catalog, update));
   }
 
-  private List<CatalogChange> listDueChanges(TenantRepository catalog, CatalogUpdate committed) {
-    CatalogUpdate update = committed.copy();
+  private void addDueChanges(TenantRepository catalog, CatalogUpdate update) {
     update.appendIdleRange();
     int idleChangeCount = update.getChanges().size();
     update.settleRunningFull();
@@ -64,15 +60,21 @@ public final class ChainScheduler {
               full -> update.abort(full, Backup.State.CANCELLED, "the namespace was dropped"));
     } else if (update.getState().controls().failover() != null) {
       if (update.getState().controls().isActiveBranch()) {
-        maybeReportTarget(catalog.getTenant(), update);
+        maybeReportTarget(catalog.getTenant(), update, Chains.listChains(update.getState()));
       }
     } else if (update.getState().logEnd() > 0 && !isRemoved(update.getState())) {
-      maybeStartFull(catalog, update);
-      maybeAddIncremental(catalog.getTenant(), update);
-      maybeReportTarget(catalog.getTenant(), update);
+      // Neither a running full nor an incremental changes the chains.
+      List<Chains.Chain> chains = Chains.listChains(update.getState());
+      Chains.Chain liveChain =
+          Chains.findLiveChain(chains, update.getState().logEnd()).orElse(null);
+      maybeStartFull(catalog, update, liveChain);
+      maybeAddIncremental(catalog.getTenant(), update, liveChain);
+      maybeReportTarget(catalog.getTenant(), update, chains);
     }
     // An idle range alone is no reason to commit.
-    return update.getChanges().size() > idleChangeCount ? update.getChanges() : List.of();
+    if (update.getChanges().size() == idleChangeCount) {
+      update.discardChanges();
+    }
   }
 
   private static boolean isRemoved(CatalogState state) {
@@ -80,13 +82,13 @@ public final class ChainScheduler {
     return gap != null && gap.cause() == Gap.Cause.TENANT_REMOVED;
   }
 
-  private void maybeStartFull(TenantRepository catalog, CatalogUpdate update) {
+  private void maybeStartFull(
+      TenantRepository catalog, CatalogUpdate update, Chains.@Nullable Chain chain) {
     CatalogState state = update.getState();
     String name = catalog.getTenant().name();
     if (state.findRunningFull().isPresent() || update.getTime() < getRetryTime(state, name)) {
       return;
     }
-    Chains.Chain chain = Chains.findLiveChain(state).orElse(null);
     if (chain == null) {
       catalog.addFull(update, Backup.Reason.BASELINE, false);
       return;
@@ -145,9 +147,9 @@ public final class ChainScheduler {
     return retryTime;
   }
 
-  private void maybeAddIncremental(TenantId tenant, CatalogUpdate update) {
+  private void maybeAddIncremental(
+      TenantId tenant, CatalogUpdate update, Chains.@Nullable Chain chain) {
     CatalogState state = update.getState();
-    Chains.Chain chain = Chains.findLiveChain(state).orElse(null);
     if (chain == null || !chain.listInvalidTables(state.logEnd()).isEmpty()) {
       return;
     }
@@ -159,8 +161,8 @@ public final class ChainScheduler {
     }
   }
 
-  private void maybeReportTarget(TenantId tenant, CatalogUpdate update) {
-    Window window = Chains.findNewestWindow(update.getState()).orElse(null);
+  private void maybeReportTarget(TenantId tenant, CatalogUpdate update, List<Chains.Chain> chains) {
+    Window window = Chains.findNewestWindow(chains).orElse(null);
     if (window == null) {
       return;
     }

@@ -97,9 +97,13 @@ public final class Chains {
 
   /** Lists the disjoint ranges of cuts at which every table is restorable, oldest first. */
   public static List<Window> listWindows(CatalogState state) {
+    return mergeWindows(listChains(state));
+  }
+
+  private static List<Window> mergeWindows(List<Chain> chains) {
     List<Window> windows = new ArrayList<>();
     for (Window window :
-        listChains(state).stream()
+        chains.stream()
             .flatMap(chain -> chain.listWindows().stream())
             .sorted(Comparator.comparingLong(Window::from))
             .toList()) {
@@ -117,7 +121,11 @@ public final class Chains {
 
   /** Returns the window that ends at the recovery point. */
   public static Optional<Window> findNewestWindow(CatalogState state) {
-    return listWindows(state).stream().reduce((older, newer) -> newer);
+    return findNewestWindow(listChains(state));
+  }
+
+  static Optional<Window> findNewestWindow(List<Chain> chains) {
+    return mergeWindows(chains).stream().reduce((older, newer) -> newer);
   }
 
   /**
@@ -125,8 +133,12 @@ public final class Chains {
    * may have table gaps there.
    */
   public static Optional<Chain> findLiveChain(CatalogState state) {
-    return listChains(state).stream()
-        .filter(chain -> chain.window().to() == state.logEnd())
+    return findLiveChain(listChains(state), state.logEnd());
+  }
+
+  static Optional<Chain> findLiveChain(List<Chain> chains, long logEnd) {
+    return chains.stream()
+        .filter(chain -> chain.window().to() == logEnd)
         .reduce((older, newer) -> newer);
   }
 

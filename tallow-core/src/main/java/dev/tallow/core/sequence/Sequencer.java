@@ -244,13 +244,14 @@ public final class Sequencer implements CaptureClock {
             .orElse(Long.MAX_VALUE);
     long partBytes = new CapBudget(settings.get().get(SpoolSettings.CAP)).getMaxObjectBytes();
     long segmentBytes = PARTS_PER_SEGMENT * partBytes;
+    long earlySealBytes = MIN_PARTS_FOR_EARLY_SEAL * partBytes;
+    if (limit - firstTime >= interval / BUSY_SEALS_PER_INTERVAL) {
+      earlySealBytes = Math.min(earlySealBytes, BUSY_SEGMENT_BYTES);
+    }
     boolean ready =
         (due && (firstTime <= limit || state.isDiscarding()))
             || limit - firstTime >= 2 * interval
-            || (limit - firstTime >= interval / BUSY_SEALS_PER_INTERVAL
-                && SealPlan.findSizeLimit(timeline, from, BUSY_SEGMENT_BYTES) <= limit)
-            || SealPlan.findSizeLimit(timeline, from, MIN_PARTS_FOR_EARLY_SEAL * partBytes)
-                <= limit;
+            || SealPlan.findSizeLimit(timeline, from, earlySealBytes) <= limit;
     if (!ready) {
       if (firstTime > from + 1) {
         queue.reportIdle(Segment.ofIdle(from, Math.min(limit, firstTime - 1)));
