@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.HBaseConfiguration;
@@ -150,6 +151,11 @@ public final class DevCluster {
               node.getName(), node.role().toString(), node.site().toString(), pid, pid != null));
     }
     return nodes;
+  }
+
+  /** Returns the node's process if it is running. */
+  public Optional<ProcessHandle> findProcess(String name) throws IOException {
+    return new NodeProcess(files, getNode(name)).findProcess();
   }
 
   public Node getNode(String name) {

@@ -1,5 +1,6 @@
 package dev.tallow.devcluster;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -59,9 +60,7 @@ public final class LinkEmulator {
         "/",
         exchange -> {
           try (exchange) {
-            byte[] body = JsonFiles.MAPPER.writeValueAsBytes(applyConditions());
-            exchange.sendResponseHeaders(200, body.length);
-            exchange.getResponseBody().write(body);
+            sendResponse(exchange, JsonFiles.MAPPER.writeValueAsBytes(applyConditions()));
           }
         });
     control.createContext(
@@ -73,12 +72,15 @@ public final class LinkEmulator {
                   files.getLinkFile(),
                   JsonFiles.MAPPER.readValue(exchange.getRequestBody(), LinkConditions.class));
             }
-            byte[] body = Files.readAllBytes(files.getLinkFile());
-            exchange.sendResponseHeaders(200, body.length);
-            exchange.getResponseBody().write(body);
+            sendResponse(exchange, Files.readAllBytes(files.getLinkFile()));
           }
         });
     control.start();
+  }
+
+  private static void sendResponse(HttpExchange exchange, byte[] body) throws IOException {
+    exchange.sendResponseHeaders(200, body.length);
+    exchange.getResponseBody().write(body);
   }
 
   private InetSocketAddress getListenAddress(int port) {

@@ -9,8 +9,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,7 +42,7 @@ final class ProcessFaults {
       return;
     }
     try {
-      ProcessHandle process = findProcess(name).orElse(null);
+      ProcessHandle process = cluster.findProcess(name).orElse(null);
       if (process == null) {
         return;
       }
@@ -71,7 +69,7 @@ final class ProcessFaults {
       throws IOException, InterruptedException {
     process.destroy();
     long deadline = System.nanoTime() + SHUTDOWN_TIMEOUT.toNanos();
-    while (findProcess(name).isPresent() && System.nanoTime() < deadline) {
+    while (cluster.findProcess(name).isPresent() && System.nanoTime() < deadline) {
       Thread.sleep(100);
     }
   }
@@ -101,7 +99,7 @@ final class ProcessFaults {
       String name = status.name();
       if (!status.running() && lockedNodes.add(name)) {
         try {
-          if (findProcess(name).isEmpty()) {
+          if (cluster.findProcess(name).isEmpty()) {
             reportExit(cluster.getNode(name));
             cluster.startNode(name);
           }
@@ -131,14 +129,5 @@ final class ProcessFaults {
             .ifPresent(line -> log.addFinding(node.getName() + " aborted: " + line));
       }
     }
-  }
-
-  private Optional<ProcessHandle> findProcess(String name) throws IOException {
-    return cluster.listNodes().stream()
-        .filter(status -> status.name().equals(name))
-        .map(ClusterStatus.NodeStatus::pid)
-        .filter(Objects::nonNull)
-        .findAny()
-        .flatMap(ProcessHandle::of);
   }
 }

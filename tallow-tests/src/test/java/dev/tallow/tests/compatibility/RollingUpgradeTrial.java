@@ -106,19 +106,8 @@ class RollingUpgradeTrial {
       cluster.killNode(node.getName());
       return;
     }
-    long pid =
-        cluster.listNodes().stream()
-            .filter(status -> status.name().equals(node.getName()))
-            .findAny()
-            .orElseThrow()
-            .pid();
-    ProcessHandle.of(pid).orElseThrow().destroy();
-    await()
-        .atMost(TIMEOUT)
-        .until(
-            () ->
-                cluster.listNodes().stream()
-                    .noneMatch(status -> status.name().equals(node.getName()) && status.running()));
+    cluster.findProcess(node.getName()).orElseThrow().destroy();
+    await().atMost(TIMEOUT).until(() -> cluster.findProcess(node.getName()).isEmpty());
   }
 
   private static long waitUntilCurrent(TallowCli cli, String step) throws Exception {

@@ -3,6 +3,7 @@ package dev.tallow.tests.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tallow.devcluster.ClusterSpec;
@@ -10,6 +11,7 @@ import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Installation;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,6 +45,7 @@ public final class ClusterFixture implements BeforeAllCallback, AfterAllCallback
 
   private final ClusterSpec spec;
   private final Map<Site, Connection> connections = new HashMap<>();
+  private final Closer clients = Closer.create();
   private DevCluster cluster;
   private volatile boolean failed;
 
@@ -66,10 +69,17 @@ public final class ClusterFixture implements BeforeAllCallback, AfterAllCallback
     return cluster;
   }
 
+  /** Closes {@code client} before the cluster stops, in reverse order of registration. */
+  public synchronized <T extends Closeable> T registerClient(T client) {
+    return clients.register(client);
+  }
+
   /** Returns a shared stock HBase connection, which callers must not close. */
   public synchronized Connection getConnection(Site site) throws IOException {
     if (!connections.containsKey(site)) {
-      connections.put(site, ConnectionFactory.createConnection(cluster.loadConfiguration(site)));
+      connections.put(
+          site,
+          registerClient(ConnectionFactory.createConnection(cluster.loadConfiguration(site))));
     }
     return connections.get(site);
   }
@@ -125,9 +135,7 @@ public final class ClusterFixture implements BeforeAllCallback, AfterAllCallback
       return;
     }
     try {
-      for (Connection connection : connections.values()) {
-        connection.close();
-      }
+      clients.close();
     } finally {
       cluster.stop();
     }

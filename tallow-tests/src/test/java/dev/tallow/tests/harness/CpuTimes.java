@@ -1,6 +1,7 @@
 package dev.tallow.tests.harness;
 
 import dev.tallow.devcluster.DevCluster;
+import dev.tallow.devcluster.Node;
 import java.io.IOException;
 
 /** The CPU time of whole processes, with their compiler and collector threads. */
@@ -13,10 +14,13 @@ public final class CpuTimes {
 
   /** Sums over the running nodes whose names start with {@code namePrefix}. */
   public static double getSeconds(DevCluster cluster, String namePrefix) throws IOException {
-    return cluster.listNodes().stream()
-        .filter(node -> node.running() && node.name().startsWith(namePrefix))
-        .mapToDouble(node -> getSeconds(ProcessHandle.of(node.pid()).orElseThrow()))
-        .sum();
+    double seconds = 0;
+    for (Node node : cluster.getSpec().listNodes()) {
+      if (node.getName().startsWith(namePrefix)) {
+        seconds += cluster.findProcess(node.getName()).map(CpuTimes::getSeconds).orElse(0.0);
+      }
+    }
+    return seconds;
   }
 
   private static double getSeconds(ProcessHandle process) {

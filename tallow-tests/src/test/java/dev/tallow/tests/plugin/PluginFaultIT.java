@@ -31,7 +31,6 @@ import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -48,12 +47,7 @@ class PluginFaultIT {
 
   @BeforeAll
   static void openRig() throws IOException {
-    rig = new SourceRig(FIXTURE.getCluster());
-  }
-
-  @AfterAll
-  static void closeRig() throws IOException {
-    rig.close();
+    rig = FIXTURE.registerClient(new SourceRig(FIXTURE.getCluster()));
   }
 
   @Test

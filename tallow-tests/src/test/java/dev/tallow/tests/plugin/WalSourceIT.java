@@ -43,7 +43,6 @@ import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -67,12 +66,7 @@ class WalSourceIT {
 
   @BeforeAll
   static void openRig() throws IOException {
-    rig = new SourceRig(FIXTURE.getCluster());
-  }
-
-  @AfterAll
-  static void closeRig() throws IOException {
-    rig.close();
+    rig = FIXTURE.registerClient(new SourceRig(FIXTURE.getCluster()));
   }
 
   @Test

@@ -5,18 +5,13 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.TenantCatalog;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.config.SiteSettings;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.standby.StandbyReplica;
 import dev.tallow.devcluster.ClusterSpec;
-import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Site;
-import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.plugin.standby.StandbyPluginSettings;
-import dev.tallow.storage.config.SettingsFile;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,24 +46,18 @@ import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.regionserver.StripeStoreEngine;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Cleaners, outages and failing reads at the worst moment, through to restores and the standby. */
-class HazardIT {
+class HazardIT extends RestoreScenarioBase {
   private static final String AGENT = "source-agent-1";
   private static final String SERVER = "remote-server-1";
   private static final String RECORD_ATTRIBUTE = "user.tallow.record";
 
   @RegisterExtension static final ClusterFixture FIXTURE = new ClusterFixture(createSpec());
 
-  private static DevCluster cluster;
-  private static HBaseSite source;
-  private static RestoreClient client;
-  private static Admin admin;
-  private static FileSystem fileSystem;
   private static Path root;
 
   private static ClusterSpec createSpec() {
@@ -88,22 +77,10 @@ class HazardIT {
   }
 
   @BeforeAll
-  static void openClients() throws IOException {
-    cluster = FIXTURE.getCluster();
-    Settings settings = new SettingsFile(cluster.getConfigFile(), Map.of()).get();
-    source = HBaseSite.load(settings, SiteSettings.SOURCE_HBASE_CONFIG);
-    client = new RestoreClient(cluster);
-    admin = source.getConnection().getAdmin();
+  static void prepareSource() throws IOException {
+    openClients(FIXTURE);
     admin.balancerSwitch(false, true);
-    fileSystem = CommonFSUtils.getRootDirFileSystem(source.getConfiguration());
     root = CommonFSUtils.getRootDir(source.getConfiguration());
-  }
-
-  @AfterAll
-  static void closeClients() throws IOException {
-    admin.close();
-    client.close();
-    source.close();
   }
 
   @Test

@@ -6,22 +6,17 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.TenantCatalog;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.config.SiteSettings;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.devcluster.ClusterSpec;
-import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Site;
-import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.restore.TableLoader;
 import dev.tallow.hbase.wal.PluginMonitor;
 import dev.tallow.plugin.PluginSettings;
 import dev.tallow.plugin.standby.StandbyPluginSettings;
-import dev.tallow.storage.config.SettingsFile;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,7 +31,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
@@ -54,7 +48,6 @@ import org.apache.hadoop.hbase.security.access.Permission;
 import org.apache.hadoop.hbase.security.access.UserPermission;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -67,7 +60,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  * that may re-baseline other tenants run last.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class SourceScenarioIT {
+class SourceScenarioIT extends RestoreScenarioBase {
   private static final String AGENT = "source-agent-1";
   private static final String SECOND_SERVER = "source-regionserver-2";
   private static final String MASTER = "source-master-1";
@@ -75,11 +68,6 @@ class SourceScenarioIT {
   @RegisterExtension static final ClusterFixture FIXTURE = new ClusterFixture(createSpec());
 
   private static final Map<String, ComparedTenant> TENANTS = new HashMap<>();
-  private static DevCluster cluster;
-  private static HBaseSite source;
-  private static RestoreClient client;
-  private static Admin admin;
-  private static FileSystem fileSystem;
 
   private static ClusterSpec createSpec() {
     ClusterSpec spec =
@@ -104,13 +92,8 @@ class SourceScenarioIT {
 
   @BeforeAll
   static void createTenants() throws IOException {
-    cluster = FIXTURE.getCluster();
-    Settings settings = new SettingsFile(cluster.getConfigFile(), Map.of()).get();
-    source = HBaseSite.load(settings, SiteSettings.SOURCE_HBASE_CONFIG);
-    client = new RestoreClient(cluster);
-    admin = source.getConnection().getAdmin();
+    openClients(FIXTURE);
     admin.balancerSwitch(false, true);
-    fileSystem = CommonFSUtils.getRootDirFileSystem(source.getConfiguration());
     TENANTS.put("ddl", new ComparedTenant(source, client, "ddl", "truncated", "dropped", "t"));
     for (String name : List.of("window", "race", "secured", "reused", "moved")) {
       TENANTS.put(name, new ComparedTenant(source, client, name, "t"));
@@ -118,13 +101,6 @@ class SourceScenarioIT {
     for (ComparedTenant tenant : TENANTS.values()) {
       tenant.waitUntilCurrent();
     }
-  }
-
-  @AfterAll
-  static void closeClients() throws IOException {
-    admin.close();
-    client.close();
-    source.close();
   }
 
   @Test

@@ -4,18 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.config.SiteSettings;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.standby.StandbyControl;
 import dev.tallow.core.standby.StandbyStatus;
 import dev.tallow.devcluster.ClusterSpec;
-import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.wal.PluginMonitor;
 import dev.tallow.plugin.PluginSettings;
-import dev.tallow.storage.config.SettingsFile;
 import dev.tallow.tests.harness.ClusterFixture;
 import dev.tallow.tests.harness.ExternalProgram;
 import dev.tallow.tests.restore.InterferingObserver.Hook;
@@ -27,7 +23,6 @@ import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.ArrayBackedTag;
 import org.apache.hadoop.hbase.HConstants;
@@ -56,7 +51,6 @@ import org.apache.hadoop.hbase.quotas.ThrottleType;
 import org.apache.hadoop.hbase.security.visibility.VisibilityController;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -66,7 +60,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Snapshot operations, schema changes and interrupted changes of one table, through to restores and
  * the standby. The source has compressed WALs and multiwal.
  */
-class TableChangeIT {
+class TableChangeIT extends RestoreScenarioBase {
   private static final byte TAG_TYPE = 70;
   private static final String SERVER = "source-regionserver-1";
 
@@ -74,11 +68,6 @@ class TableChangeIT {
 
   private static final Map<String, ComparedTenant> TENANTS = new HashMap<>();
   @TempDir private static java.nio.file.Path directory;
-  private static DevCluster cluster;
-  private static HBaseSite source;
-  private static RestoreClient client;
-  private static Admin admin;
-  private static FileSystem fileSystem;
 
   private static ClusterSpec createSpec() {
     ClusterSpec spec =
@@ -102,12 +91,7 @@ class TableChangeIT {
 
   @BeforeAll
   static void createTenants() throws IOException {
-    cluster = FIXTURE.getCluster();
-    Settings settings = new SettingsFile(cluster.getConfigFile(), Map.of()).get();
-    source = HBaseSite.load(settings, SiteSettings.SOURCE_HBASE_CONFIG);
-    client = new RestoreClient(cluster);
-    admin = source.getConnection().getAdmin();
-    fileSystem = CommonFSUtils.getRootDirFileSystem(source.getConfiguration());
+    openClients(FIXTURE);
     TENANTS.put("snapshots", new ComparedTenant(source, client, "snapshots", "t", "other"));
     for (String name :
         List.of("altered", "refused", "loaded", "crashed", "purged", "configured", "labelled")) {
@@ -116,13 +100,6 @@ class TableChangeIT {
     for (ComparedTenant tenant : TENANTS.values()) {
       tenant.waitUntilCurrent();
     }
-  }
-
-  @AfterAll
-  static void closeClients() throws IOException {
-    admin.close();
-    client.close();
-    source.close();
   }
 
   @Test
@@ -420,14 +397,11 @@ class TableChangeIT {
   }
 
   private static String dumpServerThreads() throws Exception {
-    Long pid =
-        cluster.listNodes().stream()
-            .filter(node -> node.name().equals(SERVER))
-            .findAny()
-            .orElseThrow()
-            .pid();
+    long pid = cluster.findProcess(SERVER).orElseThrow().pid();
     return ExternalProgram.runCommand(
-        directory, "", List.of(System.getProperty("java.home") + "/bin/jstack", pid.toString()));
+        directory,
+        "",
+        List.of(System.getProperty("java.home") + "/bin/jstack", Long.toString(pid)));
   }
 
   private interface Action {
