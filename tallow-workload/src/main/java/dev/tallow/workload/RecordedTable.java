@@ -49,20 +49,22 @@ public final class RecordedTable {
         LoggerFactory.getLogger(RecordedTable.class)
             .debug("namespace {} was created concurrently", namespace);
       }
-      byte[][] splitKeys =
-          IntStream.range(1, regionCount)
-              .mapToObj(
-                  index ->
-                      Bytes.toBytes(
-                          HexFormat.of().toHexDigits((short) (65536L * index / regionCount))))
-              .toArray(byte[][]::new);
       long beginTime = System.currentTimeMillis();
       if (admin.tableExists(descriptor.getTableName())) {
         return new RecordedTable(descriptor, Long.MIN_VALUE);
       }
-      admin.createTable(descriptor, splitKeys);
+      admin.createTable(descriptor, computeSplitKeys(regionCount));
       return new RecordedTable(descriptor, beginTime);
     }
+  }
+
+  /** Returns the boundaries of ranges that divide keys starting with hex digits evenly. */
+  public static byte[][] computeSplitKeys(int rangeCount) {
+    return IntStream.range(1, rangeCount)
+        .mapToObj(
+            index ->
+                Bytes.toBytes(HexFormat.of().toHexDigits((short) (65536L * index / rangeCount))))
+        .toArray(byte[][]::new);
   }
 
   /** Returns a scan of every version that leaves the block cache alone. */

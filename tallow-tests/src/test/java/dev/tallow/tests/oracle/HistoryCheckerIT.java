@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.tests.harness.ClusterFixture;
+import dev.tallow.workload.CheckResult;
 import dev.tallow.workload.Cut;
 import dev.tallow.workload.RecordedTable;
 import dev.tallow.workload.Workload;
@@ -23,6 +24,7 @@ import java.util.EnumSet;
 import java.util.List;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Put;
@@ -81,6 +83,19 @@ class HistoryCheckerIT {
       }
       assertThat(MutationKind.values())
           .allMatch(kind -> history.countRequests(kind, Outcome.ACKNOWLEDGED) > 0);
+
+      // Keys before the first scanned range's hex digits, on a boundary, and after the last one's.
+      Cut end = Cut.at(System.currentTimeMillis());
+      long rowCount = traffic.checkAllTenants(source, end).requireValid().rowCount();
+      try (Table table = source.getTable(TableName.valueOf(busiest, plan.table()))) {
+        for (String key : List.of("!", "8000", "~")) {
+          byte[] row = Bytes.toBytes(key);
+          table.put(new Put(row).addColumn(Bytes.toBytes("d"), row, row));
+        }
+      }
+      CheckResult tampered = traffic.checkAllTenants(source, end);
+      assertThat(tampered.rowCount()).isEqualTo(rowCount + 3);
+      assertThat(tampered.isValid()).isFalse();
     }
   }
 

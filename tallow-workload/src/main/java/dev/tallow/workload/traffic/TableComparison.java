@@ -7,12 +7,13 @@ import dev.tallow.workload.Cut;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -31,7 +32,7 @@ import org.apache.hadoop.hbase.util.Bytes;
 final class TableComparison {
   private static final int BUCKET_COUNT = 4096;
 
-  /** A repeatable scan of the table. */
+  /** A repeatable scan of the table, which may call {@code consumer} concurrently. */
   interface Scanner {
     void scanRows(Consumer<List<Cell>> consumer) throws IOException;
   }
@@ -42,8 +43,8 @@ final class TableComparison {
   private final List<Prefix> prefixes = new ArrayList<>();
   private final Cut cut;
   private final AtomicLongArray bucketDifferences = new AtomicLongArray(BUCKET_COUNT);
-  private final Map<String, Long> newerRows = new HashMap<>();
-  private long rowCount;
+  private final Map<String, Long> newerRows = new ConcurrentHashMap<>();
+  private final LongAdder rowCount = new LongAdder();
 
   /** {@code streams} must be in the order of their stream indexes. */
   TableComparison(List<RowStream> streams, Cut cut) {
@@ -64,7 +65,7 @@ final class TableComparison {
   CheckResult compare(Scanner scanner) throws IOException {
     scanner.scanRows(
         cells -> {
-          rowCount++;
+          rowCount.increment();
           String key = getKey(cells);
           if (isSettled(key, cells)) {
             bucketDifferences.addAndGet(getBucket(key), computeDigest(cells));
@@ -87,7 +88,7 @@ final class TableComparison {
               + " buckets of rows differ; in one of them: "
               + describeBucket(scanner, badBuckets[0]));
     }
-    return new CheckResult(rowCount, violations);
+    return new CheckResult(rowCount.sum(), violations);
   }
 
   /** Visits, concurrently, the last required put of each row that no newer put has replaced. */
@@ -141,7 +142,7 @@ final class TableComparison {
             expected.put(key, cells);
           }
         });
-    List<String> problems = new ArrayList<>();
+    List<String> problems = Collections.synchronizedList(new ArrayList<>());
     scanner.scanRows(
         cells -> {
           String key = getKey(cells);

@@ -1,5 +1,6 @@
 package dev.tallow.workload.traffic;
 
+import com.google.common.primitives.Doubles;
 import com.google.common.util.concurrent.Futures;
 import dev.tallow.workload.CheckResult;
 import dev.tallow.workload.Cut;
@@ -10,6 +11,7 @@ import dev.tallow.workload.Zipf;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -17,12 +19,15 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
+import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
@@ -44,10 +49,19 @@ public final class TrafficWorkload implements Workload {
   private static final int MAX_REGION_COUNT_BY_SHARE = 8;
   private static final long BYTES_PER_SECOND_PER_REGION = 800_000;
   private static final double SHARE_PER_REGION = 0.04;
+  private static final int SCAN_RANGE_COUNT = 16;
 
   /** A tenant's table. The first streams belong to the writers and the others to preloads. */
   private record TenantTable(
       RecordedTable table, Shape shape, long seed, double batchBytes, List<RowStream> streams) {}
+
+  /**
+   * The division of the traffic among tenants.
+   *
+   * @param cumulativeWeights proportional to the tenants' batch rates
+   * @param rateFactor the sum of the tenants' shares of the rate, above 1 during a burst
+   */
+  private record Mix(List<Double> cumulativeWeights, double rateFactor) {}
 
   private interface IndexedTask<T> {
     T run(int index) throws IOException;
@@ -56,11 +70,11 @@ public final class TrafficWorkload implements Workload {
   private final Connection source;
   private final TrafficPlan plan;
   private final List<TenantTable> tables;
-  private final double[] cumulativeWeights;
   private final SplittableRandom seeds;
   private final LongAdder walBytes = new LongAdder();
   private final Writers writers = new Writers();
   private volatile long walBytesPerSecond;
+  private volatile Mix mix;
 
   /** Creates the plan's tenants and tables. The caller keeps ownership of {@code source}. */
   public TrafficWorkload(Connection source, TrafficPlan plan) throws IOException {
@@ -77,11 +91,16 @@ public final class TrafficWorkload implements Workload {
             index ->
                 createTable(
                     source, plan, index, shapes.get(index), shares[index], tableSeeds[index]));
-    cumulativeWeights =
+    mix = computeMix(tables, shares);
+  }
+
+  private static Mix computeMix(List<TenantTable> tables, double[] shares) {
+    double[] weights =
         IntStream.range(0, shares.length)
             .mapToDouble(index -> shares[index] / tables.get(index).batchBytes())
             .toArray();
-    Arrays.parallelPrefix(cumulativeWeights, Double::sum);
+    Arrays.parallelPrefix(weights, Double::sum);
+    return new Mix(Doubles.asList(weights), Arrays.stream(shares).sum());
   }
 
   public List<String> getTenants() {
@@ -98,6 +117,13 @@ public final class TrafficWorkload implements Workload {
 
   public void setRate(long walBytesPerSecond) {
     this.walBytesPerSecond = walBytesPerSecond;
+  }
+
+  /** Makes {@code tenant} write {@code factor} times its planned rate, and the others theirs. */
+  public void setBurst(String tenant, double factor) {
+    double[] shares = Zipf.computeShares(tables.size());
+    shares[findIndex(tenant)] *= factor;
+    mix = computeMix(tables, shares);
   }
 
   /**
@@ -137,9 +163,10 @@ public final class TrafficWorkload implements Workload {
         getWriterCount(plan),
         seeds,
         (writerIndex, random) -> {
+          Mix current = mix;
+          List<Double> weights = current.cumulativeWeights();
           int position =
-              Arrays.binarySearch(
-                  cumulativeWeights, random.nextDouble(cumulativeWeights[tables.size() - 1]));
+              Collections.binarySearch(weights, random.nextDouble(weights.get(tables.size() - 1)));
           TenantTable table = tables.get(position < 0 ? -position - 1 : position);
           double byteCount = table.batchBytes();
           try {
@@ -150,7 +177,8 @@ public final class TrafficWorkload implements Workload {
                 table.table().getName(),
                 e.toString());
           }
-          return (long) (1e9 * byteCount * getWriterCount(plan) / walBytesPerSecond);
+          return (long)
+              (1e9 * byteCount * getWriterCount(plan) / walBytesPerSecond / current.rateFactor());
         });
   }
 
@@ -171,17 +199,40 @@ public final class TrafficWorkload implements Workload {
             cut,
             copy ->
                 new TableComparison(table.streams(), cut)
-                    .compare(
-                        consumer -> {
-                          try (ResultScanner scanner =
-                              copy.getScanner(RecordedTable.createScan())) {
-                            for (Result result = scanner.next();
-                                result != null;
-                                result = scanner.next()) {
-                              consumer.accept(result.listCells());
-                            }
-                          }
-                        }));
+                    .compare(consumer -> scanRanges(connection, copy.getName(), consumer)));
+  }
+
+  /** Checks, concurrently, every tenant's copy in the namespace of the tenant's name. */
+  public CheckResult checkAllTenants(Connection connection, Cut cut) throws IOException {
+    List<String> tenants = plan.tenants();
+    return runConcurrently(
+            tenants.size(), index -> check(tenants.get(index), connection, tenants.get(index), cut))
+        .stream()
+        .reduce(CheckResult.EMPTY, CheckResult::merge);
+  }
+
+  /** Scans key ranges concurrently. The first and the last are unbounded, so no row is skipped. */
+  private static void scanRanges(
+      Connection connection, TableName name, Consumer<List<Cell>> consumer) throws IOException {
+    byte[][] splitKeys = RecordedTable.computeSplitKeys(SCAN_RANGE_COUNT);
+    runConcurrently(
+        SCAN_RANGE_COUNT,
+        index -> {
+          Scan scan = RecordedTable.createScan();
+          if (index > 0) {
+            scan.withStartRow(splitKeys[index - 1]);
+          }
+          if (index < splitKeys.length) {
+            scan.withStopRow(splitKeys[index]);
+          }
+          try (Table table = connection.getTable(name);
+              ResultScanner scanner = table.getScanner(scan)) {
+            for (Result result = scanner.next(); result != null; result = scanner.next()) {
+              consumer.accept(result.listCells());
+            }
+          }
+          return index;
+        });
   }
 
   @Override
@@ -190,11 +241,15 @@ public final class TrafficWorkload implements Workload {
   }
 
   private TenantTable findTable(String tenant) {
+    return tables.get(findIndex(tenant));
+  }
+
+  private int findIndex(String tenant) {
     int index = plan.tenants().indexOf(tenant);
     if (index < 0) {
       throw new IllegalArgumentException("tenant " + tenant + " has no table in this workload");
     }
-    return tables.get(index);
+    return index;
   }
 
   private long writeBatch(TenantTable table, int streamIndex) throws IOException {
