@@ -41,10 +41,7 @@ final class AttachOptions {
             ConnectionFactory.createConnection(cluster.loadConfiguration(Site.SOURCE));
         Connection remote =
             ConnectionFactory.createConnection(cluster.loadConfiguration(Site.REMOTE))) {
-      return new Scenario(
-              plan,
-              new Testbed(cluster, source, remote, uncertainty),
-              new RepeatingFullSystem(system))
+      return new Scenario(plan, new Testbed(cluster, source, remote, uncertainty), system)
           .runPhases(csv);
     }
   }

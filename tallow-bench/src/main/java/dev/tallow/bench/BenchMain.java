@@ -67,8 +67,14 @@ public final class BenchMain implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ScenarioPlan plan = options.buildPlan();
+    ScenarioPlan plan = options.buildPlan(attachOptions.directory != null);
     ClusterSpec spec = options.buildSpec(plan);
+    if (!plan.faultTimeout().isZero()) {
+      PeakFaults.checkCluster(
+          attachOptions.directory == null
+              ? spec
+              : DevCluster.open(attachOptions.directory).getSpec());
+    }
 
     Path csvPath =
         Objects.requireNonNullElse(

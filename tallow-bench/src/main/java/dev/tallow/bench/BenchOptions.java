@@ -4,6 +4,7 @@ import dev.tallow.core.config.CaptureSettings;
 import dev.tallow.core.config.CatalogSettings;
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.Setting;
+import dev.tallow.core.config.SiteSettings;
 import dev.tallow.core.config.Units;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Role;
@@ -49,6 +50,13 @@ final class BenchOptions {
       description = "Longest wait for the full before the outage.")
   @Nullable String fullWindow;
 
+  @Option(
+      names = "--peak-faults",
+      paramLabel = "TIME",
+      description =
+          "Repeat the full, and after --full-window inject a burst, two pauses and two kills. TIME is the longest wait for the recovery from each.")
+  @Nullable String faultTimeout;
+
   @Option(names = "--outage", paramLabel = "TIME", description = "Duration of the outage.")
   @Nullable String outage;
 
@@ -78,10 +86,10 @@ final class BenchOptions {
   @Nullable Peer peer;
 
   @Option(
-      names = "--peer-set",
+      names = {"--hbase-set", "--peer-set"},
       paramLabel = "KEY=VALUE",
-      description = "A property of the peer's hbase-site.xml, at both sites.")
-  Map<String, String> peerProperties = new LinkedHashMap<>();
+      description = "An HBase or HDFS property of both sites.")
+  Map<String, String> siteProperties = new LinkedHashMap<>();
 
   @Option(
       names = "--each-shape",
@@ -98,7 +106,10 @@ final class BenchOptions {
         "--each-shape", shapeDuration, Units::parseDuration, Duration.ZERO);
   }
 
-  ScenarioPlan buildPlan() {
+  ScenarioPlan buildPlan(boolean isAttached) {
+    Duration faults =
+        TrafficOptions.parseOption(
+            "--peak-faults", faultTimeout, Units::parseDuration, Duration.ZERO);
     int mbps =
         TrafficOptions.parseOption("--link-mbps", linkMbps, Units::parseCount, profile.linkMbps);
     return new ScenarioPlan(
@@ -110,6 +121,8 @@ final class BenchOptions {
             "--steady", steadyDuration, Units::parseDuration, profile.steadyDuration),
         TrafficOptions.parseOption(
             "--full-window", fullWindow, Units::parseDuration, profile.fullWindow),
+        isAttached || !faults.isZero(),
+        faults,
         TrafficOptions.parseOption("--outage", outage, Units::parseDuration, profile.outage),
         TrafficOptions.parseOption("--restores", restoreCount, Units::parseCount, 8));
   }
@@ -148,11 +161,18 @@ final class BenchOptions {
           List.of(
               CaptureSettings.INTERVAL,
               CaptureSettings.SEAL_INTERVAL,
-              CatalogSettings.MAINTENANCE_INTERVAL)) {
+              CatalogSettings.MAINTENANCE_INTERVAL,
+              SiteSettings.SESSION_TIMEOUT)) {
         spec.withSetting(setting.key(), Objects.requireNonNull(setting.defaultValue()));
       }
     }
     settings.forEach(spec::withSetting);
-    return peer == null ? spec : peer.configureCluster(spec, peerProperties);
+    if (peer != null) {
+      peer.configureCluster(spec);
+    }
+    for (Site site : Site.values()) {
+      siteProperties.forEach((key, value) -> spec.withSiteProperty(site, key, value));
+    }
+    return spec;
   }
 }

@@ -30,7 +30,7 @@ enum Peer {
   static final int STREAMS_PER_SINK = 4;
 
   /** Replaces Tallow in {@code spec} by the settings with which this peer recovers fastest. */
-  ClusterSpec configureCluster(ClusterSpec spec, Map<String, String> overrides) {
+  void configureCluster(ClusterSpec spec) {
     Map<String, String> properties = new HashMap<>();
     // By default the retry interval grows to 5 minutes during an outage.
     properties.put("replication.source.maxretriesmultiplier", "1");
@@ -46,11 +46,10 @@ enum Peer {
       properties.put("hbase.io.compress.zstd.buffersize", "" + BATCH_BYTES);
       spec.withHBaseJar(findJar(ZstdCodec.class)).withHBaseJar(findJar(Zstd.class));
     }
-    properties.putAll(overrides);
     for (Site site : Site.values()) {
       properties.forEach((key, value) -> spec.withSiteProperty(site, key, value));
     }
-    return spec.withoutTallow();
+    spec.withoutTallow();
   }
 
   /** Returns the properties of the source's connection to the remote cluster. */

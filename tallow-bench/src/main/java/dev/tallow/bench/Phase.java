@@ -10,8 +10,12 @@ public enum Phase {
   STEADY,
   /** A full shares the link with the log. */
   FULL,
+  /** The same through the faults of {@link PeakFaults}. */
+  FAULTS,
   OUTAGE,
-  CATCH_UP;
+  CATCH_UP,
+  /** The backups have caught up, and a standby has not. */
+  STANDBY_CATCH_UP;
 
   @Override
   public String toString() {

@@ -92,14 +92,14 @@ final class Plot {
   private void drawPhases(int top) {
     Map<String, List<Point>> phases =
         series.get(0).points().stream().collect(Collectors.groupingBy(Point::phase));
-    for (Phase phase : List.of(Phase.FULL, Phase.OUTAGE)) {
+    for (Phase phase : List.of(Phase.FULL, Phase.FAULTS, Phase.OUTAGE)) {
       List<Point> points = phases.get(phase.toString());
       if (points != null) {
         double left = computeX(points.get(0).seconds());
         double right = computeX(points.get(points.size() - 1).seconds());
         append(
             "<rect x='%.1f' y='%d' width='%.1f' height='%d' fill='%s'/>",
-            left, top, right - left, HEIGHT, phase == Phase.FULL ? "#e8f0f8" : "#eee");
+            left, top, right - left, HEIGHT, phase == Phase.OUTAGE ? "#eee" : "#e8f0f8");
         append("<text x='%.1f' y='%d' fill='#555'>%s</text>", left + 4, top + 14, phase);
       }
     }

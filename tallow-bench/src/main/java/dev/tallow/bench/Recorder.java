@@ -5,6 +5,7 @@ import dev.tallow.workload.traffic.TrafficWorkload;
 import java.io.IOException;
 import java.io.Writer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -18,6 +19,7 @@ final class Recorder {
 
   private static final Duration EARLY_INTERVAL = Duration.ofMillis(200);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration SETUP_TIMEOUT = Duration.ofHours(3);
   private static final long PROGRESS_INTERVAL_MILLIS = 10_000;
 
   /** Decides when a phase ends. */
@@ -25,32 +27,74 @@ final class Recorder {
     boolean isMet(Sample sample) throws IOException, InterruptedException;
   }
 
+  private final ScenarioPlan plan;
   private final Testbed testbed;
   private final SystemUnderTest system;
   private final TrafficWorkload traffic;
   private final Writer csv;
   private final List<Sample> samples = new ArrayList<>();
+  private final List<Period> periods = new ArrayList<>();
   private final long startTime = System.currentTimeMillis();
 
-  Recorder(Testbed testbed, SystemUnderTest system, TrafficWorkload traffic, Writer csv)
+  Recorder(
+      ScenarioPlan plan,
+      Testbed testbed,
+      SystemUnderTest system,
+      TrafficWorkload traffic,
+      Writer csv)
       throws IOException {
+    this.plan = plan;
     this.testbed = testbed;
     this.system = system;
     this.traffic = traffic;
     this.csv = csv;
     csv.write(
-        "seconds,phase,age_worst,age_p99,age_median,lag_worst,lag_p99,lag_median,wal_bytes,link_bytes,retained_bytes,archived_wal_bytes\n");
+        "seconds,phase,age_worst,age_p99,age_median,lag_worst,lag_p99,lag_median,wal_bytes,link_bytes,retained_bytes,archived_wal_bytes,period\n");
   }
 
   List<Sample> getSamples() {
     return List.copyOf(samples);
   }
 
+  List<Sample> selectSamples(Phase... phases) {
+    return samples.stream().filter(sample -> List.of(phases).contains(sample.phase())).toList();
+  }
+
+  List<Period> getPeriods() {
+    return List.copyOf(periods);
+  }
+
+  /** Waits until every tenant's backups and standby have reached the present time. */
+  Sample waitUntilCurrent() throws IOException, InterruptedException {
+    long time = System.currentTimeMillis();
+    if (!recordUntil(Phase.SETUP, "", SETUP_TIMEOUT, sample -> sample.hasReached(time))) {
+      throw new IOException(
+          "some tenants did not reach " + Instant.ofEpochMilli(time) + " within " + SETUP_TIMEOUT);
+    }
+    return getLastSample();
+  }
+
+  Sample getLastSample() {
+    return samples.get(samples.size() - 1);
+  }
+
   /**
-   * Samples until {@code condition} is met or {@code timeout} has passed, and returns whether it
-   * was met.
+   * Samples until {@code condition} is met or {@code timeout} has passed, prints the period's
+   * figures, and returns whether the condition was met.
    */
-  boolean recordUntil(Phase phase, Duration timeout, Condition condition)
+  boolean recordPeriod(Phase phase, String name, Duration timeout, Condition condition)
+      throws IOException, InterruptedException {
+    int firstIndex = samples.size();
+    boolean isMet = recordUntil(phase, name, timeout, condition);
+    Period period =
+        Period.compute(
+            name, plan, samples.get(firstIndex - 1), samples.subList(firstIndex, samples.size()));
+    periods.add(period);
+    System.err.println(Period.formatTable(List.of(period)));
+    return isMet;
+  }
+
+  private boolean recordUntil(Phase phase, String periodName, Duration timeout, Condition condition)
       throws IOException, InterruptedException {
     long phaseStart = System.currentTimeMillis();
     long deadline = phaseStart + timeout.toMillis();
@@ -60,7 +104,7 @@ final class Recorder {
           phase == Phase.CATCH_UP
               && System.currentTimeMillis() < phaseStart + EARLY_CATCH_UP.toMillis();
       long nextTime = System.currentTimeMillis() + (early ? EARLY_INTERVAL : INTERVAL).toMillis();
-      Sample sample = takeSample(phase);
+      Sample sample = takeSample(phase, periodName);
       if (phase != Phase.SETUP && sample.time() >= progressTime) {
         progressTime = sample.time() + PROGRESS_INTERVAL_MILLIS;
         System.err.printf(
@@ -96,7 +140,8 @@ final class Recorder {
     }
   }
 
-  Sample takeSample(Phase phase) throws IOException, InterruptedException {
+  private Sample takeSample(Phase phase, String periodName)
+      throws IOException, InterruptedException {
     List<SystemUnderTest.Progress> progress = readProgress();
     Sample sample =
         new Sample(
@@ -113,7 +158,7 @@ final class Recorder {
       csv.write(
           String.format(
               Locale.ROOT,
-              "%.1f,%s,%.2f,%.2f,%.2f,%.2f,%.2f,%.2f,%d,%d,%d,%d\n",
+              "%.1f,%s,%.2f,%.2f,%.2f,%.2f,%.2f,%.2f,%d,%d,%d,%d,%s\n",
               (sample.time() - startTime) / 1e3,
               phase,
               age.worst(),
@@ -125,7 +170,8 @@ final class Recorder {
               sample.walBytes(),
               sample.linkBytes(),
               sample.retention().ownBytes(),
-              sample.retention().archivedWalBytes()));
+              sample.retention().archivedWalBytes(),
+              periodName));
       csv.flush();
     }
     return sample;

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The figures of one run. A time is null if the run ended before it.
  *
  * @param linkBytesPerWalByte with log alone, backup and sync together
+ * @param fullSeconds the duration of each full that completed
  * @param fullGoodput TCP payload as a fraction of the link's rate while the full ran; null without
  *     backups
  * @param fullTransferGoodput the same between 20% and 90% of that payload, which leaves out the
@@ -27,7 +29,7 @@ public record Report(
     Distribution recoveryPointAge,
     @Nullable Distribution standbyLag,
     double linkBytesPerWalByte,
-    @Nullable Double fullSeconds,
+    List<Double> fullSeconds,
     @Nullable Double fullGoodput,
     @Nullable Double fullTransferGoodput,
     double outageSeconds,
@@ -36,30 +38,41 @@ public record Report(
     double catchUpGoodput,
     @Nullable Double medianInTargetSeconds,
     @Nullable Double p90InTargetSeconds,
+    @Nullable Double standbyCatchUpSeconds,
     long outageWalBytes,
     long peakRetainedBytes,
     long peakArchivedWalBytes,
     @Nullable Double largeRestoreSeconds,
     int restoreCount,
     long checkedRowCount,
+    List<Period> periods,
+    PeakFaults.@Nullable Result faults,
+    Map<String, Integer> eventCounts,
     List<String> violations) {
 
   /** What the samples do not hold. */
   record Observations(
       double linkBytesPerWalByte,
-      boolean fullComplete,
+      List<Double> fullSeconds,
       long capBytes,
       boolean hasStandby,
       @Nullable Double largeRestoreSeconds,
-      List<CheckResult> checks) {}
+      List<CheckResult> checks,
+      List<Period> periods,
+      PeakFaults.@Nullable Result faults,
+      Map<String, Integer> eventCounts) {}
 
-  /** Returns the age at which a tenant counts as caught up: the worst with log alone. */
-  static long getCaughtUpAgeMillis(List<Sample> samples) {
+  /**
+   * Returns the age or lag at which a tenant counts as caught up: the worst with log alone, plus
+   * one sample interval, by which the samples may have missed the peak.
+   */
+  static long getCaughtUpMillis(List<Sample> samples, ToLongFunction<Sample> worstMillis) {
     return samples.stream()
-        .filter(sample -> sample.phase() == Phase.STEADY)
-        .mapToLong(Sample::getWorstAgeMillis)
-        .max()
-        .orElseThrow();
+            .filter(sample -> sample.phase() == Phase.STEADY)
+            .mapToLong(worstMillis)
+            .max()
+            .orElseThrow()
+        + Recorder.INTERVAL.toMillis();
   }
 
   static Report compute(ScenarioPlan plan, List<Sample> samples, Observations observations) {
@@ -71,11 +84,12 @@ public record Report(
     List<Sample> outage = Objects.requireNonNull(phases.get(Phase.OUTAGE));
     List<Sample> catchUp = Objects.requireNonNull(phases.get(Phase.CATCH_UP));
     Sample fullStart = full.get(0);
-    Sample outageStart = full.get(full.size() - 1);
+    Sample fullEnd = full.get(full.size() - 1);
+    Sample outageStart = samples.get(samples.indexOf(outage.get(0)) - 1);
     Sample outageEnd = outage.get(outage.size() - 1);
     Sample last = catchUp.get(catchUp.size() - 1);
 
-    double walRate = (last.walBytes() - outageStart.walBytes()) / getSeconds(outageStart, last);
+    double walRate = (last.walBytes() - outageStart.walBytes()) / last.getSecondsSince(outageStart);
     long outageWalBytes = outageEnd.walBytes() - outageStart.walBytes();
     double spareRate = plan.getLinkBytesPerSecond() - walRate * observations.linkBytesPerWalByte();
     long peakRetainedBytes =
@@ -96,17 +110,19 @@ public record Report(
             ? Distribution.fromMillis(full.stream().flatMapToLong(Sample::streamLags))
             : null,
         observations.linkBytesPerWalByte(),
-        observations.fullComplete() ? getSeconds(fullStart, outageStart) : null,
-        phases.containsKey(Phase.FULL) ? computeGoodput(plan, fullStart, outageStart) : null,
+        observations.fullSeconds(),
+        phases.containsKey(Phase.FULL) ? plan.computeGoodput(fullStart, fullEnd) : null,
         phases.containsKey(Phase.FULL)
-            ? computeGoodput(plan, findByPayload(full, 20), findByPayload(full, 90))
+            ? plan.computeGoodput(findByPayload(full, 20), findByPayload(full, 90))
             : null,
-        getSeconds(outageStart, outageEnd),
-        findRecoverySeconds(outageEnd, catchUp, getCaughtUpAgeMillis(samples), 100),
+        outageEnd.getSecondsSince(outageStart),
+        findRecoverySeconds(
+            outageEnd, catchUp, getCaughtUpMillis(samples, Sample::getWorstAgeMillis), 100),
         spareRate > 0 ? outageWalBytes * observations.linkBytesPerWalByte() / spareRate : null,
-        computeGoodput(plan, outageEnd, last),
+        plan.computeGoodput(outageEnd, last),
         findRecoverySeconds(outageEnd, catchUp, plan.target().toMillis(), 50),
         findRecoverySeconds(outageEnd, catchUp, plan.target().toMillis(), 90),
+        observations.hasStandby() ? findStandbyRecoverySeconds(outageEnd, samples) : null,
         outageWalBytes,
         measured.stream().mapToLong(sample -> sample.retention().ownBytes()).max().orElseThrow(),
         measured.stream()
@@ -116,6 +132,9 @@ public record Report(
         observations.largeRestoreSeconds(),
         observations.checks().size(),
         checks.rowCount(),
+        observations.periods(),
+        observations.faults(),
+        observations.eventCounts(),
         violations);
   }
 
@@ -124,6 +143,7 @@ public record Report(
     return String.format(
         Locale.ROOT,
         """
+        %s
         Raw WAL rate achieved          %s/s
         Link bytes per raw WAL byte    %.3f
         Full beside the log            %s
@@ -134,8 +154,11 @@ public record Report(
         Catch-up                       %s, bound %s, link goodput %.1f%%
           Median tenant in target      %s
           90%% of tenants in target     %s
+          Standbys caught up           %s
         Restore of the busiest tenant  %s
+        Events                         %s
         Checks of restores, standbys   %d, %,d rows, %d violations%s""",
+        Period.formatTable(periods) + (faults == null ? "" : "\n" + faults),
         Units.formatSize((long) walBytesPerSecond),
         linkBytesPerWalByte,
         fullGoodput == null || fullTransferGoodput == null
@@ -143,7 +166,11 @@ public record Report(
             : String.format(
                 Locale.ROOT,
                 "%s, link goodput %.1f%% (%.1f%% mid-transfer)",
-                formatSeconds(fullSeconds),
+                fullSeconds.isEmpty()
+                    ? "not complete"
+                    : fullSeconds.stream()
+                        .map(Report::formatSeconds)
+                        .collect(Collectors.joining(", ")),
                 100 * fullGoodput,
                 100 * fullTransferGoodput),
         recoveryPointAge,
@@ -157,7 +184,9 @@ public record Report(
         100 * catchUpGoodput,
         formatSeconds(medianInTargetSeconds),
         formatSeconds(p90InTargetSeconds),
+        standbyLag == null ? "no standby" : formatSeconds(standbyCatchUpSeconds),
         largeRestoreSeconds == null ? "none" : formatSeconds(largeRestoreSeconds),
+        eventCounts.isEmpty() ? "none" : eventCounts,
         restoreCount,
         checkedRowCount,
         violations.size(),
@@ -176,7 +205,7 @@ public record Report(
                 100 * sample.streamAges().filter(age -> age <= ageMillis).count()
                     >= (long) percent * sample.progress().size())
         .findFirst()
-        .map(sample -> getSeconds(outageEnd, sample))
+        .map(sample -> sample.getSecondsSince(outageEnd))
         .orElse(null);
   }
 
@@ -190,17 +219,18 @@ public record Report(
         (int) phase.stream().filter(sample -> sample.linkBytes() <= limit).count() - 1);
   }
 
-  private static double computeGoodput(ScenarioPlan plan, Sample first, Sample last) {
-    return (last.linkBytes() - first.linkBytes())
-        / getSeconds(first, last)
-        / plan.getLinkBytesPerSecond();
+  private static @Nullable Double findStandbyRecoverySeconds(
+      Sample outageEnd, List<Sample> samples) {
+    long lagMillis = getCaughtUpMillis(samples, Sample::getWorstLagMillis);
+    return samples.stream()
+        .filter(sample -> sample.time() > outageEnd.time() && sample.phase() != Phase.SETUP)
+        .filter(sample -> sample.getWorstLagMillis() <= lagMillis)
+        .findFirst()
+        .map(sample -> sample.getSecondsSince(outageEnd))
+        .orElse(null);
   }
 
-  private static double getSeconds(Sample first, Sample last) {
-    return Math.max(1, last.time() - first.time()) / 1e3;
-  }
-
-  private static String formatSeconds(@Nullable Double seconds) {
+  static String formatSeconds(@Nullable Double seconds) {
     return seconds == null ? "not reached" : String.format(Locale.ROOT, "%.1f s", seconds);
   }
 }

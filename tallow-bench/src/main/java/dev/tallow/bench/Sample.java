@@ -28,4 +28,17 @@ public record Sample(
   public long getWorstAgeMillis() {
     return streamAges().max().orElseThrow();
   }
+
+  public long getWorstLagMillis() {
+    return streamLags().max().orElseThrow();
+  }
+
+  /** Tests whether every tenant's recovery point and sync point are at or after {@code cut}. */
+  boolean hasReached(long cut) {
+    return time - Math.max(getWorstAgeMillis(), getWorstLagMillis()) >= cut;
+  }
+
+  double getSecondsSince(Sample earlier) {
+    return Math.max(1, time - earlier.time) / 1e3;
+  }
 }

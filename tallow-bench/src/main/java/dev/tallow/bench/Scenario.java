@@ -4,32 +4,29 @@ import com.google.common.util.concurrent.Futures;
 import dev.tallow.core.config.Units;
 import dev.tallow.devcluster.Site;
 import dev.tallow.workload.CheckResult;
-import dev.tallow.workload.Cut;
 import dev.tallow.workload.traffic.Shape;
 import dev.tallow.workload.traffic.TrafficPlan;
 import dev.tallow.workload.traffic.TrafficWorkload;
 import java.io.IOException;
 import java.io.Writer;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
+import java.util.Locale;
 import java.util.concurrent.FutureTask;
-import org.apache.hadoop.hbase.client.Connection;
-import org.jspecify.annotations.Nullable;
 
-/** The benchmark's script: log alone, a full beside the log, an outage, and the catch-up. */
+/**
+ * The benchmark's script: log alone, a full beside the log, optional faults, an outage, and the
+ * catch-up.
+ */
 public final class Scenario {
   private static final int SETUP_LINK_MBPS = 4000;
-  private static final Duration SETUP_TIMEOUT = Duration.ofHours(3);
   private static final Duration RESTART_DURATION = Duration.ofSeconds(5);
   private static final int CATCH_UP_TIMEOUT_FACTOR = 10;
 
   private final ScenarioPlan plan;
   private final Testbed testbed;
   private final SystemUnderTest system;
-  private volatile @Nullable Double largeRestoreSeconds;
 
   public Scenario(ScenarioPlan plan, Testbed testbed, SystemUnderTest system) {
     this.plan = plan;
@@ -47,68 +44,83 @@ public final class Scenario {
             + Units.formatSize(system.hasBackups() ? plan.tableBytes() : 0));
     try (TrafficWorkload traffic =
         new TrafficWorkload(testbed.getConnection(Site.SOURCE), plan.traffic())) {
-      Recorder recorder = new Recorder(testbed, system, traffic, csv);
+      Recorder recorder = new Recorder(plan, testbed, system, traffic, csv);
       system.addTables(plan.traffic());
       if (system.hasBackups()) {
         traffic.preload(plan.getLargeTenant(), plan.tableBytes());
       }
-      waitUntilCurrent(recorder);
+      recorder.waitUntilCurrent();
       testbed.setLinkMbps(plan.linkMbps());
-
       double linkRatio = measureLinkRatio(recorder, traffic, plan.steadyDuration());
 
       traffic.start();
-      boolean fullComplete = false;
+      FullRunner fulls = new FullRunner(plan, system);
+      PeakFaults.Result faults = null;
       if (system.hasBackups()) {
-        system.startFull(plan.getLargeTenant());
-        fullComplete =
-            recorder.recordUntil(Phase.FULL, plan.fullWindow(), sample -> system.isFullComplete());
+        fulls.startFull();
+        recorder.recordPeriod(
+            Phase.FULL, "full", plan.fullWindow(), sample -> fulls.pollCompletion());
       } else {
-        recorder.recordUntil(Phase.STEADY, RESTART_DURATION, sample -> false);
+        recorder.recordPeriod(Phase.STEADY, "log restarted", RESTART_DURATION, sample -> false);
+      }
+      if (!plan.faultTimeout().isZero()) {
+        faults = new PeakFaults(plan, testbed, recorder, fulls).injectAll(traffic);
       }
 
       // Restoring while the link is down proves that the remote site held the sampled points.
       testbed.setLinkUp(false);
-      List<Sample> sampled =
-          recorder.getSamples().stream().filter(sample -> sample.phase() == Phase.FULL).toList();
+      CopyChecks checks = new CopyChecks(testbed, system, traffic, plan.traffic().seed());
+      List<Sample> sampled = recorder.selectSamples(Phase.FULL, Phase.FAULTS);
       FutureTask<List<CheckResult>> outageChecks =
-          new FutureTask<>(() -> checkPoints(traffic, sampled, plan.restoreCount() / 2));
+          new FutureTask<>(() -> checks.checkPoints(sampled, plan.restoreCount() / 2));
       Thread checkThread = new Thread(outageChecks, "restore-checks");
       checkThread.setDaemon(true);
       checkThread.start();
-      recorder.recordUntil(Phase.OUTAGE, plan.outage(), sample -> false);
-
+      recorder.recordPeriod(Phase.OUTAGE, "outage", plan.outage(), sample -> false);
       testbed.setLinkUp(true);
-      long caughtUpAge = Report.getCaughtUpAgeMillis(recorder.getSamples());
-      recorder.recordUntil(
-          Phase.CATCH_UP,
-          plan.outage().plusMinutes(1).multipliedBy(CATCH_UP_TIMEOUT_FACTOR),
-          sample -> sample.getWorstAgeMillis() <= caughtUpAge);
+      recordCatchUp(recorder);
       traffic.stop();
 
-      System.err.println("Checking restores and the standby");
-      List<CheckResult> checks =
+      List<CheckResult> results =
           new ArrayList<>(Futures.getChecked(outageChecks, IOException.class));
-      checks.addAll(
-          checkPoints(
-              traffic,
-              recorder.getSamples().stream()
-                  .filter(sample -> sample.phase() == Phase.CATCH_UP)
-                  .toList(),
-              plan.restoreCount() - plan.restoreCount() / 2));
-      if (!system.hasBackups()) {
-        checks.add(checkStandbys(recorder, traffic));
+      if (system.hasStandby()) {
+        results.add(checks.checkStandbys(recorder));
       }
+      results.addAll(
+          checks.checkPoints(
+              recorder.selectSamples(Phase.CATCH_UP),
+              plan.restoreCount() - plan.restoreCount() / 2));
       return Report.compute(
           plan,
           recorder.getSamples(),
           new Report.Observations(
               linkRatio,
-              fullComplete,
+              fulls.getDurations(),
               system.getRetentionCap(),
               system.hasStandby(),
-              largeRestoreSeconds,
-              checks));
+              checks.getLargeRestoreSeconds(),
+              results,
+              recorder.getPeriods(),
+              faults,
+              system.countEvents()));
+    }
+  }
+
+  /** Waits for the backups, then for the standbys for at most the duration of the outage. */
+  private void recordCatchUp(Recorder recorder) throws IOException, InterruptedException {
+    long age = Report.getCaughtUpMillis(recorder.getSamples(), Sample::getWorstAgeMillis);
+    long lag = Report.getCaughtUpMillis(recorder.getSamples(), Sample::getWorstLagMillis);
+    recorder.recordPeriod(
+        Phase.CATCH_UP,
+        "catch-up",
+        plan.outage().plusMinutes(1).multipliedBy(CATCH_UP_TIMEOUT_FACTOR),
+        sample -> sample.getWorstAgeMillis() <= age);
+    if (recorder.getLastSample().getWorstLagMillis() > lag) {
+      recorder.recordPeriod(
+          Phase.STANDBY_CATCH_UP,
+          "standby catch-up",
+          plan.outage(),
+          sample -> sample.getWorstLagMillis() <= lag);
     }
   }
 
@@ -125,92 +137,25 @@ public final class Scenario {
     try (TrafficWorkload traffic =
         new TrafficWorkload(testbed.getConnection(Site.SOURCE), single)) {
       system.addTables(single);
-      Recorder recorder = new Recorder(testbed, system, traffic, Writer.nullWriter());
+      Recorder recorder = new Recorder(plan, testbed, system, traffic, Writer.nullWriter());
       return new ShapeResult(
-          shape, measureLinkRatio(recorder, traffic, duration), checkStandbys(recorder, traffic));
+          shape,
+          measureLinkRatio(recorder, traffic, duration),
+          new CopyChecks(testbed, system, traffic, single.seed()).checkStandbys(recorder));
     }
   }
 
   /** Both ends of the interval have no backlog, so its byte counts belong to the same writes. */
   private double measureLinkRatio(Recorder recorder, TrafficWorkload traffic, Duration duration)
       throws IOException, InterruptedException {
-    Sample before = waitUntilCurrent(recorder);
+    Sample before = recorder.waitUntilCurrent();
     traffic.start();
-    recorder.recordUntil(Phase.STEADY, duration, sample -> false);
+    recorder.recordPeriod(Phase.STEADY, "log alone", duration, sample -> false);
     traffic.stop();
-    Sample after = waitUntilCurrent(recorder);
-    return (double) (after.linkBytes() - before.linkBytes())
-        / (after.walBytes() - before.walBytes());
-  }
-
-  /** Checks that every tenant's standby holds all of the stopped traffic. */
-  private CheckResult checkStandbys(Recorder recorder, TrafficWorkload traffic)
-      throws IOException, InterruptedException {
-    Cut cut = Cut.atLeast(System.currentTimeMillis());
-    // A replicated heartbeat may overtake the rest of its batch, but not an earlier batch.
-    waitUntilCurrent(recorder);
-    if (!system.hasBackups()) {
-      waitUntilCurrent(recorder);
-    }
-    CheckResult result = CheckResult.EMPTY;
-    for (String tenant : traffic.getTenants()) {
-      result = result.merge(traffic.check(tenant, testbed.getConnection(Site.REMOTE), tenant, cut));
-    }
-    return result;
-  }
-
-  private Sample waitUntilCurrent(Recorder recorder) throws IOException, InterruptedException {
-    long time = System.currentTimeMillis();
-    if (!recorder.recordUntil(
-        Phase.SETUP,
-        SETUP_TIMEOUT,
-        sample ->
-            sample.progress().stream()
-                .allMatch(
-                    tenant -> Math.min(tenant.recoveryPoint(), tenant.syncPoint()) >= time))) {
-      throw new IOException(
-          "some tenants did not reach " + Instant.ofEpochMilli(time) + " within " + SETUP_TIMEOUT);
-    }
-    List<Sample> samples = recorder.getSamples();
-    return samples.get(samples.size() - 1);
-  }
-
-  /**
-   * Restores the large tenant's last sampled point, then random tenants' at random samples, and
-   * checks their standbys.
-   */
-  private List<CheckResult> checkPoints(TrafficWorkload traffic, List<Sample> samples, int count)
-      throws IOException, InterruptedException {
-    Random random = new Random(plan.traffic().seed() + samples.size());
-    Connection remote = testbed.getConnection(Site.REMOTE);
-    List<CheckResult> results = new ArrayList<>();
-    for (int index = 0; index < count && system.hasBackups(); index++) {
-      Sample sample = samples.get(index == 0 ? samples.size() - 1 : random.nextInt(samples.size()));
-      int tenantIndex = index == 0 ? 0 : random.nextInt(traffic.getTenants().size());
-      String tenant = traffic.getTenants().get(tenantIndex);
-      long recoveryPoint = sample.progress().get(tenantIndex).recoveryPoint();
-      long syncPoint = system.getProgress(List.of(tenant)).get(0).syncPoint();
-      CheckResult standby =
-          system.hasStandby()
-              ? traffic.check(
-                  tenant,
-                  remote,
-                  tenant,
-                  Cut.atLeast(syncPoint).withClockUncertainty(testbed.clockUncertainty()))
-              : CheckResult.EMPTY;
-      long startNanos = System.nanoTime();
-      String namespace = system.restoreTenant(tenant, recoveryPoint);
-      if (index == 0) {
-        largeRestoreSeconds = (System.nanoTime() - startNanos) / 1e9;
-      }
-      results.add(
-          standby.merge(
-              traffic.check(
-                  tenant,
-                  remote,
-                  namespace,
-                  Cut.at(recoveryPoint).withClockUncertainty(testbed.clockUncertainty()))));
-    }
-    return results;
+    Sample after = recorder.waitUntilCurrent();
+    double ratio =
+        (double) (after.linkBytes() - before.linkBytes()) / (after.walBytes() - before.walBytes());
+    System.err.printf(Locale.ROOT, "Link bytes per raw WAL byte: %.3f%n", ratio);
+    return ratio;
   }
 }

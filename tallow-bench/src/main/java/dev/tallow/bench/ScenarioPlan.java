@@ -7,7 +7,9 @@ import java.time.Duration;
  * The parameters of one run.
  *
  * @param tableBytes data preloaded into the busiest tenant, whose full is measured
- * @param fullWindow the longest wait for the full before the outage begins
+ * @param fullWindow the longest wait for the full before the next phase begins
+ * @param repeatsFulls whether a full starts again when it completes, until the outage
+ * @param faultTimeout the longest period of each fault; zero for a run without faults
  * @param restoreCount sampled recovery points to prove by restoring them
  */
 public record ScenarioPlan(
@@ -17,6 +19,8 @@ public record ScenarioPlan(
     Duration target,
     Duration steadyDuration,
     Duration fullWindow,
+    boolean repeatsFulls,
+    Duration faultTimeout,
     Duration outage,
     int restoreCount) {
   public String getLargeTenant() {
@@ -25,5 +29,12 @@ public record ScenarioPlan(
 
   public double getLinkBytesPerSecond() {
     return linkMbps * 1e6 / Byte.SIZE;
+  }
+
+  /** Returns the TCP payload between two samples as a fraction of the link's rate. */
+  double computeGoodput(Sample first, Sample last) {
+    return (last.linkBytes() - first.linkBytes())
+        / last.getSecondsSince(first)
+        / getLinkBytesPerSecond();
   }
 }

@@ -4,6 +4,7 @@ import dev.tallow.workload.traffic.TrafficPlan;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A way of protecting tenants at the remote site. The standby's namespaces have the tenants' names.
@@ -41,6 +42,11 @@ public interface SystemUnderTest extends Closeable {
 
   /** Returns each tenant's progress, in the order of {@code tenants}. */
   List<Progress> getProgress(List<String> tenants) throws IOException, InterruptedException;
+
+  /** Returns the number of the system's events, such as gaps, by type. */
+  default Map<String, Integer> countEvents() throws IOException, InterruptedException {
+    return Map.of();
+  }
 
   Retention measureRetention() throws IOException;
 

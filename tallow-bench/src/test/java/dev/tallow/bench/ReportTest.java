@@ -6,7 +6,9 @@ import dev.tallow.workload.CheckResult;
 import dev.tallow.workload.traffic.Shape;
 import dev.tallow.workload.traffic.TrafficPlan;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +21,8 @@ class ReportTest {
           8,
           Duration.ofSeconds(20),
           Duration.ZERO,
+          Duration.ZERO,
+          false,
           Duration.ZERO,
           Duration.ZERO,
           0);
@@ -37,9 +41,7 @@ class ReportTest {
 
   @Test
   void computesFiguresFromSamples() {
-    Report report =
-        Report.compute(
-            PLAN, SAMPLES, new Report.Observations(0.5, true, 1000, true, null, List.of()));
+    Report report = computeReport(SAMPLES, 1000, List.of());
     assertThat(report.recoveryPointAge().worst()).isEqualTo(8);
     assertThat(report.recoveryPointAge().median()).isEqualTo(3);
     assertThat(report.fullGoodput()).isEqualTo(0.9);
@@ -54,18 +56,65 @@ class ReportTest {
   @Test
   void reportsAnExceededCapAndAnInvalidRestore() {
     Report report =
-        Report.compute(
-            PLAN,
-            SAMPLES,
-            new Report.Observations(
-                0.5,
-                false,
-                67,
-                true,
-                null,
-                List.of(new CheckResult(1, List.of("row r is missing")))));
+        computeReport(SAMPLES, 67, List.of(new CheckResult(1, List.of("row r is missing"))));
     assertThat(report.formatTable())
-        .contains("not reached", "row r is missing", "above the cap of 67");
+        .contains("not complete", "row r is missing", "above the cap of 67");
+  }
+
+  @Test
+  void endsTheCatchUpWithinOneSampleIntervalOfTheSteadyAge() {
+    List<Sample> samples = new ArrayList<>(SAMPLES.subList(0, 7));
+    samples.add(createSample(200, Phase.CATCH_UP, 39, 7, 4));
+    assertThat(computeReport(samples, 1000, List.of()).formatTable())
+        .containsPattern("Catch-up +not reached");
+    samples.add(createSample(201, Phase.CATCH_UP, 40, 6, 4));
+    assertThat(computeReport(samples, 1000, List.of()).catchUpSeconds()).isEqualTo(31);
+  }
+
+  @Test
+  void countsFaultsTowardNeitherTheFullNorTheOutage() {
+    List<Sample> samples = new ArrayList<>(SAMPLES);
+    samples.add(5, createSample(150, Phase.FAULTS, 9, 45, 2));
+    Report report = computeReport(samples, 1000, List.of());
+    assertThat(report.recoveryPointAge().worst()).isEqualTo(8);
+    assertThat(report.fullGoodput()).isEqualTo(0.9);
+    assertThat(report.outageSeconds()).isEqualTo(20);
+  }
+
+  @Test
+  void ignoresAStandbyThatCatchesUpOnlyAfterTheTrafficStops() {
+    List<Sample> samples = new ArrayList<>(SAMPLES.subList(0, 8));
+    samples.add(createSample(250, Phase.SETUP, 79, 1, 1));
+    assertThat(computeReport(samples, 1000, List.of()).standbyCatchUpSeconds()).isNull();
+    samples.set(8, createSample(250, Phase.STANDBY_CATCH_UP, 79, 1, 1));
+    assertThat(computeReport(samples, 1000, List.of()).standbyCatchUpSeconds()).isEqualTo(80);
+  }
+
+  @Test
+  void takesAPeriodsRatesButNotItsAgesFromThePreviousSample() {
+    Period period = Period.compute("catch-up", PLAN, SAMPLES.get(5), SAMPLES.subList(6, 9));
+    assertThat(period.seconds()).isEqualTo(70);
+    assertThat(period.walBytesPerSecond()).isEqualTo(1e6);
+    assertThat(period.goodput()).isEqualTo(1);
+    assertThat(period.recoveryPointAge().worst()).isEqualTo(60);
+  }
+
+  @Test
+  void endsAFaultsPeriodWhenEveryTenantIsPastItAndWithinTheTarget() {
+    assertThat(PeakFaults.isRecovered(createSample(110, Phase.FAULTS, 0, 11, 1), 100_000))
+        .isFalse();
+    assertThat(PeakFaults.isRecovered(createSample(140, Phase.FAULTS, 0, 31, 1), 100_000))
+        .isFalse();
+    assertThat(PeakFaults.isRecovered(createSample(140, Phase.FAULTS, 0, 30, 1), 100_000)).isTrue();
+  }
+
+  private static Report computeReport(
+      List<Sample> samples, long capBytes, List<CheckResult> checks) {
+    return Report.compute(
+        PLAN,
+        samples,
+        new Report.Observations(
+            0.5, List.of(), capBytes, true, null, checks, List.of(), null, Map.of()));
   }
 
   private static Sample createSample(
