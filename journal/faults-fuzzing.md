@@ -43,3 +43,16 @@ sketches, with no finding.
 HBase's reader allocates before it reads. The options were a parser of our own, which would have to
 reproduce the dictionaries and value compression, or a look ahead before each of its allocations. The
 second was chosen. It needed a seek that stays inside the read buffer. Its cost was not measured.
+
+### A crash that the look-ahead missed
+
+A later run of the suite, with the same seed, ended the JVM with SIGSEGV in `Bytes.putLong`. HBase checks
+the row's and the family's length in a compressed cell, but not the qualifier's. A negative one moves the
+offset of the timestamp before the array, and HBase writes there through `Unsafe`. A small negative
+length overwrites the heap silently, which is why 31,000 inputs had shown nothing. The look-ahead now adds
+up the three fields, dictionary entries included, and compares them with the key's length. It also covers
+encrypted cells, whose first 15 bytes it decrypts twice.
+
+The first test of an encrypted WAL showed that the fix for an unknown codec class had been too broad. An
+agent that lacked the WAL's key or codec took every WAL for damaged, and so turned a configuration error
+into lost log. It now fails the read instead. The plugin holds the file, and the cap bounds that.

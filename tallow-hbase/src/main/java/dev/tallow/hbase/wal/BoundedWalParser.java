@@ -1,11 +1,11 @@
 package dev.tallow.hbase.wal;
 
+import static dev.tallow.hbase.wal.CellLengthChecks.readLength;
+
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
 import org.apache.hadoop.hbase.codec.Codec;
 import org.apache.hadoop.hbase.io.util.Dictionary;
-import org.apache.hadoop.hbase.io.util.StreamUtils;
 import org.apache.hadoop.hbase.regionserver.wal.ProtobufWALTailingReader;
 import org.apache.hadoop.hbase.regionserver.wal.WALCellCodec;
 import org.apache.hadoop.hbase.shaded.protobuf.generated.WALProtos;
@@ -16,9 +16,6 @@ import org.apache.hbase.thirdparty.com.google.protobuf.WireFormat;
  * such allocation. One damaged length would otherwise exhaust the heap of every agent in turn.
  */
 final class BoundedWalParser extends ProtobufWALTailingReader {
-  /** The largest cell of a run. Only a compressed cell can be longer than the rest of its file. */
-  private static final int MAX_CELL_BYTES = 256 << 20;
-
   /** A timestamp and a type, which no compression shortens. */
   private static final int MIN_CELL_BYTES = 9;
 
@@ -40,23 +37,9 @@ final class BoundedWalParser extends ProtobufWALTailingReader {
     }
   }
 
-  /** Reads a varint. HBase's own method does not tell the end of the stream from damage. */
-  private static long readLength(InputStream stream) throws IOException {
-    long length = 0;
-    for (int shift = 0; shift < Integer.SIZE; shift += 7) {
-      byte next = StreamUtils.readByte(stream);
-      length |= (long) (next & 0x7F) << shift;
-      if (next >= 0) {
-        return length;
-      }
-    }
-    throw new IOException("a length has more than 5 bytes");
-  }
-
   @Override
   public Result next(long limit) {
-    // The cells of an encrypted WAL have another layout.
-    if (decryptor == null && !(cellDecoder instanceof CheckingDecoder)) {
+    if (!(cellDecoder instanceof CheckingDecoder)) {
       cellDecoder = new CheckingDecoder(cellDecoder);
       if (hasCompression) {
         byteStringUncompressor = checkKeyFields(byteStringUncompressor);
@@ -108,26 +91,14 @@ final class BoundedWalParser extends ProtobufWALTailingReader {
 
   private void checkCellLength() throws IOException {
     long position = input.getPos();
-    if (hasCompression) {
-      long length = 0;
-      for (int field = 0; field < 3; field++) {
-        length += readLength(input);
-      }
-      if (length > MAX_CELL_BYTES) {
-        throw new IOException("a cell declares " + length + " bytes");
-      }
-    } else if (readInt() > input.available()) {
-      throw new EOFException("the cell at offset " + position + " is incomplete");
+    if (decryptor != null) {
+      CellLengthChecks.checkEncryptedCell(input, decryptor);
+    } else if (hasCompression) {
+      CellLengthChecks.checkCompressedCell(input, compressionCtx);
+    } else {
+      CellLengthChecks.checkPlainCell(input);
     }
     input.seek(position);
-  }
-
-  private int readInt() throws IOException {
-    int value = 0;
-    for (int index = 0; index < Integer.BYTES; index++) {
-      value = value << Byte.SIZE | Byte.toUnsignedInt(StreamUtils.readByte(input));
-    }
-    return value;
   }
 
   private final class CheckingDecoder implements Codec.Decoder {

@@ -1,5 +1,6 @@
 package dev.tallow.hbase.wal;
 
+import com.google.common.base.Throwables;
 import dev.tallow.plugin.source.WalFileName;
 import dev.tallow.plugin.source.WalOffset;
 import java.io.Closeable;
@@ -11,6 +12,7 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FilterFileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.regionserver.wal.WALHeaderEOFException;
+import org.apache.hadoop.hbase.shaded.protobuf.generated.WALProtos;
 import org.apache.hadoop.hbase.wal.WAL;
 import org.apache.hadoop.hbase.wal.WALTailingReader;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,16 @@ final class WalFileReader implements Closeable {
   static final class DamagedWalException extends IOException {
     DamagedWalException(String message, @Nullable Throwable cause) {
       super(message, cause);
+    }
+  }
+
+  /** The file needs a key or a class that this process lacks. Its log is not lost. */
+  static final class UnsupportedWalException extends IOException {
+    UnsupportedWalException(WalFileName file, Throwable cause) {
+      super(
+          "cannot open WAL %s; give the agents the RegionServers' key provider and WAL codec: %s"
+              .formatted(file, cause),
+          cause);
     }
   }
 
@@ -104,11 +116,13 @@ final class WalFileReader implements Closeable {
   }
 
   private @Nullable WALTailingReader openParser() throws IOException {
+    boolean encrypted = false;
     try {
       input.seek(MAGIC_BYTES);
       if (!BoundedWalParser.isMessageComplete(input)) {
         throw new WALHeaderEOFException("the header is incomplete");
       }
+      encrypted = WALProtos.WALHeader.parseDelimitedFrom(input).hasEncryptionKey();
       input.seek(0);
       BoundedWalParser opened = new BoundedWalParser(input);
       opened.init(view, new Path("/wal/" + file), configuration, offset == 0 ? -1 : offset);
@@ -117,6 +131,9 @@ final class WalFileReader implements Closeable {
       input.rethrowFailure();
       if (e instanceof WALHeaderEOFException && offset == 0) {
         return null;
+      }
+      if (encrypted || Throwables.getRootCause(e) instanceof ClassNotFoundException) {
+        throw new UnsupportedWalException(file, e);
       }
       throw new DamagedWalException("WAL " + file + " cannot be parsed: " + e.getMessage(), e);
     }

@@ -2,8 +2,11 @@ package dev.tallow.hbase.wal;
 
 import dev.tallow.plugin.source.WalFileName;
 import java.io.IOException;
+import java.security.Key;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import javax.crypto.spec.SecretKeySpec;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -11,6 +14,7 @@ import org.apache.hadoop.hbase.HBaseConfiguration;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.io.crypto.KeyProvider;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.wal.FSHLogProvider;
@@ -26,13 +30,46 @@ final class LocalWal {
   private final Configuration configuration = HBaseConfiguration.create();
   private final Path path;
 
-  LocalWal(java.nio.file.Path directory, boolean compressed) {
+  enum Encoding {
+    PLAIN,
+    COMPRESSED,
+    ENCRYPTED
+  }
+
+  /** Gives every alias the provider's parameter as its key. */
+  public static final class FixedKeyProvider implements KeyProvider {
+    private Key key;
+
+    @Override
+    public void init(String parameter) {
+      key = new SecretKeySpec(Arrays.copyOf(Bytes.toBytes(parameter), 16), HConstants.CIPHER_AES);
+    }
+
+    @Override
+    public Key getKey(String alias) {
+      return key;
+    }
+
+    @Override
+    public Key[] getKeys(String[] aliases) {
+      return Arrays.stream(aliases).map(this::getKey).toArray(Key[]::new);
+    }
+  }
+
+  LocalWal(java.nio.file.Path directory, Encoding encoding) {
     configuration.set(HConstants.HBASE_DIR, directory.toUri().toString());
     configuration.set("fs.file.impl", org.apache.hadoop.fs.RawLocalFileSystem.class.getName());
     configuration.setBoolean("fs.file.impl.disable.cache", true);
     configuration.setBoolean(CommonFSUtils.UNSAFE_STREAM_CAPABILITY_ENFORCE, false);
-    configuration.setBoolean(HConstants.ENABLE_WAL_COMPRESSION, compressed);
+    configuration.setBoolean(HConstants.ENABLE_WAL_COMPRESSION, encoding == Encoding.COMPRESSED);
+    configuration.setBoolean(HConstants.ENABLE_WAL_ENCRYPTION, encoding == Encoding.ENCRYPTED);
+    configuration.set(HConstants.CRYPTO_KEYPROVIDER_CONF_KEY, FixedKeyProvider.class.getName());
+    setMasterKey("first");
     path = new Path(directory.resolve("oldWALs/" + FILE).toUri());
+  }
+
+  void setMasterKey(String passphrase) {
+    configuration.set(HConstants.CRYPTO_KEYPROVIDER_PARAMETERS_KEY, passphrase);
   }
 
   /** Writes entries with sequence ids from 1 and returns their end offsets. */

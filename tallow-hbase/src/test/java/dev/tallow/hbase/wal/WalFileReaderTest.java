@@ -4,25 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import org.apache.hadoop.hbase.io.util.Dictionary;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.wal.WAL;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class WalFileReaderTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void returnsExactlyTheEntriesBelowEachLimit(boolean compressed) throws IOException {
-    LocalWal wal = new LocalWal(directory, compressed);
+  @EnumSource
+  void returnsExactlyTheEntriesBelowEachLimit(LocalWal.Encoding encoding) throws IOException {
+    LocalWal wal = new LocalWal(directory, encoding);
     List<Long> ends = wal.writeEntries(4, 2, 10);
     List<Long> sequenceIds = new ArrayList<>();
     try (WalFileReader reader = wal.openReader(0)) {
@@ -38,9 +41,9 @@ class WalFileReaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void resumesAfterAnEntry(boolean compressed) throws IOException {
-    LocalWal wal = new LocalWal(directory, compressed);
+  @EnumSource
+  void resumesAfterAnEntry(LocalWal.Encoding encoding) throws IOException {
+    LocalWal wal = new LocalWal(directory, encoding);
     List<Long> ends = wal.writeEntries(4, 2, 10);
     try (WalFileReader reader = wal.openReader(ends.get(1))) {
       WAL.Entry entry = reader.readEntry(ends.get(3));
@@ -51,8 +54,36 @@ class WalFileReaderTest {
   }
 
   @Test
+  void refusesANegativeQualifierLengthInACompressedCell() throws IOException {
+    LocalWal wal = new LocalWal(directory, LocalWal.Encoding.COMPRESSED);
+    wal.writeEntries(1, 1, 100);
+    byte[] bytes = Files.readAllBytes(wal.getFile());
+    byte[] family = {Dictionary.NOT_IN_DICTIONARY, 1, 'f', Dictionary.NOT_IN_DICTIONARY};
+    byte[] minInteger = HexFormat.of().parseHex("8080808008");
+    ByteBuffer.wrap(bytes).put(Bytes.indexOf(bytes, family) + family.length, minInteger);
+    Files.write(wal.getFile(), bytes);
+    try (WalFileReader reader = wal.openReader(0)) {
+      assertThatThrownBy(() -> reader.readEntry(bytes.length))
+          .isInstanceOf(WalFileReader.DamagedWalException.class);
+    }
+  }
+
+  @Test
+  void wrongMasterKeyIsNotDamage() throws IOException {
+    LocalWal wal = new LocalWal(directory, LocalWal.Encoding.ENCRYPTED);
+    long end = wal.writeEntries(1, 1, 10).get(0);
+    wal.setMasterKey("second");
+    try (WalFileReader reader = wal.openReader(0)) {
+      assertThatThrownBy(() -> reader.readEntry(end))
+          .isInstanceOf(WalFileReader.UnsupportedWalException.class);
+      wal.setMasterKey("first");
+      assertThat(reader.readEntry(end).getKey().getSequenceId()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void distinguishesDamageFromAReadFailure() throws IOException {
-    LocalWal wal = new LocalWal(directory, false);
+    LocalWal wal = new LocalWal(directory, LocalWal.Encoding.PLAIN);
     List<Long> ends = wal.writeEntries(2, 1, 10);
     byte[] bytes = Files.readAllBytes(wal.getFile());
     int secondEntry = ends.get(0).intValue();

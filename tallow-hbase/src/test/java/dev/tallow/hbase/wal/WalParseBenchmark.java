@@ -17,7 +17,7 @@ class WalParseBenchmark {
   @ParameterizedTest
   @CsvSource({"1, 20", "10, 100", "1, 1000"})
   void measureParseRate(int cellCount, int valueBytes) throws IOException {
-    LocalWal wal = new LocalWal(directory, false);
+    LocalWal wal = new LocalWal(directory, LocalWal.Encoding.PLAIN);
     int entryCount = 100_000_000 / (70 + cellCount * (valueBytes + 40));
     long limit = wal.writeEntries(entryCount, cellCount, valueBytes).get(entryCount - 1);
     for (int round = 0; round < 4; round++) {

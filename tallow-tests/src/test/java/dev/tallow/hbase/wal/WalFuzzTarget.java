@@ -20,7 +20,7 @@ import org.apache.hadoop.hbase.wal.WALEdit;
 import org.apache.hadoop.hbase.wal.WALKeyImpl;
 import org.apache.hadoop.hbase.wal.WALProvider;
 
-/** A WAL file, plain or compressed. Capture turns a refusal into a reported gap. */
+/** A WAL file, plain or compressed. Capture turns damage into a reported gap. */
 public final class WalFuzzTarget implements FuzzTarget {
   private static final WalFileName NAME = WalFileName.parse("host%2C1%2C2.3");
 
@@ -89,6 +89,7 @@ public final class WalFuzzTarget implements FuzzTarget {
 
   @Override
   public boolean isRefusal(Exception error) {
-    return error instanceof WalFileReader.DamagedWalException;
+    return error instanceof WalFileReader.DamagedWalException
+        || error instanceof WalFileReader.UnsupportedWalException;
   }
 }
