@@ -51,9 +51,8 @@ public final class Agent {
     Ownership ownership =
         daemon.register(new ZooKeeperOwnership(site.getZooKeeperQuorum(), "agents", settings));
     Storage storage =
-        Storages.limitVersion(
-            Storages.open(ObjectStores.open(spoolUri, site.getConfiguration())),
-            ownership::getLowestVersion);
+        Storages.open(
+            ObjectStores.open(spoolUri, site.getConfiguration()), ownership::getLowestVersion);
     TaskRunner tasks = daemon.startTasks(file);
     CappedSpool spool = new CappedSpool(storage, file, clock);
     AgentContext context = new AgentContext(file, clock, ownership, tasks, site, storage, spool);

@@ -3,6 +3,7 @@ package dev.tallow.rpc;
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import dev.tallow.core.store.CorruptObjectException;
+import dev.tallow.core.store.NewerFormatException;
 import dev.tallow.core.work.TaskRunner;
 import dev.tallow.storage.config.SettingsFile;
 import java.io.Closeable;
@@ -50,13 +51,14 @@ public final class Daemon implements Closeable {
     }
   }
 
-  /** An address in use, an unusable local file and a corrupt object all need an operator. */
+  /** An address in use, an unusable local file and an unreadable object all need an operator. */
   private static boolean isPermanent(Throwable cause) {
     return cause instanceof BindException
         || cause instanceof FileSystemException
         || cause instanceof FileNotFoundException
         || cause instanceof GeneralSecurityException
-        || cause instanceof CorruptObjectException;
+        || cause instanceof CorruptObjectException
+        || cause instanceof NewerFormatException;
   }
 
   private static Daemon startOnce(SettingsFile file, Services services)

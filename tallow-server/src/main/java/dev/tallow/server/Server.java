@@ -34,6 +34,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.atomic.LongAccumulator;
 
 /** The remote-site process: wires its services together and stops them. */
 public final class Server {
@@ -54,7 +55,12 @@ public final class Server {
     RepositoryStore store = RepositoryStore.open(settings, site.getConfiguration());
     Ownership ownership =
         daemon.register(new ZooKeeperOwnership(site.getZooKeeperQuorum(), "servers", settings));
-    Storage storage = Storages.limitVersion(store.storage(), ownership::getLowestVersion);
+    // The runs that an agent ships are stored as they are, in the agent's format version.
+    LongAccumulator agentVersion = new LongAccumulator(Math::max, 1);
+    Storage storage =
+        Storages.open(
+            store.storage().objects(),
+            () -> Math.max(ownership.getLowestVersion(), agentVersion.intValue()));
     TaskRunner tasks = daemon.startTasks(file);
     Repository repository = new Repository(storage, clock);
     ServerContext context =
@@ -69,7 +75,8 @@ public final class Server {
     HBaseStandby standby = daemon.register(StandbyService.start(context)).getCluster();
     ReturnBudget returnBudget = new ReturnBudget(file, () -> ownership.getMembers().size());
     RestoreService restores = daemon.register(RestoreService.start(context, returnBudget));
-    LinkHandlers handlers = daemon.register(LinkServer.start(context)).getHandlers();
+    LinkHandlers handlers =
+        daemon.register(LinkServer.start(context, agentVersion::accumulate)).getHandlers();
     SealRequests seals = new SealRequests();
     FullReceiver.start(context, handlers, seals);
     handlers.register(ServerLink.LIST_SEAL_REQUESTS, (poll, payload) -> seals.listTenants());

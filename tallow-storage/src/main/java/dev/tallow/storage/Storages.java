@@ -7,27 +7,33 @@ import dev.tallow.core.store.Storage;
 import dev.tallow.storage.format.CborDocumentFormat;
 import dev.tallow.storage.format.ColumnarRunFormat;
 import dev.tallow.storage.log.ObjectCommitLog;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 
 /** Assembles a site's {@link Storage} from an object store and the standard formats. */
 public final class Storages {
   private Storages() {}
 
-  /** Returns {@code storage} writing runs of at most the version that {@code maxVersion} gives. */
-  public static Storage limitVersion(Storage storage, IntSupplier maxVersion) {
-    RunFormat runs = new ColumnarRunFormat(maxVersion);
-    return new Storage(storage.objects(), storage.logs(), storage.documents(), tenant -> runs);
+  /** Writes the newest run format, and leaves each commit log at its format version. */
+  public static Storage open(ObjectStore objects) {
+    return open(objects, new ColumnarRunFormat(), () -> 1);
   }
 
-  public static Storage open(ObjectStore objects) {
+  /** Writes runs and commit logs in the highest format version that {@code siteVersion} gave. */
+  public static Storage open(ObjectStore objects, IntSupplier siteVersion) {
+    AtomicInteger highest = new AtomicInteger();
+    IntSupplier version = () -> highest.accumulateAndGet(siteVersion.getAsInt(), Math::max);
+    return open(objects, new ColumnarRunFormat(version), version);
+  }
+
+  private static Storage open(ObjectStore objects, RunFormat runs, IntSupplier siteVersion) {
     CborDocumentFormat documents = new CborDocumentFormat();
-    RunFormat runs = new ColumnarRunFormat();
     CommitLog.Factory logs =
         new CommitLog.Factory() {
           @Override
           public <S, C> CommitLog<S, C> open(
               String directory, CommitLog.StateMachine<S, C> machine) {
-            return new ObjectCommitLog<>(objects, documents, directory, machine);
+            return new ObjectCommitLog<>(objects, documents, directory, machine, siteVersion);
           }
         };
     return new Storage(objects, logs, documents, tenant -> runs);

@@ -5,5 +5,6 @@ public interface DocumentFormat {
   byte[] encode(Object document);
 
   /** Decodes {@code content}; {@code name} appears in error messages. */
-  <T> T decode(String name, byte[] content, Class<T> type) throws CorruptObjectException;
+  <T> T decode(String name, byte[] content, Class<T> type)
+      throws CorruptObjectException, NewerFormatException;
 }

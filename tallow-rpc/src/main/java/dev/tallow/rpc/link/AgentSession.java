@@ -47,7 +47,7 @@ final class AgentSession extends ServerCall.Listener<byte[]> {
   }
 
   void start(String serverName) {
-    stream.sendHeaders(new Metadata());
+    stream.sendHeaders(LinkProtocol.buildHeaders());
     send(new Frame.Hello(serverName));
     stream.request(1);
   }

@@ -8,6 +8,7 @@ import dev.tallow.core.link.AsyncTasks;
 import dev.tallow.core.link.Lane;
 import dev.tallow.core.link.LinkArbiter;
 import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.work.Ownership;
 import dev.tallow.core.work.TaskRunner;
 import io.grpc.Server;
 import io.grpc.ServerServiceDefinition;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,8 +75,8 @@ public final class LinkListener implements Closeable {
     }
   }
 
-  /** Binds {@code link.listen}, and returns the port. */
-  public int start() throws IOException {
+  /** Binds {@code link.listen}, and returns the port. {@code agentVersions} sees every agent. */
+  public int start(IntConsumer agentVersions) throws IOException {
     String name = settings.get().get(SiteSettings.NODE_NAME);
     HostAndPort address =
         LinkProtocol.parseAddress(LinkSettings.LISTEN, settings.get().get(LinkSettings.LISTEN));
@@ -83,6 +85,8 @@ public final class LinkListener implements Closeable {
             .addMethod(
                 LinkProtocol.STREAM,
                 (stream, headers) -> {
+                  agentVersions.accept(
+                      Math.min(LinkProtocol.readVersion(headers), Ownership.VERSION));
                   AgentSession session = new AgentSession(stream, this, clock);
                   session.start(name);
                   sessions.add(session);

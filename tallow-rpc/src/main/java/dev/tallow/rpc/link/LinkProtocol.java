@@ -1,14 +1,18 @@
 package dev.tallow.rpc.link;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Ints;
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.Setting;
+import dev.tallow.core.work.Ownership;
 import io.grpc.KnownLength;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Optional;
 
 /** The gRPC method that carries the link, and the limits that both ends observe. */
 final class LinkProtocol {
@@ -35,7 +39,21 @@ final class LinkProtocol {
           .setFullMethodName(SERVICE + "/stream")
           .build();
 
+  private static final Metadata.Key<String> VERSION_HEADER =
+      Metadata.Key.of("tallow-version", Metadata.ASCII_STRING_MARSHALLER);
+
   private LinkProtocol() {}
+
+  static Metadata buildHeaders() {
+    Metadata headers = new Metadata();
+    headers.put(VERSION_HEADER, Integer.toString(Ownership.VERSION));
+    return headers;
+  }
+
+  /** Returns the peer's {@link Ownership#VERSION}. Version 1 sends none. */
+  static int readVersion(Metadata headers) {
+    return Optional.ofNullable(headers.get(VERSION_HEADER)).map(Ints::tryParse).orElse(1);
+  }
 
   /** Parses {@code host:port}; {@code setting} appears in the error message. */
   static HostAndPort parseAddress(Setting<?> setting, String text) {

@@ -11,6 +11,7 @@ import dev.tallow.core.store.CorruptObjectException;
 import dev.tallow.core.store.DocumentFormat;
 import dev.tallow.storage.format.ByteInput;
 import dev.tallow.storage.format.ByteOutput;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,7 +72,7 @@ final class LogCodec {
     output.writeUnsigned(part.rawBytes());
   }
 
-  Shipment decodeShipment(byte[] content) throws CorruptObjectException {
+  Shipment decodeShipment(byte[] content) throws IOException {
     ByteInput input = new ByteInput(OBJECT_NAME, content, 0, content.length);
     TenantId tenant = parseTenant(input.readText(), input.readUnsigned());
     long releasedTo = tenant.incarnation() + input.readSigned();

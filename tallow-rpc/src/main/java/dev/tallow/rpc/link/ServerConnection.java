@@ -2,6 +2,7 @@ package dev.tallow.rpc.link;
 
 import com.google.common.base.Throwables;
 import dev.tallow.core.link.Lane;
+import dev.tallow.core.work.Ownership;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
@@ -72,7 +73,7 @@ final class ServerConnection extends ClientCall.Listener<byte[]> {
   }
 
   void start(String agentName) {
-    stream.start(this, new Metadata());
+    stream.start(this, LinkProtocol.buildHeaders());
     stream.request(Integer.MAX_VALUE);
     writer.write(new Frame.Hello(agentName));
     flush();
@@ -162,6 +163,14 @@ final class ServerConnection extends ClientCall.Listener<byte[]> {
       inFlightBytes += message.length;
       events.onSend(message.length);
       stream.sendMessage(message);
+    }
+  }
+
+  /** An older server would store this agent's runs, and later take them for damaged. */
+  @Override
+  public void onHeaders(Metadata headers) {
+    if (LinkProtocol.readVersion(headers) < Ownership.VERSION) {
+      close("it runs an older release than this agent; upgrade the servers first");
     }
   }
 

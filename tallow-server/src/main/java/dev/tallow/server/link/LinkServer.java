@@ -9,6 +9,7 @@ import dev.tallow.server.ServerContext;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.IntConsumer;
 
 /** Accepts agents and stores their log. Other services register their own link methods. */
 public final class LinkServer implements Closeable {
@@ -28,9 +29,11 @@ public final class LinkServer implements Closeable {
     link = new ServerLink(listener, receiver, context.storage(), context.clock());
   }
 
-  public static LinkServer start(ServerContext context) throws IOException {
+  /** {@code agentVersions} receives the version of each agent before its first request. */
+  public static LinkServer start(ServerContext context, IntConsumer agentVersions)
+      throws IOException {
     LinkServer server = new LinkServer(context);
-    server.listener.start();
+    server.listener.start(agentVersions);
     context
         .tasks()
         .repeat(

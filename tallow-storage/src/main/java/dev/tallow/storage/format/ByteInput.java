@@ -2,6 +2,7 @@ package dev.tallow.storage.format;
 
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.store.CorruptObjectException;
+import dev.tallow.core.store.NewerFormatException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -125,18 +126,23 @@ public final class ByteInput {
     return bytes;
   }
 
-  /** Consumes a two-byte magic number and a format version, from 1 to that in {@code expected}. */
-  public void expectHeader(byte[] expected, String formatName) throws CorruptObjectException {
+  /**
+   * Consumes a two-byte magic number and a format version, from 1 to that in {@code expected}. The
+   * caller has verified their checksum, so a higher version is not damage.
+   */
+  void expectHeader(byte[] expected, String formatName)
+      throws CorruptObjectException, NewerFormatException {
     if (getRemaining() < expected.length
         || readByte() != expected[0]
         || readByte() != expected[1]) {
       throw newError("it does not have the magic number of a " + formatName);
     }
     int version = readByte();
-    if (version < 1 || version > expected[2]) {
-      throw newError(
-          "%s format version is %d and this release reads up to version %d; if a newer release wrote it, upgrade"
-              .formatted(formatName, version, expected[2]));
+    if (version == 0) {
+      throw newError("its " + formatName + " format version is 0");
+    }
+    if (version > expected[2]) {
+      throw new NewerFormatException(objectName, formatName, version, expected[2]);
     }
   }
 

@@ -12,12 +12,14 @@ import com.fasterxml.jackson.dataformat.cbor.CBORFactory;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import dev.tallow.core.store.CorruptObjectException;
 import dev.tallow.core.store.DocumentFormat;
+import dev.tallow.core.store.NewerFormatException;
+import dev.tallow.core.work.Ownership;
 import java.io.IOException;
 
 /** Documents as CBOR; docs/formats.md has the layout. */
 public final class CborDocumentFormat implements DocumentFormat {
-  static final byte[] HEADER = {'T', 'D', 1};
   static final int MAX_BYTES = 256 << 20;
+  private static final int VERSION_OFFSET = 2;
   private static final int MAX_NESTING_DEPTH = 64;
   private static final int ZSTD_LEVEL = 3;
 
@@ -34,6 +36,15 @@ public final class CborDocumentFormat implements DocumentFormat {
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();
 
+  static byte[] buildHeader(int version) {
+    return new byte[] {'T', 'D', (byte) version};
+  }
+
+  /** Returns the format version of {@code content}, which must have been decoded. */
+  public static int getVersion(byte[] content) {
+    return content[VERSION_OFFSET];
+  }
+
   /** Returns the type {@code container<parameter>}, for documents that are generic records. */
   public JavaType getGenericType(Class<?> container, Class<?> parameter) {
     return MAPPER.getTypeFactory().constructParametricType(container, parameter);
@@ -41,14 +52,15 @@ public final class CborDocumentFormat implements DocumentFormat {
 
   @Override
   public byte[] encode(Object document) {
-    return encode(document, MAPPER.writer());
+    return encode(document, MAPPER.writer(), 1);
   }
 
-  public byte[] encode(Object document, JavaType type) {
-    return encode(document, MAPPER.writerFor(type));
+  /** Encodes a document that releases before {@code version} refuse. */
+  public byte[] encode(Object document, JavaType type, int version) {
+    return encode(document, MAPPER.writerFor(type), version);
   }
 
-  private static byte[] encode(Object document, ObjectWriter writer) {
+  private static byte[] encode(Object document, ObjectWriter writer, int version) {
     byte[] body;
     try {
       body = writer.writeValueAsBytes(document);
@@ -61,7 +73,7 @@ public final class CborDocumentFormat implements DocumentFormat {
               .formatted(document.getClass(), body.length, MAX_BYTES));
     }
     ByteOutput output = new ByteOutput();
-    output.writeBytes(HEADER);
+    output.writeBytes(buildHeader(version));
     ByteOutput stream = new ByteOutput(body.length);
     stream.writeBytes(body);
     StreamCodec.write(output, stream, ZSTD_LEVEL);
@@ -69,13 +81,15 @@ public final class CborDocumentFormat implements DocumentFormat {
   }
 
   @Override
-  public <T> T decode(String name, byte[] content, Class<T> type) throws CorruptObjectException {
+  public <T> T decode(String name, byte[] content, Class<T> type)
+      throws CorruptObjectException, NewerFormatException {
     return decode(name, content, MAPPER.constructType(type));
   }
 
-  public <T> T decode(String name, byte[] content, JavaType type) throws CorruptObjectException {
+  public <T> T decode(String name, byte[] content, JavaType type)
+      throws CorruptObjectException, NewerFormatException {
     ByteInput input = Crc.verify(name, "the document", content);
-    input.expectHeader(HEADER, "document");
+    input.expectHeader(buildHeader(Ownership.VERSION), "document");
     ByteInput body = StreamCodec.read(input, MAX_BYTES);
     T document;
     try {

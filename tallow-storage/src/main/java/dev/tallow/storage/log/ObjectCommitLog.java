@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,9 @@ import org.slf4j.LoggerFactory;
  * <p>A commit counts only after a later listing shows that no checkpoint has passed its version
  * (see {@link LogListing}). Writers check this after creating a commit, and readers after reading
  * one. If the store returns to an older state, this class follows it: the store is the truth.
+ *
+ * <p>A log's format version never decreases, and covers the objects that the log refers to. A
+ * release that cannot read those cannot commit either, so it cannot record them as damaged.
  */
 public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   private static final Logger LOG = LoggerFactory.getLogger(ObjectCommitLog.class);
@@ -35,6 +39,8 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   private final StateMachine<S, C> machine;
   private final JavaType commitType;
   private final JavaType checkpointType;
+  private final IntSupplier siteVersion;
+  private int formatVersion = 1;
   private volatile @Nullable Checkpoint<S> cached;
   private ObjectStore.@Nullable Entry cachedFingerprint;
 
@@ -56,7 +62,9 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
       ObjectStore store,
       CborDocumentFormat documents,
       String directory,
-      StateMachine<S, C> machine) {
+      StateMachine<S, C> machine,
+      IntSupplier siteVersion) {
+    this.siteVersion = siteVersion;
     this.store = store;
     this.documents = documents;
     this.directory = directory;
@@ -87,8 +95,9 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
       long version = head.version() + 1;
       long id = ThreadLocalRandom.current().nextLong();
       String name = LogListing.formatName(directory, version, LogListing.COMMIT);
-      byte[] content =
-          documents.encode(new Commit<>(version, id, head.getHeadId(), changes), commitType);
+      formatVersion = Math.max(formatVersion, siteVersion.getAsInt());
+      Commit<C> commit = new Commit<>(version, id, head.getHeadId(), changes);
+      byte[] content = documents.encode(commit, commitType, formatVersion);
       // Applying the decoded form rejects a change that other processes could not replay.
       Checkpoint<S> next = applyCommit(head, documents.decode(name, content, commitType));
       boolean created = store.create(name, content);
@@ -164,7 +173,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
       return new Checkpoint<>(0, List.of(), machine.initialState());
     }
     String name = LogListing.formatName(directory, listing.getFloor(), LogListing.CHECKPOINT);
-    Checkpoint<S> checkpoint = documents.decode(name, store.read(name), checkpointType);
+    Checkpoint<S> checkpoint = readDocument(name, checkpointType);
     if (checkpoint.version() != listing.getFloor()) {
       throw new CorruptObjectException(name, "it holds version " + checkpoint.version());
     }
@@ -181,7 +190,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     Checkpoint<S> head = start;
     for (long version = start.version() + 1; version <= listing.getHeadVersion(); version++) {
       String name = LogListing.formatName(directory, version, LogListing.COMMIT);
-      Commit<C> commit = documents.decode(name, store.read(name), commitType);
+      Commit<C> commit = readDocument(name, commitType);
       if (commit.version() != version || commit.parentId() != head.getHeadId()) {
         throw new CorruptObjectException(name, "it does not follow version " + head.version());
       }
@@ -193,6 +202,13 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
       }
     }
     return head;
+  }
+
+  private <T> T readDocument(String name, JavaType type) throws IOException {
+    byte[] content = store.read(name);
+    T document = documents.decode(name, content, type);
+    formatVersion = Math.max(formatVersion, CborDocumentFormat.getVersion(content));
+    return document;
   }
 
   private Checkpoint<S> applyCommit(Checkpoint<S> head, Commit<C> commit) {
@@ -231,7 +247,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     }
     String name = LogListing.formatName(directory, head.version(), LogListing.CHECKPOINT);
     try {
-      byte[] content = documents.encode(head, checkpointType);
+      byte[] content = documents.encode(head, checkpointType, formatVersion);
       // The commits are about to be deleted, so the checkpoint must be known to decode.
       documents.decode(name, content, checkpointType);
       store.create(name, content);

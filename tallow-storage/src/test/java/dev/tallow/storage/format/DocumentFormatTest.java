@@ -12,6 +12,7 @@ import dev.tallow.core.model.Segment;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.model.TimedOperation;
 import dev.tallow.core.store.CorruptObjectException;
+import dev.tallow.core.store.NewerFormatException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -81,11 +82,13 @@ class DocumentFormatTest {
   @Test
   void rejectsNewerVersionOversizedStreamAndDeepNesting() {
     ByteOutput newer = new ByteOutput();
-    newer.writeBytes(new byte[] {'T', 'D', 2});
-    assertCorrupt(Crc.seal(newer), "version is 2");
+    newer.writeBytes(new byte[] {'T', 'D', 99});
+    assertThatThrownBy(() -> format.decode("sample", Crc.seal(newer), Object.class))
+        .isInstanceOf(NewerFormatException.class)
+        .hasMessageContainingAll("sample", "version 99");
 
     ByteOutput oversized = new ByteOutput();
-    oversized.writeBytes(CborDocumentFormat.HEADER);
+    oversized.writeBytes(CborDocumentFormat.buildHeader(1));
     oversized.writeUnsigned((CborDocumentFormat.MAX_BYTES + 1L) << 3 | 1);
     assertCorrupt(Crc.seal(oversized), "over the limit");
 

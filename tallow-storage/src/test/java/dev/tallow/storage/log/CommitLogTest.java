@@ -7,9 +7,12 @@ import dev.tallow.core.model.Operation;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.store.CommitLog;
 import dev.tallow.core.store.CorruptObjectException;
+import dev.tallow.core.store.NewerFormatException;
 import dev.tallow.core.store.ObjectStore;
+import dev.tallow.core.work.Ownership;
 import dev.tallow.core.work.Task;
 import dev.tallow.storage.Storages;
+import dev.tallow.storage.format.CborDocumentFormat;
 import dev.tallow.storage.store.FileObjectStore;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -105,6 +108,33 @@ class CommitLogTest {
 
   private static String getCommitName(long version) {
     return LogListing.formatName("log", version, LogListing.COMMIT);
+  }
+
+  @Test
+  void formatVersionSurvivesCheckpointsOfWritersWithALowerOne() throws IOException {
+    append(openLog(store), "a");
+    assertThat(CborDocumentFormat.getVersion(store.read(getCommitName(1)))).isEqualTo(1);
+    append(Storages.open(store, () -> 2).logs().open("log", new Machine()), "b");
+    appendMany("c", 200);
+    assertThat(store.list("log"))
+        .anyMatch(entry -> entry.name().endsWith(LogListing.CHECKPOINT))
+        .allSatisfy(
+            entry ->
+                assertThat(CborDocumentFormat.getVersion(store.read("log/" + entry.name())))
+                    .isEqualTo(2));
+  }
+
+  @Test
+  void logOfALaterReleaseIsNotCorruptAndAcceptsNoCommit() throws IOException {
+    CborDocumentFormat documents = new CborDocumentFormat();
+    store.create(
+        getCommitName(1),
+        documents.encode(
+            List.of(), documents.getGenericType(List.class, String.class), Ownership.VERSION + 1));
+    assertThatThrownBy(() -> append(openLog(store), "a"))
+        .isInstanceOf(NewerFormatException.class)
+        .hasMessageContaining("upgrade");
+    assertThat(store.list("log")).hasSize(1);
   }
 
   @Test

@@ -134,14 +134,14 @@ public final class FormatFuzzTargets {
   /** Returns a document with a valid header and checksum around {@code cbor}. */
   public static byte[] wrapDocument(byte[] cbor) {
     ByteOutput output = new ByteOutput();
-    output.writeBytes(CborDocumentFormat.HEADER);
+    output.writeBytes(CborDocumentFormat.buildHeader(1));
     writeStoredStream(output, cbor);
     return Crc.seal(output);
   }
 
   public static byte[] unwrapDocument(byte[] document) throws CorruptObjectException {
     return readStream(
-        new ByteInput("seed", document, CborDocumentFormat.HEADER.length, document.length));
+        new ByteInput("seed", document, CborDocumentFormat.buildHeader(1).length, document.length));
   }
 
   private static byte[] readStream(ByteInput input) throws CorruptObjectException {

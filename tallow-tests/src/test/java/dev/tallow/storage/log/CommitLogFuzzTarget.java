@@ -69,13 +69,13 @@ public final class CommitLogFuzzTarget extends SelectingFuzzTarget {
 
   private byte[] encodeSeed(Object document, Class<?> parameter) throws IOException {
     JavaType type = documents.getGenericType(document.getClass(), parameter);
-    return FormatFuzzTargets.unwrapDocument(documents.encode(document, type));
+    return FormatFuzzTargets.unwrapDocument(documents.encode(document, type, 1));
   }
 
   private void readLog(CommitLog.StateMachine<?, ?> machine, String kind, byte[] cbor)
       throws IOException {
     ObjectStore store = new RedundantLogStore(new MemoryObjectStore());
     store.create(LogListing.formatName("log", 1, kind), FormatFuzzTargets.wrapDocument(cbor));
-    new ObjectCommitLog<>(store, documents, "log", machine).refresh();
+    new ObjectCommitLog<>(store, documents, "log", machine, () -> 1).refresh();
   }
 }

@@ -34,6 +34,8 @@ class RollingUpgradeTrial {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
+  private final String oldLauncher =
+      Path.of(System.getProperty("upgrade.from"), "bin/tallow").toString();
   private DevCluster cluster;
 
   @AfterEach
@@ -49,7 +51,7 @@ class RollingUpgradeTrial {
         directory,
         "",
         List.of(
-            Path.of(System.getProperty("upgrade.from"), "bin/tallow").toString(),
+            oldLauncher,
             "dev",
             "up",
             "--dir=" + directory.resolve("cluster"),
@@ -84,6 +86,10 @@ class RollingUpgradeTrial {
           }
         }
       }
+      for (Role role : List.of(Role.SERVER, Role.AGENT)) {
+        attemptRollback(cli, role);
+        cuts.add(waitUntilCurrent(cli, "the rollback of every " + role));
+      }
       history.stop();
       long end = waitUntilCurrent(cli, "the end of the load");
 
@@ -108,6 +114,31 @@ class RollingUpgradeTrial {
     }
     cluster.findProcess(node.getName()).orElseThrow().destroy();
     await().atMost(TIMEOUT).until(() -> cluster.findProcess(node.getName()).isEmpty());
+  }
+
+  /** Runs the earlier release in {@code role} while every object is read, and upgrades again. */
+  private void attemptRollback(TallowCli cli, Role role) throws Exception {
+    List<String> names =
+        cluster.getSpec().listNodes().stream()
+            .filter(node -> node.role() == role)
+            .map(Node::getName)
+            .toList();
+    for (String name : names) {
+      cluster.killNode(name);
+      ExternalProgram.runCommand(
+          directory,
+          "",
+          List.of(oldLauncher, "dev", "start", name, "--dir=" + directory.resolve("cluster")));
+    }
+    TallowCli.Output verification =
+        TallowCli.runLauncher(
+            List.of("--config", cluster.getConfigFile().toString(), "verify", "--deep"), TIMEOUT);
+    System.out.println("UPGRADE verify after a rollback: " + verification);
+    for (String name : names) {
+      cluster.killNode(name);
+      cluster.startNode(name);
+    }
+    assertThat(cli.runJson("events").findValuesAsText("type")).doesNotContain("corruption");
   }
 
   private static long waitUntilCurrent(TallowCli cli, String step) throws Exception {

@@ -1,6 +1,7 @@
 package dev.tallow.tests.fuzz;
 
 import dev.tallow.core.store.CorruptObjectException;
+import dev.tallow.core.store.NewerFormatException;
 import java.io.IOException;
 import java.util.List;
 
@@ -17,7 +18,7 @@ public interface FuzzTarget {
 
   /** Tests whether {@code error} is how the parser's contract reports invalid input. */
   default boolean isRefusal(Exception error) {
-    return error instanceof CorruptObjectException;
+    return error instanceof CorruptObjectException || error instanceof NewerFormatException;
   }
 
   default int getHeapMebibytes() {

@@ -176,7 +176,7 @@ final class LinkRig implements Closeable {
         new LogReceiver(new Repository(storage, CLOCK), CLOCK, tasks.newExecutor("receiver", 64));
     ServerLink link = new ServerLink(listener, receiver, storage, CLOCK);
     return resources.register(
-        new RigServer(name, listener.start(), storage, tasks, listener, link));
+        new RigServer(name, listener.start(agentVersion -> {}), storage, tasks, listener, link));
   }
 
   Repository openRepository() {
