@@ -55,10 +55,20 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>0.1C</forkCount>
+          <runOrder>balanced</runOrder>
+          <runOrderStatisticsFileChecksum>unit</runOrderStatisticsFileChecksum>
+        </configuration>
+      </plugin>
+      <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <forkCount>${it.forks}</forkCount>
           <reuseForks>false</reuseForks>
+          <runOrder>balanced</runOrder>
+          <runOrderStatisticsFileChecksum>cluster</runOrderStatisticsFileChecksum>
           <classesDirectory>${project.build.outputDirectory}</classesDirectory>
           <systemPropertyVariables>
             <it.port-base>${it.port-base}</it.port-base>
