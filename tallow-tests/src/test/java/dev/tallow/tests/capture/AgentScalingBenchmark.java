@@ -7,6 +7,7 @@ import dev.tallow.core.config.Settings;
 import dev.tallow.core.work.Ownership;
 import dev.tallow.core.work.TaskRunner;
 import dev.tallow.storage.store.FileObjectStore;
+import dev.tallow.tests.harness.FixedOwnership;
 import dev.tallow.workload.Zipf;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -142,7 +143,7 @@ class AgentScalingBenchmark {
               NetworkModel.NONE);
       source.stopWriting(endTime);
       Ownership ownership =
-          FixedOwnership.of(Integer.parseInt(arguments[0]), Integer.parseInt(fields[0]));
+          FixedOwnership.ofAgent(Integer.parseInt(arguments[0]), Integer.parseInt(fields[0]));
       try (TaskRunner tasks = new TaskRunner()) {
         SyntheticAgent agent =
             new SyntheticAgent(

@@ -18,6 +18,7 @@ import dev.tallow.core.store.Storage;
 import dev.tallow.core.work.Ownership;
 import dev.tallow.storage.Storages;
 import dev.tallow.storage.store.FileObjectStore;
+import dev.tallow.tests.harness.FixedOwnership;
 import dev.tallow.workload.Zipf;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -70,7 +71,7 @@ class BacklogWorkTest {
     Run(Path directory, long firstTime) throws IOException {
       time = firstTime;
       InstantSource clock = () -> Instant.ofEpochMilli(time);
-      Ownership ownership = FixedOwnership.of(0, 1);
+      Ownership ownership = FixedOwnership.ofAgent(0, 1);
       store = new MeteredStore(new FileObjectStore(directory), NetworkModel.NONE);
       source =
           new SyntheticWalSource(

@@ -8,6 +8,7 @@ import dev.tallow.core.work.Ownership;
 import dev.tallow.core.work.TaskRunner;
 import dev.tallow.storage.store.FileObjectStore;
 import dev.tallow.tests.harness.CpuTimes;
+import dev.tallow.tests.harness.FixedOwnership;
 import dev.tallow.workload.Zipf;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -53,7 +54,7 @@ class CaptureBenchmark {
     double cpuBefore = CpuTimes.getOwnSeconds();
     try (TaskRunner tasks = new TaskRunner()) {
       for (int index = 0; index < AGENT_COUNT; index++) {
-        Ownership ownership = FixedOwnership.of(index, AGENT_COUNT);
+        Ownership ownership = FixedOwnership.ofAgent(index, AGENT_COUNT);
         agents.add(new SyntheticAgent(SETTINGS, ownership, tasks, store, source));
       }
       CaptureService capture = agents.get(0).capture;

@@ -34,6 +34,7 @@ import dev.tallow.core.store.Storage;
 import dev.tallow.core.work.Ownership;
 import dev.tallow.storage.Storages;
 import dev.tallow.storage.store.FileObjectStore;
+import dev.tallow.tests.harness.FixedOwnership;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
@@ -69,23 +70,11 @@ final class FullSimulation implements CaptureClock {
 
   private final Settings settings;
   private final InstantSource clock = () -> Instant.ofEpochMilli(now);
-  private final Ownership ownership = new SoleOwner();
+  private final Ownership ownership = FixedOwnership.ofSingleMember("node");
   private FullServer server;
   private WorkPoller poller;
   private SnapshotCollector collector;
   private RangeSender sender;
-
-  private record SoleOwner() implements Ownership {
-    @Override
-    public String getSelf() {
-      return "node";
-    }
-
-    @Override
-    public List<String> getMembers() {
-      return List.of(getSelf());
-    }
-  }
 
   FullSimulation(Path directory, long seed, Map<String, String> overrides) throws IOException {
     Map<String, String> values =

@@ -11,6 +11,9 @@ import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Installation;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
+import dev.tallow.workload.CheckResult;
+import dev.tallow.workload.Cut;
+import dev.tallow.workload.Workload;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -98,6 +101,15 @@ public final class ClusterFixture implements BeforeAllCallback, AfterAllCallback
         .as("exit code of tallow %s: %s", List.of(arguments), result)
         .isZero();
     return result.parseJson();
+  }
+
+  /** Restores {@code tenant} to {@code time}, and requires the rows that {@code workload} wrote. */
+  public void assertRestoresExactly(Workload workload, String tenant, long time)
+      throws IOException, InterruptedException {
+    String namespace = new TallowCli(cluster.getConfigFile()).restoreTime(tenant, time);
+    CheckResult result =
+        workload.check(tenant, getConnection(Site.REMOTE), namespace, Cut.at(time));
+    assertThat(result.requireValid().rowCount()).isPositive();
   }
 
   /** A new master aborts if its predecessor's session expires while it deletes that one's node. */

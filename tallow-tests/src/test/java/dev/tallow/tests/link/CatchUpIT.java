@@ -13,8 +13,6 @@ import dev.tallow.devcluster.client.TallowCli;
 import dev.tallow.hbase.store.ObjectStores;
 import dev.tallow.storage.Storages;
 import dev.tallow.tests.harness.ClusterFixture;
-import dev.tallow.workload.CheckResult;
-import dev.tallow.workload.Cut;
 import dev.tallow.workload.traffic.Shape;
 import dev.tallow.workload.traffic.TrafficPlan;
 import dev.tallow.workload.traffic.TrafficWorkload;
@@ -88,12 +86,9 @@ class CatchUpIT {
     large.setRate(20_000);
   }
 
-  private static void assertRestoresExactly(TrafficWorkload traffic, String tenant, long time)
-      throws IOException, InterruptedException {
-    String namespace = cli.restoreTime(tenant, time);
-    CheckResult result =
-        traffic.check(tenant, FIXTURE.getConnection(Site.REMOTE), namespace, Cut.at(time));
-    assertThat(result.requireValid().rowCount()).isPositive();
+  private static void assertRestoresWithoutRebaseline(
+      TrafficWorkload traffic, String tenant, long time) throws IOException, InterruptedException {
+    FIXTURE.assertRestoresExactly(traffic, tenant, time);
     assertThat(cli.listBackups(tenant))
         .filteredOn(backup -> backup.type().equals("full"))
         .hasSize(1);
@@ -128,8 +123,8 @@ class CatchUpIT {
     }
     restoreLink();
     long time = waitUntilAllCurrent();
-    assertRestoresExactly(large, LARGE_TENANT, time);
-    assertRestoresExactly(small, SMALL_TENANTS.get(0), outageEnd);
+    assertRestoresWithoutRebaseline(large, LARGE_TENANT, time);
+    assertRestoresWithoutRebaseline(small, SMALL_TENANTS.get(0), outageEnd);
   }
 
   @Test
@@ -150,7 +145,7 @@ class CatchUpIT {
     assertThat(status.sentBytes()).containsKeys(TrafficClass.LIVE_LOG, TrafficClass.BACKLOG);
 
     restoreLink();
-    assertRestoresExactly(large, LARGE_TENANT, waitUntilAllCurrent());
+    assertRestoresWithoutRebaseline(large, LARGE_TENANT, waitUntilAllCurrent());
   }
 
   private static LinkStatus readLinkStatus() throws IOException {

@@ -18,6 +18,7 @@ import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.Segment;
 import dev.tallow.server.ServerContext;
 import dev.tallow.server.full.FullReceiver;
+import dev.tallow.tests.harness.FixedOwnership;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -47,7 +48,7 @@ final class FullRig implements CaptureClock {
           new ServerContext(
               rig.getSettings(server.name(), server.port()),
               LinkRig.CLOCK,
-              new LinkRig.FixedOwnership(server.name(), servers),
+              new FixedOwnership(server.name(), servers),
               server.tasks(),
               null,
               server.storage(),
@@ -63,7 +64,7 @@ final class FullRig implements CaptureClock {
           new AgentContext(
               rig.getSettings(agents.get(index), 0),
               LinkRig.CLOCK,
-              new LinkRig.FixedOwnership(agents.get(index), agents),
+              new FixedOwnership(agents.get(index), agents),
               agent.tasks(),
               null,
               rig.spoolStorage,

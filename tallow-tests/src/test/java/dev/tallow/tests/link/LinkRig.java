@@ -15,7 +15,6 @@ import dev.tallow.core.store.Checksums;
 import dev.tallow.core.store.ObjectStore;
 import dev.tallow.core.store.RunFormat;
 import dev.tallow.core.store.Storage;
-import dev.tallow.core.work.Ownership;
 import dev.tallow.core.work.TaskRunner;
 import dev.tallow.devcluster.Bottleneck;
 import dev.tallow.devcluster.LinkProxy;
@@ -26,6 +25,7 @@ import dev.tallow.rpc.link.LinkSender;
 import dev.tallow.rpc.link.ServerLink;
 import dev.tallow.storage.Storages;
 import dev.tallow.storage.store.FileObjectStore;
+import dev.tallow.tests.harness.FixedOwnership;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -89,18 +89,6 @@ final class LinkRig implements Closeable {
     public void close() {
       tasks.close();
       sender.close();
-    }
-  }
-
-  record FixedOwnership(String self, List<String> members) implements Ownership {
-    @Override
-    public String getSelf() {
-      return self;
-    }
-
-    @Override
-    public List<String> getMembers() {
-      return members;
     }
   }
 

@@ -11,7 +11,6 @@ import dev.tallow.devcluster.Role;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
 import dev.tallow.tests.harness.ClusterFixture;
-import dev.tallow.workload.CheckResult;
 import dev.tallow.workload.Cut;
 import dev.tallow.workload.traffic.Shape;
 import dev.tallow.workload.traffic.TrafficPlan;
@@ -144,10 +143,10 @@ class ManyTenantsIT {
     for (String tenant : others.getTenants()) {
       others.check(tenant, remote, tenant, Cut.atLeast(cut)).requireValid();
     }
-    assertRestoresExactly(others, "tenant000", cut);
+    FIXTURE.assertRestoresExactly(others, "tenant000", cut);
     await().atMost(TIMEOUT).until(() -> cli.getBackup(full.id()).isComplete());
-    assertRestoresExactly(blobs, LARGE, cli.getBackup(full.id()).cut());
-    assertRestoresExactly(overload, OVERLOADING, waitUntilCurrent(List.of(OVERLOADING)));
+    FIXTURE.assertRestoresExactly(blobs, LARGE, cli.getBackup(full.id()).cut());
+    FIXTURE.assertRestoresExactly(overload, OVERLOADING, waitUntilCurrent(List.of(OVERLOADING)));
   }
 
   @Test
@@ -194,16 +193,5 @@ class ManyTenantsIT {
     long time = System.currentTimeMillis();
     cli.waitUntilCurrent(tenants, time, TIMEOUT);
     return time;
-  }
-
-  private static void assertRestoresExactly(TrafficWorkload traffic, String tenant, long time)
-      throws Exception {
-    CheckResult result =
-        traffic.check(
-            tenant,
-            FIXTURE.getConnection(Site.REMOTE),
-            cli.restoreTime(tenant, time),
-            Cut.at(time));
-    assertThat(result.requireValid().rowCount()).isPositive();
   }
 }

@@ -9,9 +9,9 @@ import dev.tallow.core.model.TenantId;
 import dev.tallow.core.status.RemoteReport;
 import dev.tallow.core.status.RemoteReporter;
 import dev.tallow.core.store.Storage;
-import dev.tallow.core.work.Ownership;
 import dev.tallow.storage.Storages;
 import dev.tallow.storage.store.FileObjectStore;
+import dev.tallow.tests.harness.FixedOwnership;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,8 +33,6 @@ class RemoteReporterTest {
   private final InstantSource clock = () -> Instant.now().plusMillis(offsetMillis.get());
 
   @TempDir Path directory;
-
-  private record FixedOwnership(String getSelf, List<String> getMembers) implements Ownership {}
 
   @BeforeEach
   void publishReportsOfTwoServers() throws IOException {

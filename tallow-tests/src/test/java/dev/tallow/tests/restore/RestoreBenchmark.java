@@ -17,7 +17,6 @@ import dev.tallow.core.restore.RestoreContext;
 import dev.tallow.core.restore.RestoreStatus;
 import dev.tallow.core.store.RunFormat;
 import dev.tallow.core.store.Storage;
-import dev.tallow.core.work.Ownership;
 import dev.tallow.core.work.Task;
 import dev.tallow.core.work.TaskRunner;
 import dev.tallow.devcluster.ClusterSpec;
@@ -29,6 +28,7 @@ import dev.tallow.server.ServerContext;
 import dev.tallow.server.restore.RestoreService;
 import dev.tallow.tests.harness.ClusterFixture;
 import dev.tallow.tests.harness.CpuTimes;
+import dev.tallow.tests.harness.FixedOwnership;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryType;
@@ -104,8 +104,6 @@ class RestoreBenchmark {
 
   private record StoredRun(String directory, ObjectRef object) {}
 
-  private record Member(String getSelf, List<String> getMembers) implements Ownership {}
-
   @FunctionalInterface
   private interface Step<T> {
     T run(int index) throws IOException;
@@ -157,7 +155,7 @@ class RestoreBenchmark {
           new ServerContext(
               context.settings(),
               context.clock(),
-              new Member(member, members),
+              new FixedOwnership(member, members),
               tasks,
               client.getSite(),
               context.storage(),

@@ -14,12 +14,12 @@ import dev.tallow.core.restore.RestoreStatus.State;
 import dev.tallow.core.restore.RestoreStore;
 import dev.tallow.core.restore.Restores;
 import dev.tallow.core.store.Storage;
-import dev.tallow.core.work.Ownership;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.restore.HBaseRestoreTarget;
 import dev.tallow.hbase.store.RepositoryStore;
 import dev.tallow.storage.config.SettingsFile;
+import dev.tallow.tests.harness.FixedOwnership;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -45,19 +45,6 @@ final class RestoreClient implements Closeable {
   private final RestoreContext context;
   private final Restores restores;
 
-  /** The only member of its site. */
-  record SoleOwner() implements Ownership {
-    @Override
-    public String getSelf() {
-      return "test";
-    }
-
-    @Override
-    public List<String> getMembers() {
-      return List.of(getSelf());
-    }
-  }
-
   RestoreClient(DevCluster cluster) throws IOException {
     SettingsFile settings = new SettingsFile(cluster.getConfigFile(), Map.of());
     site = HBaseSite.load(settings.get(), SiteSettings.REMOTE_HBASE_CONFIG);
@@ -66,7 +53,7 @@ final class RestoreClient implements Closeable {
         new RestoreContext(
             settings,
             InstantSource.system(),
-            new SoleOwner(),
+            FixedOwnership.ofSingleMember("test"),
             storage,
             new Repository(storage, InstantSource.system()),
             new RestoreStore(storage),

@@ -9,9 +9,6 @@ import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
 import dev.tallow.tests.harness.ClusterFixture;
 import dev.tallow.tests.harness.CommandResult;
-import dev.tallow.workload.CheckResult;
-import dev.tallow.workload.Cut;
-import dev.tallow.workload.Workload;
 import dev.tallow.workload.history.HistoryWorkload;
 import dev.tallow.workload.traffic.Shape;
 import dev.tallow.workload.traffic.TrafficPlan;
@@ -108,8 +105,8 @@ class CapIT {
     assertThat(refusal.exitCode()).isEqualTo(1);
     assertThat(refusal.stderr()).contains("gap");
     assertThat(listGapEvents(STEADY, start)).isEmpty();
-    checkRestore(history, STEADY, gapTime);
-    checkRestore(burst, BURSTING, cli.getStatus().get(BURSTING).restorableTo());
+    FIXTURE.assertRestoresExactly(history, STEADY, gapTime);
+    FIXTURE.assertRestoresExactly(burst, BURSTING, cli.getStatus().get(BURSTING).restorableTo());
   }
 
   @Test
@@ -170,8 +167,8 @@ class CapIT {
       FIXTURE.getCluster().startNode(agent);
     }
     waitUntilCurrent();
-    checkRestore(history, STEADY, cli.getStatus().get(STEADY).restorableTo());
-    checkRestore(burst, BURSTING, cli.getStatus().get(BURSTING).restorableTo());
+    FIXTURE.assertRestoresExactly(history, STEADY, cli.getStatus().get(STEADY).restorableTo());
+    FIXTURE.assertRestoresExactly(burst, BURSTING, cli.getStatus().get(BURSTING).restorableTo());
   }
 
   @Test
@@ -238,15 +235,5 @@ class CapIT {
     for (String tenant : TENANTS) {
       FIXTURE.runJson("wait", tenant, "--time", time);
     }
-  }
-
-  private static void checkRestore(Workload workload, String tenant, long time) throws Exception {
-    CheckResult result =
-        workload.check(
-            tenant,
-            FIXTURE.getConnection(Site.REMOTE),
-            cli.restoreTime(tenant, time),
-            Cut.at(time));
-    assertThat(result.requireValid().rowCount()).isPositive();
   }
 }

@@ -1,14 +1,18 @@
-package dev.tallow.tests.capture;
+package dev.tallow.tests.harness;
 
 import dev.tallow.core.work.Ownership;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Agent number {@code index} of {@code agentCount}. */
-record FixedOwnership(String self, List<String> members) implements Ownership {
-  static FixedOwnership of(int index, int agentCount) {
+/** A membership that never changes. */
+public record FixedOwnership(String self, List<String> members) implements Ownership {
+  public static FixedOwnership ofAgent(int index, int agentCount) {
     List<String> members = IntStream.range(0, agentCount).mapToObj(i -> "agent" + i).toList();
     return new FixedOwnership(members.get(index), members);
+  }
+
+  public static FixedOwnership ofSingleMember(String name) {
+    return new FixedOwnership(name, List.of(name));
   }
 
   @Override
