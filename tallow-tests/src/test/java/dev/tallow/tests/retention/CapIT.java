@@ -134,9 +134,8 @@ class CapIT {
   @Order(3)
   void pausedTenantKeepsItsLogAndRemovedTenantFreesIt() throws Exception {
     FIXTURE.runJson("tenant", "pause", BURSTING);
-    burst.start();
+    writeBurst(8_000_000);
     await().atMost(TIMEOUT).until(() -> cli.getStatus().get(BURSTING).retainedBytes() > 6_000_000);
-    burst.stop();
     assertThat(cli.getStatus().get(BURSTING).state()).isEqualTo("paused");
 
     FIXTURE.runJson("tenant", "remove", BURSTING);
@@ -176,10 +175,7 @@ class CapIT {
   void loweredCapAppliesWithoutARestart() throws Exception {
     long start = System.currentTimeMillis();
     FIXTURE.runJson("tenant", "pause", BURSTING);
-    long walBytes = burst.getWalBytes();
-    burst.start();
-    await().atMost(TIMEOUT).until(() -> burst.getWalBytes() > walBytes + 17_000_000);
-    burst.stop();
+    writeBurst(17_000_000);
     await().atMost(TIMEOUT).until(() -> cli.getStatus().get(BURSTING).retainedBytes() > 15_000_000);
     assertThat(listGapEvents(BURSTING, start)).isEmpty();
 
@@ -202,6 +198,13 @@ class CapIT {
         admin.rollWALWriter(server);
       }
     }
+  }
+
+  private static void writeBurst(long byteCount) {
+    long targetBytes = burst.getWalBytes() + byteCount;
+    burst.start();
+    await().atMost(TIMEOUT).until(() -> burst.getWalBytes() > targetBytes);
+    burst.stop();
   }
 
   private static JsonNode burstUntilBreach(long since) {
