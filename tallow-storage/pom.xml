@@ -30,10 +30,6 @@
       <groupId>com.github.luben</groupId>
       <artifactId>zstd-jni</artifactId>
     </dependency>
-    <dependency>
-      <groupId>com.dynatrace.hash4j</groupId>
-      <artifactId>hash4j</artifactId>
-    </dependency>
     <!-- HBase needs protobuf 2.5, so only Tink's primitives, which use no protobuf, are called. -->
     <dependency>
       <groupId>com.google.crypto.tink</groupId>

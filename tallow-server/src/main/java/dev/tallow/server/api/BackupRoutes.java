@@ -1,5 +1,7 @@
 package dev.tallow.server.api;
 
+import static dev.tallow.server.api.TenantParameter.requireTenant;
+
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.Repository;
@@ -52,7 +54,7 @@ record BackupRoutes(
   }
 
   private List<BackupView> listBackups(ApiRequest request) throws IOException {
-    TenantId tenant = getTenant(request);
+    TenantId tenant = requireTenant(repository, request);
     List<BackupView> views = new ArrayList<>();
     for (Backup backup : repository.open(tenant).refresh().backups()) {
       views.add(describeBackup(tenant, backup));
@@ -71,7 +73,7 @@ record BackupRoutes(
     long requestTime = clock.millis();
     BackupView.Request body = request.parseBody(BackupView.Request.class);
     Duration timeout = request.parseParameter("timeout", Units::parseDuration, DEFAULT_TIMEOUT);
-    TenantCatalog catalog = repository.open(getTenant(request));
+    TenantCatalog catalog = repository.open(requireTenant(repository, request));
     // A promoted copy has no log, so each of its backups is a full.
     if (body.type() == BackupView.Type.FULL || catalog.getState().controls().failover() != null) {
       return BackupView.of(
@@ -105,14 +107,15 @@ record BackupRoutes(
   }
 
   private SealRequests.Tenants requestSeal(ApiRequest request) throws IOException {
-    String name = getTenant(request).name();
+    String name = requireTenant(repository, request).name();
     seals.add(name);
     return new SealRequests.Tenants(List.of(name));
   }
 
   private VerifyResult verifyTenant(ApiRequest request) throws IOException {
     Verifier.Depth depth = request.isSet("deep") ? Verifier.Depth.DECODE : Verifier.Depth.CHECKSUM;
-    return VerifyResult.of(new Verifier(repository).verify(getTenant(request), depth));
+    return VerifyResult.of(
+        new Verifier(repository).verify(requireTenant(repository, request), depth));
   }
 
   private BackupView getBackup(ApiRequest request) throws IOException {
@@ -149,11 +152,6 @@ record BackupRoutes(
             ? new Repository(DryRunLog.wrapLogs(storage), clock)
             : repository)
         .open(tenant);
-  }
-
-  private TenantId getTenant(ApiRequest request) throws IOException {
-    String name = request.getParameter("tenant");
-    return repository.findTenant(name).orElseThrow(() -> ApiException.ofUnknownTenant(name));
   }
 
   private TenantId getTenantOfBackup(String id) throws IOException {

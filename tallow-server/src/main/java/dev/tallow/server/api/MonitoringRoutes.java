@@ -1,8 +1,9 @@
 package dev.tallow.server.api;
 
+import static dev.tallow.server.api.TenantParameter.requireTenant;
+
 import com.google.common.io.Resources;
 import dev.tallow.core.config.MonitoringSettings;
-import dev.tallow.core.model.TenantId;
 import dev.tallow.core.monitor.ComplianceReport;
 import dev.tallow.core.monitor.HistoryRecorder;
 import dev.tallow.core.monitor.HistoryStore;
@@ -11,7 +12,6 @@ import dev.tallow.core.monitor.Metrics;
 import dev.tallow.core.status.RemoteReport;
 import dev.tallow.core.status.SiteReader;
 import dev.tallow.core.work.TaskRunner;
-import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.ApiRequest;
 import dev.tallow.rpc.api.Content;
 import dev.tallow.rpc.api.Route;
@@ -85,7 +85,7 @@ record MonitoringRoutes(
   private TimelineView readTimeline(ApiRequest request) throws IOException {
     long from = request.parseTime("from", context.clock().instant(), Instant.EPOCH);
     return TimelineView.of(
-        context.catalog().open(requireTenant(request.getParameter("tenant"))).refresh(), from);
+        context.catalog().open(requireTenant(context.catalog(), request)).refresh(), from);
   }
 
   private ComplianceReport computeReport(ApiRequest request) throws IOException {
@@ -94,12 +94,8 @@ record MonitoringRoutes(
     long from = request.parseTime("from", now, Instant.ofEpochMilli(to).minus(DEFAULT_PERIOD));
     String tenant = request.findParameter("tenant");
     if (tenant != null) {
-      requireTenant(tenant);
+      requireTenant(context.catalog(), tenant);
     }
     return ComplianceReport.compute(history, from, to, tenant);
-  }
-
-  private TenantId requireTenant(String name) throws IOException {
-    return context.catalog().findTenant(name).orElseThrow(() -> ApiException.ofUnknownTenant(name));
   }
 }

@@ -1,5 +1,7 @@
 package dev.tallow.server.api;
 
+import static dev.tallow.server.api.TenantParameter.requireTenant;
+
 import dev.tallow.core.catalog.Branches;
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.Chains;
@@ -12,7 +14,6 @@ import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.standby.StandbyControl;
 import dev.tallow.core.standby.StandbyStatus;
-import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.ApiRequest;
 import dev.tallow.rpc.api.Promotion;
 import dev.tallow.rpc.api.Route;
@@ -28,9 +29,7 @@ record StandbyRoutes(Repository catalog, InstantSource clock) {
   }
 
   private Promotion promoteTenant(ApiRequest request) throws IOException {
-    String name = request.getParameter("tenant");
-    TenantId tenant =
-        catalog.findTenant(name).orElseThrow(() -> ApiException.ofUnknownTenant(name));
+    TenantId tenant = requireTenant(catalog, request);
     TenantCatalog tenantCatalog = catalog.open(tenant);
     Branches branches = new Branches(catalog);
     CatalogState state = tenantCatalog.refresh();

@@ -1,5 +1,7 @@
 package dev.tallow.server.recovery;
 
+import static dev.tallow.server.api.TenantParameter.requireTenant;
+
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.Branches;
 import dev.tallow.core.catalog.CatalogState;
@@ -38,12 +40,9 @@ record RecoveryRoutes(
         Route.ofPost("/v1/release", request -> setHold(request, null), "tenant"),
         Route.ofPost("/v1/tenants/{tenant}/erase", this::eraseTenant, "dry_run"),
         Route.ofPost("/v1/tenants/{tenant}/drill", this::startDrill),
-        Route.ofGet("/v1/tenants/{tenant}/drill", request -> describeDrill(getTenant(request))));
-  }
-
-  private TenantId getTenant(ApiRequest request) throws IOException {
-    String name = request.getParameter("tenant");
-    return repository.findTenant(name).orElseThrow(() -> ApiException.ofUnknownTenant(name));
+        Route.ofGet(
+            "/v1/tenants/{tenant}/drill",
+            request -> describeDrill(requireTenant(repository, request))));
   }
 
   /** Lists every id of a namespace, or the one id given; null stands for all tenants. */
@@ -64,7 +63,7 @@ record RecoveryRoutes(
 
   /** Returns the tenant's newest branch, so that a repeated request reports the same failback. */
   private TenantId findBranch(ApiRequest request) throws IOException {
-    TenantId tenant = getTenant(request);
+    TenantId tenant = requireTenant(repository, request);
     List<Controls.Divergence> divergences =
         repository.open(tenant).refresh().controls().divergences();
     return divergences.isEmpty() ? tenant : divergences.get(divergences.size() - 1).branch();
@@ -138,7 +137,7 @@ record RecoveryRoutes(
   }
 
   private RecoveryViews.Drill startDrill(ApiRequest request) throws IOException {
-    TenantId tenant = getTenant(request);
+    TenantId tenant = requireTenant(repository, request);
     DrillRunner.startDrill(repository.open(tenant), context.clock().millis());
     return describeDrill(tenant);
   }
