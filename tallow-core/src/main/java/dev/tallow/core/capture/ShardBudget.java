@@ -54,7 +54,7 @@ public record ShardBudget(long totalBytes, long passBytes, long batchBytes) {
     return remainingBytes / Math.max(1, sorted.length - index);
   }
 
-  /** What capture may fill. The rest is for copying stragglers, or a former owner's last pass. */
+  /** What capture may fill. The rest is for compacting batches, or a former owner's last pass. */
   public long getCaptureBytes() {
     return totalBytes - passBytes;
   }

@@ -74,7 +74,7 @@ public final class Eraser {
   }
 
   /** Finishes interrupted erasures, and deletes what was written after one. */
-  public void deleteLeftovers() throws IOException {
+  public void deleteErasedObjects() throws IOException {
     for (TenantId tenant : repository.listErasedTenants()) {
       if (!storage.objects().list(RepositoryLayout.getTenantDirectory(tenant)).isEmpty()) {
         deleteObjects(tenant);

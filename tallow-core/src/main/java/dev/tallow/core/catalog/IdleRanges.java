@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The ranges in which tenants changed nothing. Each is a fact that never becomes false, so writers
  * need no conditional commit: a writer stores all that it knows under a new name, then deletes the
- * objects that it has absorbed. Losing one only delays idle tenants' recovery points.
+ * objects that it has merged. Losing one only delays idle tenants' recovery points.
  */
 final class IdleRanges {
   private static final Logger LOG = LoggerFactory.getLogger(IdleRanges.class);
@@ -31,7 +31,7 @@ final class IdleRanges {
   private final Storage storage;
   private final Set<TenantId> erasedTenants;
   private final Map<TenantId, Window> ranges = new ConcurrentHashMap<>();
-  private final Set<String> absorbedNames = ConcurrentHashMap.newKeySet();
+  private final Set<String> mergedNames = ConcurrentHashMap.newKeySet();
 
   record Document(Map<TenantId, Window> ranges) {}
 
@@ -48,37 +48,37 @@ final class IdleRanges {
   /** Absorbs the objects that other processes wrote. */
   void refresh() throws IOException {
     for (int attempt = 1; attempt <= MAX_LISTING_ATTEMPTS; attempt++) {
-      if (absorbListing()) {
+      if (mergeListing()) {
         return;
       }
     }
   }
 
   /** Returns false if an object was replaced after the listing. */
-  private boolean absorbListing() throws IOException {
-    Set<String> deletedNames = new HashSet<>(absorbedNames);
+  private boolean mergeListing() throws IOException {
+    Set<String> deletedNames = new HashSet<>(mergedNames);
     boolean complete = true;
     for (ObjectStore.Entry entry : storage.objects().list(DIRECTORY)) {
       String name = DIRECTORY + "/" + entry.name();
       if (!deletedNames.remove(name)) {
         try {
-          absorb(storage.readDocument(name, Document.class).ranges());
-          absorbedNames.add(name);
+          mergeRanges(storage.readDocument(name, Document.class).ranges());
+          mergedNames.add(name);
         } catch (FileNotFoundException e) {
           complete = false;
         } catch (CorruptObjectException e) {
           LOG.warn("{}; the next heartbeat replaces it", e.getMessage());
-          absorbedNames.add(name);
+          mergedNames.add(name);
         }
       }
     }
-    absorbedNames.removeAll(deletedNames);
+    mergedNames.removeAll(deletedNames);
     return complete;
   }
 
   synchronized void record(Map<TenantId, Segment> segments) throws IOException {
     refresh();
-    List<String> supersededNames = List.copyOf(absorbedNames);
+    List<String> supersededNames = List.copyOf(mergedNames);
     Map<TenantId, Window> merged = new TreeMap<>(ranges);
     segments.forEach(
         (tenant, idle) ->
@@ -86,14 +86,14 @@ final class IdleRanges {
     merged.keySet().removeAll(erasedTenants);
     String name = DIRECTORY + "/" + UUID.randomUUID();
     storage.objects().create(name, storage.documents().encode(new Document(merged)));
-    absorb(merged);
-    absorbedNames.add(name);
+    mergeRanges(merged);
+    mergedNames.add(name);
     for (String superseded : supersededNames) {
       storage.objects().delete(superseded);
     }
   }
 
-  private void absorb(Map<TenantId, Window> durableRanges) {
+  private void mergeRanges(Map<TenantId, Window> durableRanges) {
     durableRanges.forEach((tenant, range) -> ranges.merge(tenant, range, IdleRanges::selectNewer));
   }
 

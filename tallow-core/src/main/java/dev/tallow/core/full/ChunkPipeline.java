@@ -59,7 +59,7 @@ final class ChunkPipeline {
    * Blocks while the agent holds too much, and throws a request's failure. It waits only for this
    * range's requests, so no full waits for another.
    */
-  void waitForRoom() throws IOException, InterruptedException {
+  void waitForCapacity() throws IOException, InterruptedException {
     while (!payloads.isEmpty()
         && (payloads.element().isDone() || agentBytes.get() >= maxAgentBytes)) {
       AsyncTasks.waitForResult(payloads.remove());

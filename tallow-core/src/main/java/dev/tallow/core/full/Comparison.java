@@ -44,7 +44,7 @@ final class Comparison {
   /**
    * Whether an unbroken chain would restore other puts than {@code snapshotRows} has. Cutoffs do
    * not say whether the snapshot holds a bulk load, so rows that the rest of its window changes are
-   * not judged.
+   * not checked.
    */
   boolean contradictsChain(Rows snapshotRows) throws IOException {
     if (!candidate.exact() || snapshotRows == candidate.rows()) {

@@ -188,7 +188,7 @@ public final class RangeSender {
         ChunkCutter.Piece piece = cutter.nextPiece();
         readThrottle.accept(piece.cells().stream().mapToLong(Cell::rawSize).sum());
         sender.send(piece);
-        pipeline.waitForRoom();
+        pipeline.waitForCapacity();
         if (piece.continues()) {
           continue;
         }

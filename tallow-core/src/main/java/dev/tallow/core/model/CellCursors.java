@@ -98,16 +98,16 @@ public final class CellCursors {
       Head head = current;
       Cell cell = head == null ? null : head.cursor.next();
       if (head != null && cell != null) {
-        Head rival = waiting.peek();
-        if (rival == null || cell.row() == leadingRow) {
+        Head otherHead = waiting.peek();
+        if (otherHead == null || cell.row() == leadingRow) {
           return cell;
         }
-        int rowOrder = Arrays.compareUnsigned(cell.row(), rival.cell.row());
+        int rowOrder = Arrays.compareUnsigned(cell.row(), otherHead.cell.row());
         if (rowOrder < 0) {
           leadingRow = cell.row();
           return cell;
         }
-        if (rowOrder == 0 && Cell.ORDER.compare(cell, rival.cell) <= 0) {
+        if (rowOrder == 0 && Cell.ORDER.compare(cell, otherHead.cell) <= 0) {
           return cell;
         }
         head.cell = cell;

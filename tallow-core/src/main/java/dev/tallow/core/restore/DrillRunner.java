@@ -94,7 +94,7 @@ public record DrillRunner(
         String id = submitRestore(catalog, namespace);
         commitStep(catalog, drill, new Drill(drill.started(), id, null, null, false));
       } else {
-        judgeRestore(catalog, drill, restores.getJob(drill.restoreId()));
+        verifyRestore(catalog, drill, restores.getJob(drill.restoreId()));
       }
     } catch (RefusedException | CorruptObjectException e) {
       recordResult(catalog, drill, false, String.valueOf(e.getMessage()));
@@ -139,7 +139,7 @@ public record DrillRunner(
         .id();
   }
 
-  private void judgeRestore(TenantCatalog catalog, Drill drill, RestoreStatus job)
+  private void verifyRestore(TenantCatalog catalog, Drill drill, RestoreStatus job)
       throws IOException, InterruptedException {
     if (job.state() == RestoreStatus.State.RUNNING) {
       return;

@@ -73,7 +73,7 @@ public final class BatchCollector {
   /** A tenant with slices has been at {@code logTime} since this process's time {@code since}. */
   private record Stall(long logTime, long since) {}
 
-  /** Tenants' queues and stragglers are read concurrently on {@code readers}. */
+  /** Tenants' queues and live slices are read concurrently on {@code readers}. */
   public BatchCollector(
       Shards shards,
       Shard shard,
@@ -106,7 +106,7 @@ public final class BatchCollector {
     }
     long bytesBefore = shard.getState().getBatchBytes();
     boolean backlogged = outcome == ShardCapture.Outcome.BACKLOGGED;
-    copyStragglers(
+    compactBatches(
         removeSealedSlices(IoFutures.getResult(read != null && backlogged ? read : startRead())));
     ShardState state = shard.getState();
     boolean blocked =
@@ -267,7 +267,7 @@ public final class BatchCollector {
     replace(state, slices, List.of(Slice.abandon(slices, gap)));
   }
 
-  private void copyStragglers(ShardState state) throws IOException {
+  private void compactBatches(ShardState state) throws IOException {
     ShardBudget budget = shards.getBudget();
     boolean pressure = state.getBatchBytes() > budget.getPinnedBytes();
     Duration age = settings.get().get(CaptureSettings.SEAL_INTERVAL).multipliedBy(3);

@@ -109,7 +109,7 @@ final class SegmentBuilder {
     try {
       return reader.read(extent);
     } catch (IOException e) {
-      // A batch also disappears when its stragglers are copied out.
+      // A batch also disappears when its live slices are copied out.
       if (SliceReader.isPermanent(e)
           && shards.refresh().listSlices(slice.tenant()).stream()
               .anyMatch(current -> extent.equals(current.extent()))) {

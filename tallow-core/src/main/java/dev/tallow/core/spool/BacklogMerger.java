@@ -59,7 +59,7 @@ public final class BacklogMerger {
       merged = merge(queue, group, maxPartBytes, parts);
     } catch (IOException | RuntimeException e) {
       queue.getFiles().delete(parts);
-      if (e instanceof NoRoomException || !queue.refresh().queue().containsAll(group)) {
+      if (e instanceof QuotaExceededException || !queue.refresh().queue().containsAll(group)) {
         return;
       }
       throw e;
@@ -99,7 +99,7 @@ public final class BacklogMerger {
             maxPartBytes,
             part -> {
               if (!queue.store(part, spool.getCapEnforcer()::tryReserve)) {
-                throw new NoRoomException();
+                throw new QuotaExceededException();
               }
               storedParts.add(part.object());
               return part.object();
@@ -165,7 +165,7 @@ public final class BacklogMerger {
   }
 
   /** The merged part does not fit beside its inputs. A merge never evicts. */
-  private static final class NoRoomException extends IOException {
+  private static final class QuotaExceededException extends IOException {
     private static final long serialVersionUID = 1L;
   }
 }

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class FailoverMethods {
   public static final RpcMethod<Poll, Tasks> POLL =
       new RpcMethod<>("failover.poll", Poll.class, Tasks.class);
-  public static final RpcMethod<Report, Verdict> REPORT =
-      new RpcMethod<>("failover.report", Report.class, Verdict.class);
+  public static final RpcMethod<Report, ReportReply> REPORT =
+      new RpcMethod<>("failover.report", Report.class, ReportReply.class);
   public static final RpcMethod<FullRemote.FullId, FailbackRemote.Plan> READ_PLAN =
       new RpcMethod<>("failover.plan", FullRemote.FullId.class, FailbackRemote.Plan.class);
   public static final RpcMethod<FailbackRemote.Range, FailbackRemote.Description> DESCRIBE_RANGE =
@@ -48,7 +48,7 @@ public final class FailoverMethods {
       @Nullable String error) {}
 
   /** Whether the step is over; if not, the agent repeats its report. */
-  public record Verdict(boolean ended) {}
+  public record ReportReply(boolean ended) {}
 
   private FailoverMethods() {}
 }

@@ -59,7 +59,7 @@ public final class BranchService {
     BranchService service = new BranchService(context, repository, standby);
     FailbackSource source = new FailbackSource(context.storage(), repository, budget);
     handlers.register(FailoverMethods.POLL, (poll, payload) -> service.listTasks(poll));
-    handlers.register(FailoverMethods.REPORT, (report, payload) -> service.judgeReport(report));
+    handlers.register(FailoverMethods.REPORT, (report, payload) -> service.handleReport(report));
     handlers.register(
         FailoverMethods.READ_PLAN,
         (full, payload) ->
@@ -128,13 +128,14 @@ public final class BranchService {
     return new FailoverMethods.Tasks(tasks);
   }
 
-  private FailoverMethods.Verdict judgeReport(FailoverMethods.Report report) throws IOException {
+  private FailoverMethods.ReportReply handleReport(FailoverMethods.Report report)
+      throws IOException {
     TenantId branch = report.branch();
     Failover step = Branches.requireFailover(branch, context.catalog().open(branch).refresh());
     Set<Phase> agentPhases =
         Set.of(Phase.REQUESTED, Phase.SENDING, Phase.STAGED, Phase.REPLACED, Phase.PROTECTED);
     if (!step.isSameStep(report.step()) || !agentPhases.contains(step.phase())) {
-      return new FailoverMethods.Verdict(true);
+      return new FailoverMethods.ReportReply(true);
     }
     Window window =
         report.source() == null
@@ -150,10 +151,10 @@ public final class BranchService {
     }
     if (error != null) {
       branches.recordError(branch, step, error);
-      return new FailoverMethods.Verdict(false);
+      return new FailoverMethods.ReportReply(false);
     }
     branches.completeStep(branch, step, window == null ? 0 : window.from());
     branches.reconcileOrigin(step.origin());
-    return new FailoverMethods.Verdict(true);
+    return new FailoverMethods.ReportReply(true);
   }
 }

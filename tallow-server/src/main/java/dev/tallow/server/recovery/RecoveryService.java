@@ -49,7 +49,7 @@ public final class RecoveryService {
     tasks.repeat(
         "erasure",
         () -> context.settings().get().get(CatalogSettings.MAINTENANCE_INTERVAL),
-        eraser::deleteLeftovers);
+        eraser::deleteErasedObjects);
     return new RecoveryRoutes(
             context, repository, eraser, tasks.newExecutor("hold", HOLD_THREAD_COUNT))
         .listRoutes();

@@ -98,7 +98,7 @@ public final class ByteOutput {
     return size == buffer.length ? buffer : Arrays.copyOf(buffer, size);
   }
 
-  /** Makes room for {@code length} more bytes. */
+  /** Ensures capacity for {@code length} more bytes. */
   void reserve(int length) {
     if (length > buffer.length - size) {
       buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, length), buffer.length * 2));

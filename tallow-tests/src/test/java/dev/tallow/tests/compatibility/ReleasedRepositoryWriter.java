@@ -42,7 +42,7 @@ class ReleasedRepositoryWriter {
 
   /**
    * A flush can change the source's answer for the history table without a write, so the checker
-   * judges that table. The others must equal the source.
+   * checks that table. The others must equal the source.
    */
   private static Map<String, String> digestCheckedRestore(
       TallowCli cli, HistoryWorkload history, TallowCli.BackupStatus backup) throws Exception {

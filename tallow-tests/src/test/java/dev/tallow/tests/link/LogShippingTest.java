@@ -120,10 +120,10 @@ class LogShippingTest {
   @Test
   void tenantThatCannotBeStoredKeepsItsLogAndDelaysNoOther() throws Exception {
     List<Segment> blocked = List.of(rig.appendSegment("blocked", 1000));
-    Path obstacle =
+    Path conflictingFile =
         directory.resolve("repository").resolve(rig.openCatalog("blocked").getDirectory() + "/log");
-    Files.createDirectories(obstacle.getParent());
-    Files.createFile(obstacle);
+    Files.createDirectories(conflictingFile.getParent());
+    Files.createFile(conflictingFile);
     rig.appendSegment("paused", 1000);
     rig.spool.open("paused").setMode(SpoolState.Mode.PAUSED);
     rig.startAgents(1);
@@ -134,7 +134,7 @@ class LogShippingTest {
     assertThat(rig.isDrained("blocked")).isFalse();
     assertThat(rig.isDrained("paused")).isFalse();
 
-    Files.delete(obstacle);
+    Files.delete(conflictingFile);
     rig.spool.open("paused").setMode(SpoolState.Mode.ACTIVE);
     waitUntilDrained("blocked");
     waitUntilDrained("paused");

@@ -59,7 +59,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * The main job, through {@code bin/tallow} and stock clients only. One history is recorded while a
- * full overlaps incrementals, region changes and crashes (F1); the tests judge it in order.
+ * full overlaps incrementals, region changes and crashes (F1); the tests check it in order.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class EndToEndIT {

@@ -26,7 +26,7 @@ class CaptureScenarioTest {
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void aBacklogLargerThanTheShardsIsSealedWithoutAGapWhileRegionsMove(long seed) {
     Simulation.run(
-        Scenario.createCalm(seed, 0, false),
+        Scenario.createFaultFree(seed, 0, false),
         simulation -> {
           simulation.scheduler.schedule(20_000, () -> simulation.stopAgents(150_000));
           simulation.scheduler.schedule(
@@ -40,7 +40,7 @@ class CaptureScenarioTest {
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void aStuckServerDelaysAndBreachesOnlyItsOwnTenant(long seed) {
     Simulation.run(
-        Scenario.createCalm(seed, 0, true),
+        Scenario.createFaultFree(seed, 0, true),
         simulation -> {
           Scheduler scheduler = simulation.scheduler;
           SimulatedRegionServer stuck = new SimulatedRegionServer(scheduler, "stuck");
@@ -67,7 +67,7 @@ class CaptureScenarioTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void clocksThatAreAnHourWrongNeitherReorderNorStallTheLog(long seed) {
-    Map<String, Long> counts = Simulation.run(Scenario.createCalm(seed, 3_600_000, false));
+    Map<String, Long> counts = Simulation.run(Scenario.createFaultFree(seed, 3_600_000, false));
 
     assertThat(counts.get("synced write")).isGreaterThan(2200);
   }
@@ -76,7 +76,7 @@ class CaptureScenarioTest {
   @ValueSource(longs = {1, 2, 3})
   void anExcludedNamespaceHoldsNoLogAndGetsABaselineWhenIncluded(long seed) {
     Simulation.run(
-        Scenario.createCalm(seed, 0, false),
+        Scenario.createFaultFree(seed, 0, false),
         simulation -> {
           Scheduler scheduler = simulation.scheduler;
           simulation.setExcluded("n1");

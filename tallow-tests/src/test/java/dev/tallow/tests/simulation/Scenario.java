@@ -8,7 +8,7 @@ import java.util.Random;
  * The parameters of one run. Everything else follows from the seed.
  *
  * @param tickMillis the capture interval; every other period is a multiple of it
- * @param faultTicks faults are injected until this tick, and the rest of the run is calm
+ * @param faultTicks faults are injected until this tick, and the rest of the run has none
  * @param faultRate the probability that one storage call meets a fault
  * @param writesPerTick the mean over all tenants, which are Zipf-distributed
  * @param skewMillis no clock is further than this from the true time
@@ -106,7 +106,7 @@ record Scenario(
   }
 
   /** No random faults, and a cap whose shards each hold about twenty seconds of the whole log. */
-  static Scenario createCalm(long seed, long skewMillis, boolean tightCap) {
+  static Scenario createFaultFree(long seed, long skewMillis, boolean tightCap) {
     Map<String, String> settings =
         Map.of(
             "log.cap",
