@@ -32,7 +32,9 @@ public record RestoreRequest(
 
   public RestoreRequest {
     if (backupId != null && time != null) {
-      throw new IllegalArgumentException("give a backup id or a time, not both");
+      throw new IllegalArgumentException(
+          "a restore takes a backup id or a time, not both; backupId is %s and time is %d"
+              .formatted(backupId, time));
     }
     if (toTable != null && table == null) {
       throw new IllegalArgumentException("the new name " + toTable + " needs a table to restore");

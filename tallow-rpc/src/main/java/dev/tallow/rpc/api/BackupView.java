@@ -6,6 +6,7 @@ import dev.tallow.core.full.FullProgress;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.status.Times;
 import java.time.Instant;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Backup} as the API and the CLI show it. */
@@ -44,7 +45,8 @@ public record BackupView(
     public Request {
       if (type == null || type == Type.TABLE || (resend && type != Type.FULL)) {
         throw new ConfigException(
-            "expected the type full or incremental, and resend only with full");
+            "expected the type full or incremental, and resend only with full; type is %s and resend is %b"
+                .formatted(String.valueOf(type).toLowerCase(Locale.ROOT), resend));
       }
     }
   }

@@ -49,7 +49,9 @@ public record RestoreView(
       @Nullable TargetSite site) {
     public Request {
       if (tenant == null || toNamespace == null) {
-        throw new ConfigException("a restore needs tenant and to_namespace");
+        throw new ConfigException(
+            "a restore needs tenant and to_namespace; %s is missing"
+                .formatted(tenant == null ? "tenant" : "to_namespace"));
       }
       if (Stream.of(backup != null, time != null, latest).filter(given -> given).count() != 1) {
         throw new ConfigException("a restore needs exactly one of --backup, --time and --latest");
