@@ -1,5 +1,6 @@
 package dev.tallow.devcluster;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
 import dev.tallow.plugin.PluginSettings;
 import dev.tallow.plugin.standby.StandbyPluginSettings;
@@ -64,6 +65,6 @@ final class SiteProperties {
     try (InputStream input = Resources.getResource(SiteProperties.class, name).openStream()) {
       properties.load(input);
     }
-    return new TreeMap<>(com.google.common.collect.Maps.fromProperties(properties));
+    return new TreeMap<>(Maps.fromProperties(properties));
   }
 }

@@ -1,5 +1,6 @@
 package dev.tallow.bench.faults;
 
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -44,10 +45,7 @@ final class Loops implements AutoCloseable {
         log.print(name + " failed: " + e.toString().lines().findFirst().orElseThrow());
       } catch (InterruptedException | RuntimeException e) {
         log.addFinding(
-            "the campaign's thread "
-                + name
-                + " failed: "
-                + com.google.common.base.Throwables.getStackTraceAsString(e));
+            "the campaign's thread " + name + " failed: " + Throwables.getStackTraceAsString(e));
         return;
       }
     } while (!sleep(delay.toMillis()));

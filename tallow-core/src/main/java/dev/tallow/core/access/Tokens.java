@@ -6,6 +6,7 @@ import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.Setting;
 import dev.tallow.core.config.Settings;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,7 +74,7 @@ public final class Tokens {
   /** Reads the token in the file that {@code setting} names, or throws {@link ConfigException}. */
   public static String readFile(Settings settings, Setting<String> setting) {
     Path file = Path.of(settings.get(setting));
-    try (java.io.InputStream input = Files.newInputStream(file)) {
+    try (InputStream input = Files.newInputStream(file)) {
       String text = new String(input.readNBytes(MAX_FILE_BYTES), StandardCharsets.UTF_8);
       String token = text.replace("\uFEFF", "").strip();
       if (!FORMAT.matcher(token).matches()) {

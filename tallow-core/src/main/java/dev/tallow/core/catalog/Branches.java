@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -240,8 +241,7 @@ public final class Branches {
     return failover != null && failover.phase() == Phase.STAGED;
   }
 
-  private Failover changePhase(
-      TenantId branch, java.util.function.BiConsumer<Failover, CatalogUpdate> decision)
+  private Failover changePhase(TenantId branch, BiConsumer<Failover, CatalogUpdate> decision)
       throws IOException {
     return requireFailover(
         branch,

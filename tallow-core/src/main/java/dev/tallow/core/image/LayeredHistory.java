@@ -1,5 +1,6 @@
 package dev.tallow.core.image;
 
+import com.google.common.collect.Lists;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
@@ -99,7 +100,7 @@ public final class LayeredHistory implements CellCursor {
     long layer = 0;
     long lowestTimestamp = Long.MAX_VALUE;
     boolean hasPuts = false;
-    for (Group group : com.google.common.collect.Lists.reverse(groups)) {
+    for (Group group : Lists.reverse(groups)) {
       Cell tombstone = group.tombstone();
       if (tombstone != null) {
         if (hasPuts && tombstone.timestamp() >= lowestTimestamp) {

@@ -253,10 +253,12 @@ public final class BatchCollector {
             Comparator.comparingLong(BatchCollector::sumBytes));
     String tenant = largest.get(0).tenant();
     String server = shards.getView().getProgress(tenant).blockingServer();
+    String cause =
+        isStalled(tenant, timeout) ? "for " + timeout.toSeconds() + " s" : "after a loss";
     String message =
-        "the log could not be sealed for %d s%s, and it filled a capture shard of %d bytes; raise log.cap"
+        "the log could not be sealed %s%s, and it filled a capture shard of %d bytes; raise log.cap"
             .formatted(
-                timeout.toSeconds(),
+                cause,
                 server == null ? "" : " because of " + server,
                 shards.getBudget().totalBytes());
     abandon(state, largest, new Gap(Gap.Cause.CAP_BREACH, message));

@@ -1,5 +1,6 @@
 package dev.tallow.rpc.api;
 
+import com.google.common.base.Suppliers;
 import dev.tallow.core.config.MonitoringSettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.monitor.Alert;
@@ -9,6 +10,7 @@ import dev.tallow.core.store.Storage;
 import dev.tallow.core.work.Ownership;
 import dev.tallow.core.work.TaskRunner;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -25,7 +27,7 @@ public final class Webhook implements AlertNotifier.Sink {
 
   private final Supplier<Settings> settings;
   private final Supplier<HttpClient> client =
-      com.google.common.base.Suppliers.memoize(
+      Suppliers.memoize(
           () ->
               HttpClient.newBuilder()
                   .version(HttpClient.Version.HTTP_1_1)
@@ -68,7 +70,7 @@ public final class Webhook implements AlertNotifier.Sink {
             .build();
     try {
       // The timeout ends with the headers, so the body is closed unread.
-      HttpResponse<java.io.InputStream> response =
+      HttpResponse<InputStream> response =
           client.get().send(request, HttpResponse.BodyHandlers.ofInputStream());
       response.body().close();
       if (response.statusCode() / 100 != 2) {
