@@ -57,7 +57,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>0.1C</forkCount>
+          <forkCount>0.125C</forkCount>
           <runOrder>balanced</runOrder>
           <runOrderStatisticsFileChecksum>unit</runOrderStatisticsFileChecksum>
         </configuration>

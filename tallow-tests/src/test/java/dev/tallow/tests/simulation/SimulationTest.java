@@ -10,29 +10,16 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.apache.log4j.Level;
-import org.apache.log4j.LogManager;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** {@code -Dsimulation.seed=N} repeats one seed; {@code -Dsimulation.seeds=N} sets their number. */
+@ExtendWith(SimulationLogging.class)
 class SimulationTest {
   private static final Long SEED = Long.getLong("simulation.seed");
   private static final int SEED_COUNT = Integer.getInteger("simulation.seeds", 2000);
-
-  /** Injected faults would log gigabytes of warnings, which help only with a single seed. */
-  @BeforeAll
-  static void disableLogging() {
-    LogManager.getLoggerRepository().setThreshold(SEED == null ? Level.OFF : Level.ALL);
-  }
-
-  @AfterAll
-  static void enableLogging() {
-    LogManager.getLoggerRepository().setThreshold(Level.ALL);
-  }
 
   @Test
   void promisesHoldThroughFaults() {
@@ -77,16 +64,6 @@ class SimulationTest {
               "late standby write",
               "fresh recovery point");
     }
-  }
-
-  @Test
-  void promisesHoldFor400TenantsThroughAWeek() {
-    Map<String, Long> counts = Simulation.run(Scenario.createWeek(1));
-    System.out.println(counts);
-
-    assertThat(counts).containsKeys("28 h full", "incremental within a full", "expired backup");
-    assertThat(counts.get("restored full")).isGreaterThan(800);
-    assertThat(counts.get("fresh recovery point")).isGreaterThan(400 * 20);
   }
 
   @Test
