@@ -102,19 +102,21 @@ class AgentBenchmark {
   private void measure(String name, TrafficWorkload traffic, long bytesBefore, Task task)
       throws Exception {
     double cpuBefore = CpuTimes.getSeconds(cluster, "source-agent");
+    long linkBytesBefore = cluster.getLinkStatus().bytesToRemote();
     long start = System.nanoTime();
     task.run();
     double seconds = (System.nanoTime() - start) / 1e9;
     double cpuSeconds = CpuTimes.getSeconds(cluster, "source-agent") - cpuBefore;
     double megabytes = (traffic.getWalBytes() - bytesBefore) / 1e6;
     System.out.printf(
-        "BENCHMARK %d agents, %s: %.0f MB in %.1f s (%.0f MB/s), %.1f CPU s (%.0f MB/s per core)%n",
+        "BENCHMARK %d agents, %s: %.0f MB in %.1f s (%.0f MB/s), %.1f CPU s (%.0f MB/s per core), %.0f MB on the link%n",
         AGENT_COUNT,
         name,
         megabytes,
         seconds,
         megabytes / seconds,
         cpuSeconds,
-        megabytes / cpuSeconds);
+        megabytes / cpuSeconds,
+        (cluster.getLinkStatus().bytesToRemote() - linkBytesBefore) / 1e6);
   }
 }

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -66,6 +67,12 @@ class CommandBenchmark {
     void run(int runIndex) throws IOException, InterruptedException;
   }
 
+  /** Does a run's untimed set-up, and returns its command line. */
+  @FunctionalInterface
+  private interface CommandSupplier {
+    String prepareCommand(int runIndex) throws IOException, InterruptedException;
+  }
+
   @Test
   void measureCommands() throws Exception {
     try (TrafficWorkload traffic =
@@ -86,6 +93,58 @@ class CommandBenchmark {
         measureCommand(command);
       }
     }
+    measureDeletions();
+    measureInstallation();
+    measureCommand("standby failback tenant00+");
+  }
+
+  private void measureDeletions() throws IOException, InterruptedException {
+    measureCommand(
+        "backup cancel", runIndex -> "backup cancel " + cli.startResendingFull("tenant009").id());
+    measureCommand(
+        "backup expire", runIndex -> "backup expire " + cli.runIncremental("tenant009").id());
+    measureCommand("tenant erase", runIndex -> "tenant erase " + dropTenant(runIndex));
+  }
+
+  /** Drops a tenant that no other command changes, and returns its name once it can be erased. */
+  private String dropTenant(int runIndex) throws IOException {
+    String tenant = "tenant00" + (2 * RUN_COUNT + runIndex);
+    try (Admin admin = FIXTURE.getConnection(Site.SOURCE).getAdmin()) {
+      for (TableName table : admin.listTableNamesByNamespace(tenant)) {
+        admin.disableTable(table);
+        admin.deleteTable(table);
+      }
+      admin.deleteNamespace(tenant);
+    }
+    await()
+        .atMost(Duration.ofMinutes(5))
+        .until(() -> FIXTURE.runCommand("tenant", "erase", tenant, "--dry-run").exitCode() == 0);
+    return tenant;
+  }
+
+  private void measureInstallation() throws IOException, InterruptedException {
+    Path directory = FIXTURE.getCluster().getDirectory();
+    measure(
+        "init",
+        runIndex ->
+            new TallowCli(directory.resolve("init" + runIndex + "/tallow.yaml")).runJson("init"));
+    for (String command :
+        List.of(
+            "certificates generate %s/certificates#",
+            "certificates trust %s/certificates#",
+            "plugin enable",
+            "uninstall --dry-run",
+            "keys rotate",
+            "keys export %s/keys#",
+            "keys import %s/keys#")) {
+      measureCommand(command.formatted(directory));
+    }
+    measureCommand(
+        "keys retire",
+        runIndex -> {
+          cli.runJson("keys", "rotate");
+          return "keys retire";
+        });
   }
 
   private void createTenants() throws IOException {
@@ -169,14 +228,21 @@ class CommandBenchmark {
   }
 
   private void measureCommand(String command) throws IOException, InterruptedException {
-    measure(
+    measureCommand(
         command,
         runIndex ->
-            cli.runJson(
-                command
-                    .replace("#", Integer.toString(runIndex))
-                    .replace("+", Integer.toString(RUN_COUNT + runIndex))
-                    .split(" ")));
+            command
+                .replace("#", Integer.toString(runIndex))
+                .replace("+", Integer.toString(RUN_COUNT + runIndex)));
+  }
+
+  private void measureCommand(String name, CommandSupplier supplier)
+      throws IOException, InterruptedException {
+    String[] commands = new String[RUN_COUNT];
+    measure(
+        name,
+        runIndex -> commands[runIndex] = supplier.prepareCommand(runIndex),
+        runIndex -> cli.runJson(commands[runIndex].split(" ")));
   }
 
   private void measureApi(String backup) throws IOException, InterruptedException {
@@ -218,11 +284,17 @@ class CommandBenchmark {
   }
 
   private static void measure(String name, Call call) throws IOException, InterruptedException {
+    measure(name, runIndex -> {}, call);
+  }
+
+  private static void measure(String name, Call setUp, Call call)
+      throws IOException, InterruptedException {
     if (!SELECTION.matcher(name).find()) {
       return;
     }
     long[] millis = new long[RUN_COUNT];
     for (int runIndex = 0; runIndex < RUN_COUNT; runIndex++) {
+      setUp.run(runIndex);
       long start = System.nanoTime();
       call.run(runIndex);
       millis[runIndex] = (System.nanoTime() - start) / 1_000_000;
