@@ -108,7 +108,8 @@ public final class Sequencer implements CaptureClock {
   }
 
   /**
-   * Seals the changes that were durable before this call as soon as they are captured. Does nothing
+   * Seals the changes that were durable before this call as soon as they are captured, pass by
+   * pass, because a client usually waits for an earlier time than the barrier proves. Does nothing
    * while an earlier request is pending, so that repeated calls cannot postpone the seal.
    */
   public void requestSeal(String tenant) throws IOException {
@@ -144,7 +145,7 @@ public final class Sequencer implements CaptureClock {
     }
     boolean due =
         newTick
-            || requestedTime > 0
+            || request != null
             || queue.getState().sealedTo() < view.getEarlySealTime(tenant, shards.getBudget());
     boolean sealed = true;
     while (sealed && register(tenant, queue, timeline)) {

@@ -30,7 +30,9 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Compares the storage work for one log when it is captured live and as a backlog. */
+/**
+ * Tests when an agent captures and seals one log, live and as a backlog, and with how much work.
+ */
 class BacklogWorkTest {
   private static final Settings SETTINGS =
       new Settings(Map.of("log.cap", "400MB", "capture.shards", "2"));
@@ -55,6 +57,26 @@ class BacklogWorkTest {
     assertThat(backlog.callCount()).isLessThan(live.callCount());
     assertThat(backlog.createCount()).isLessThan(live.createCount());
     assertThat(backlog.batchBytes()).isLessThan(live.batchBytes() * 5 / 4);
+  }
+
+  @Test
+  void aSealRequestDoesNotWaitForAnotherCapturePass() throws Exception {
+    Run run = new Run(directory, START_TIME);
+    run.runStep();
+    String tenant = run.source.listTenants().iterator().next();
+    TenantSpool queue = run.spool.open(tenant);
+    for (int step = 0; !run.hasSealableCells(tenant); step++) {
+      assertThat(step).as("steps").isLessThan(100);
+      run.time += STEP_MILLIS;
+      run.runStep();
+    }
+    long sealedBefore = queue.getState().sealedTo();
+
+    run.sequencer.requestSeal(tenant);
+    run.sequencer.runOnce(tenant);
+
+    assertThat(queue.getState().sealedTo()).isGreaterThan(sealedBefore);
+    assertThat(run.hasSealableCells(tenant)).isFalse();
   }
 
   /** One agent. In a step, each shard makes at most one pass, and then the sequencer runs. */
@@ -104,13 +126,7 @@ class BacklogWorkTest {
       long peakShardBytes = 0;
       while (time <= END_TIME || sealedCellCount < source.countEntries()) {
         assertThat(stepCount++).as("steps").isLessThan(1000);
-        for (ShardSteps steps : shardSteps) {
-          steps.runStep();
-        }
-        for (String tenant : sequencer.listTenantsToSeal()) {
-          sequencer.runOnce(tenant);
-          releaseSegments(spool.open(tenant));
-        }
+        runStep();
         peakShardBytes = Math.max(peakShardBytes, shards.getView().getLargestShardBytes());
         time += STEP_MILLIS;
       }
@@ -121,6 +137,25 @@ class BacklogWorkTest {
           store.createCount.get(),
           store.batchBytesWritten.get(),
           peakShardBytes);
+    }
+
+    void runStep() throws Exception {
+      for (ShardSteps steps : shardSteps) {
+        steps.runStep();
+      }
+      for (String tenant : sequencer.listTenantsToSeal()) {
+        sequencer.runOnce(tenant);
+        releaseSegments(spool.open(tenant));
+      }
+    }
+
+    boolean hasSealableCells(String tenant) throws IOException {
+      long sealedTo = spool.open(tenant).getState().sealedTo();
+      long resolvedTime = shards.getView().getProgress(tenant).time();
+      return sealedTo > 0
+          && shards.getView().listSlices(tenant).stream()
+              .flatMap(slice -> slice.spans().stream())
+              .anyMatch(span -> span.lastTime() > sealedTo && span.lastTime() <= resolvedTime);
     }
 
     private void releaseSegments(TenantSpool queue) throws IOException {
