@@ -7,6 +7,7 @@ import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.spool.CappedSpool;
 import dev.tallow.core.spool.Spool;
 import dev.tallow.core.store.ObjectStore;
+import dev.tallow.core.work.ParallelCalls;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
 import dev.tallow.hbase.store.ObjectStores;
@@ -108,12 +109,11 @@ public final class SourceCleanup {
     }
     Spool spool = new CappedSpool(Storages.open(store), () -> settings, InstantSource.system());
     Map<String, Long> unshippedBytes = new TreeMap<>();
-    for (String tenant : spool.listTenants()) {
-      long bytes = spool.open(tenant).refresh().getRetainedBytes();
-      if (bytes > 0) {
-        unshippedBytes.put(tenant, bytes);
-      }
-    }
+    ParallelCalls.mapAll(
+            spool.listTenants(),
+            tenant -> Map.entry(tenant, spool.open(tenant).refresh().getRetainedBytes()))
+        .forEach(entry -> unshippedBytes.put(entry.getKey(), entry.getValue()));
+    unshippedBytes.values().removeIf(bytes -> bytes == 0);
     List<String> directories = new ArrayList<>();
     for (String directory : SPOOL_DIRECTORIES) {
       if (!store.list(directory).isEmpty()) {

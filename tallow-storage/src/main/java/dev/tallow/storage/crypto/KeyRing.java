@@ -4,11 +4,12 @@ import com.google.common.collect.Lists;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.store.CachedValue;
 import dev.tallow.core.store.ObjectStore;
+import dev.tallow.core.work.ParallelCalls;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -93,14 +94,21 @@ public final class KeyRing {
 
   /** Lists the scopes whose key the master keys cannot unwrap. */
   public List<String> listUnreadableScopes() throws IOException {
-    List<String> scopes = new ArrayList<>();
-    for (ObjectStore.Entry scope : store.list(DIRECTORY)) {
-      List<ObjectStore.Entry> copies = listCopies(scope.name());
-      if (!copies.isEmpty() && unwrapNewest(scope.name(), copies).isEmpty()) {
-        scopes.add(scope.name());
-      }
-    }
-    return scopes;
+    return ParallelCalls.mapAll(
+            listScopes(),
+            scope -> isUnreadable(scope) ? Optional.of(scope) : Optional.<String>empty())
+        .stream()
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private List<String> listScopes() throws IOException {
+    return store.list(DIRECTORY).stream().map(ObjectStore.Entry::name).toList();
+  }
+
+  private boolean isUnreadable(String scope) throws IOException {
+    List<ObjectStore.Entry> copies = listCopies(scope);
+    return !copies.isEmpty() && unwrapNewest(scope, copies).isEmpty();
   }
 
   /**
@@ -108,13 +116,11 @@ public final class KeyRing {
    */
   public int rewrapKeys() throws IOException {
     // The shared key comes first, so that keys created from now on get the new master key.
-    int keyCount = rewrapKey(SHARED_SCOPE) ? 1 : 0;
-    for (ObjectStore.Entry entry : store.list(DIRECTORY)) {
-      if (!entry.name().equals(SHARED_SCOPE) && rewrapKey(entry.name())) {
-        keyCount++;
-      }
-    }
-    return keyCount;
+    int sharedKeyCount = rewrapKey(SHARED_SCOPE) ? 1 : 0;
+    List<String> tenantScopes =
+        listScopes().stream().filter(scope -> !scope.equals(SHARED_SCOPE)).toList();
+    return sharedKeyCount
+        + Collections.frequency(ParallelCalls.mapAll(tenantScopes, this::rewrapKey), true);
   }
 
   private boolean rewrapKey(String scope) throws IOException {
