@@ -10,9 +10,11 @@ import dev.tallow.rpc.api.VerifyResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
@@ -25,6 +27,13 @@ import picocli.CommandLine.Parameters;
 @Command(description = "Check the repository's objects against the catalog.")
 final class VerifyCommand extends Subcommand {
   private static final int CONCURRENCY = 4;
+
+  /** A small tenant's time goes to the commits of its pin and its audit entry, not to its bytes. */
+  private static final int SMALL_TENANT_CONCURRENCY = 32;
+
+  /** Bounds a small tenant's newest full plus its last hour of log. */
+  private static final long SMALL_TENANT_BYTES = 16 << 20;
+
   private static final Duration TENANT_TIMEOUT = Duration.ofDays(7);
 
   @Parameters(arity = "0..1", paramLabel = "TENANT")
@@ -39,14 +48,19 @@ final class VerifyCommand extends Subcommand {
   public Integer call() throws IOException, InterruptedException {
     List<String> problems = new ArrayList<>();
     List<String> tenants;
+    Set<String> smallTenants = new HashSet<>();
     if (tenant == null) {
       RemoteReport report = HttpSiteReader.ofRemote(getSettings()).readReport(null);
       problems.addAll(report.problems());
       tenants = report.tenants().stream().map(RemoteTenant::key).toList();
+      report.tenants().stream()
+          .filter(VerifyCommand::isSmall)
+          .map(RemoteTenant::key)
+          .forEach(smallTenants::add);
     } else {
       tenants = List.of(tenant);
     }
-    List<VerifyResult> results = verifyTenants(tenants, problems);
+    List<VerifyResult> results = verifyTenants(tenants, smallTenants, problems);
     TextTable table = new TextTable("TENANT", "OBJECTS", "BYTES", "RESULT");
     for (VerifyResult result : results) {
       table.addRow(
@@ -63,18 +77,26 @@ final class VerifyCommand extends Subcommand {
     return problems.isEmpty() ? 0 : TallowCommand.FAILURE;
   }
 
-  private List<VerifyResult> verifyTenants(List<String> tenants, List<String> problems)
+  private static boolean isSmall(RemoteTenant report) {
+    RemoteTenant.Usage usage = report.usage();
+    return usage.fullBytes() + usage.storedBytesPerSecond() * 3600 < SMALL_TENANT_BYTES;
+  }
+
+  private List<VerifyResult> verifyTenants(
+      List<String> tenants, Set<String> smallTenants, List<String> problems)
       throws InterruptedException {
     ApiClient api = getRemoteApi();
     List<VerifyResult> results = new ArrayList<>();
     try (TaskRunner tasks = new TaskRunner();
         ProgressLine progress = new ProgressLine()) {
       ExecutorService executor = tasks.newExecutor("verify", CONCURRENCY);
+      ExecutorService smallExecutor = tasks.newExecutor("verify-small", SMALL_TENANT_CONCURRENCY);
       List<Future<VerifyResult>> pending = new ArrayList<>();
       for (String name : tenants) {
         String path = ApiClient.formatPath("/v1/tenants/%s/verify?deep=%s", name, deep);
         pending.add(
-            executor.submit(() -> api.post(path, Map.of(), TENANT_TIMEOUT, VerifyResult.class)));
+            (smallTenants.contains(name) ? smallExecutor : executor)
+                .submit(() -> api.post(path, Map.of(), TENANT_TIMEOUT, VerifyResult.class)));
       }
       long byteCount = 0;
       for (int i = 0; i < pending.size(); i++) {

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +29,11 @@ import java.util.stream.Stream;
  */
 public final class Verifier {
   private static final Duration PIN_LEASE = Duration.ofHours(24);
+
+  /** Bounds the objects that all of a process's verifications hold in memory. */
+  private static final int MAX_BUFFERED_BYTES = 128 << 20;
+
+  private static final Semaphore BUFFERED_BYTES = new Semaphore(MAX_BUFFERED_BYTES, true);
 
   private final Repository repository;
 
@@ -149,10 +155,14 @@ public final class Verifier {
         String path = directory + "/" + run.name();
         objectCount++;
         byteCount += run.size();
+        int permitCount = (int) Math.min(MAX_BUFFERED_BYTES, Math.max(0, run.size()));
+        BUFFERED_BYTES.acquireUninterruptibly(permitCount);
         try {
           checkContent(path, run, storage.objects().read(path));
         } catch (FileNotFoundException | EOFException | CorruptObjectException e) {
           report(path, e);
+        } finally {
+          BUFFERED_BYTES.release(permitCount);
         }
       }
     }
