@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 
 /** Derives a shard's next state from one round of samples and reads. */
 final class CapturePass {
@@ -56,13 +57,21 @@ final class CapturePass {
     samples = calls.callEach("sample", unfinished, SAMPLE_TIMEOUT, source::sample);
     latestTime = Math.max(sampleTime, clock.millis());
     Map<StreamId, WalPosition> ends = Maps.toMap(listUnreadStreams(), this::getEnd);
-    PassReader reader = new PassReader(base, source, calls, batch, ends, sampleTime, latestTime);
+    PassReader reader =
+        new PassReader(
+            base, source, calls, batch, ends, sampleTime, latestTime, startReadTimer(clock));
     reads = reader.readStreams(budget, usedBytes, window);
     outOfSpace = reader.isOutOfSpace();
   }
 
+  /** Returns a condition that holds for the next {@link PassReader#MAX_READ_TIME}. */
+  private static BooleanSupplier startReadTimer(InstantSource clock) {
+    long deadline = clock.millis() + PassReader.MAX_READ_TIME.toMillis();
+    return () -> clock.millis() < deadline;
+  }
+
   /** Scans the backlog that {@link #read} left, without storing it. */
-  void scanBacklog() throws InterruptedException {
+  void scanBacklog(InstantSource clock) throws InterruptedException {
     Map<StreamId, ServerCursor.StreamCursor> backlogs = new LinkedHashMap<>();
     for (StreamId stream : listUnreadStreams()) {
       StreamRead read = reads.get(stream);
@@ -72,15 +81,18 @@ final class CapturePass {
         backlogs.put(stream, cursor);
       }
     }
+    BooleanSupplier hasTimeLeft = startReadTimer(clock);
     lookaheads =
         calls.callEach(
             "scan",
             backlogs.keySet(),
             PassReader.READ_TIMEOUT,
-            stream -> scanStream(stream, Objects.requireNonNull(backlogs.get(stream))));
+            stream ->
+                scanStream(stream, Objects.requireNonNull(backlogs.get(stream)), hasTimeLeft));
   }
 
-  private Lookahead scanStream(StreamId stream, ServerCursor.StreamCursor cursor)
+  private Lookahead scanStream(
+      StreamId stream, ServerCursor.StreamCursor cursor, BooleanSupplier hasTimeLeft)
       throws IOException {
     Lookahead lookahead =
         Objects.requireNonNullElse(cursor.lookahead(), Lookahead.startAt(cursor.position()));
@@ -97,6 +109,9 @@ final class CapturePass {
         break;
       }
       lookahead = lookahead.extend(read, base.pass() + 1);
+      if (!hasTimeLeft.getAsBoolean()) {
+        break;
+      }
     }
     return lookahead;
   }

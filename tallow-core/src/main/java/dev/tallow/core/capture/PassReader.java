@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class PassReader {
   static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
+
+  /**
+   * A pass starts no further read after this long. A read that exceeds {@link #READ_TIMEOUT} is
+   * discarded, so a slow stream would otherwise never advance.
+   */
+  static final Duration MAX_READ_TIME = READ_TIMEOUT.dividedBy(4);
+
   private static final int MAX_ROUND_COUNT = 64;
 
   /** Entries are encoded after each call, so their objects stay in the cache and die young. */
@@ -34,6 +42,7 @@ final class PassReader {
   private final Map<StreamId, WalPosition> ends;
   private final long sampleTime;
   private final long latestTime;
+  private final BooleanSupplier hasTimeLeft;
   private final Map<StreamId, StreamRead> reads = new HashMap<>();
   private boolean outOfSpace;
 
@@ -55,7 +64,8 @@ final class PassReader {
       BatchBuilder batches,
       Map<StreamId, WalPosition> ends,
       long sampleTime,
-      long latestTime) {
+      long latestTime,
+      BooleanSupplier hasTimeLeft) {
     this.base = base;
     this.source = source;
     this.calls = calls;
@@ -63,6 +73,7 @@ final class PassReader {
     this.ends = ends;
     this.sampleTime = sampleTime;
     this.latestTime = latestTime;
+    this.hasTimeLeft = hasTimeLeft;
   }
 
   /** Returns the last read of each stream that advanced; it sums up the earlier ones. */
@@ -83,7 +94,9 @@ final class PassReader {
         window.adjust(
             continued.stream().mapToLong(this::getNextTime).min().orElseThrow() - firstTime);
       }
-      if (outOfSpace || batches.getRawBytes() >= passBytes - passBytes / 8) {
+      if (outOfSpace
+          || batches.getRawBytes() >= passBytes - passBytes / 8
+          || !hasTimeLeft.getAsBoolean()) {
         break;
       }
       batches.maybeStoreBatch();
@@ -155,7 +168,8 @@ final class PassReader {
       } while (advanced
           && read.getWalBytes() < walLimit
           && read.getRawBytes() < limit
-          && read.getLastTime() <= lastTime);
+          && read.getLastTime() <= lastTime
+          && hasTimeLeft.getAsBoolean());
       read.compress();
       if (read.getStoredBytes() <= budget.batchBytes() * 3 / 2 || limit == 1) {
         return read;

@@ -73,7 +73,7 @@ public final class ShardCapture {
       pass = new CapturePass(base, source, calls, batches, sampleTime);
       pass.read(servers, clock, budget, usedBytes, window);
       if (shards.getView().needsLookahead(budget)) {
-        pass.scanBacklog();
+        pass.scanBacklog(clock);
       }
       change = pass.finish(servers);
     }

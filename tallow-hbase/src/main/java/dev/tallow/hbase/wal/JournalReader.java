@@ -31,7 +31,8 @@ final class JournalReader {
   /** A file's records get consecutive sequence ids below the next file's. */
   private static final int RECORD_INDEX_BITS = 24;
 
-  private static final int MAX_FILES_PER_READ = 200;
+  /** A file can cost several calls to the master, and a read must end well within its timeout. */
+  private static final int MAX_FILES_PER_READ = 25;
 
   /** Reads a namespace's current quotas and grants, which the journal does not hold. */
   interface SettingsReader {

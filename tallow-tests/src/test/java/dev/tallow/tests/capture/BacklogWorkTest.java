@@ -79,6 +79,23 @@ class BacklogWorkTest {
     assertThat(run.hasSealableCells(tenant)).isFalse();
   }
 
+  @Test
+  void aPassCommitsASlowStreamBeforeItsReadTimesOut() throws Exception {
+    Run run = new Run(directory, END_TIME);
+    List<String> readServers = new ArrayList<>();
+    run.source.setReadListener(
+        server -> {
+          readServers.add(server);
+          // Two such reads of one stream exceed the timeout of 20 s.
+          run.time += 12_000;
+        });
+
+    run.runStep();
+
+    assertThat(readServers).containsExactlyInAnyOrderElementsOf(run.source.listServers());
+    assertThat(run.shards.getView().getProgress("tenant0").time()).isGreaterThan(START_TIME);
+  }
+
   /** One agent. In a step, each shard makes at most one pass, and then the sequencer runs. */
   private static final class Run {
     private final List<ShardSteps> shardSteps = new ArrayList<>();

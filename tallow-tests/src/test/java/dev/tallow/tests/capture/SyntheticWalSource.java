@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -39,6 +40,7 @@ final class SyntheticWalSource implements WalSource {
   private final InstantSource clock;
   private final NetworkModel network;
   private volatile long endTime = Long.MAX_VALUE;
+  private volatile Consumer<String> readListener = server -> {};
 
   private record Region(String tenant, RegionEpoch epoch) {}
 
@@ -84,6 +86,11 @@ final class SyntheticWalSource implements WalSource {
     endTime = time;
   }
 
+  /** {@code listener} receives the server's name at each read. */
+  void setReadListener(Consumer<String> listener) {
+    readListener = listener;
+  }
+
   long countEntries() {
     return servers.values().stream().mapToLong(this::countEntries).sum();
   }
@@ -120,6 +127,7 @@ final class SyntheticWalSource implements WalSource {
 
   @Override
   public Read read(String name, String stream, WalPosition from, WalPosition end, long maxBytes) {
+    readListener.accept(name);
     Server server = servers.get(name);
     List<WalEntry> entries = new ArrayList<>();
     long offset = from.offset();
