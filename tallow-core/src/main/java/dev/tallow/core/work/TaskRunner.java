@@ -99,7 +99,8 @@ public final class TaskRunner implements Closeable {
     } catch (IOException e) {
       LOG.warn("{} failed and will run again: {}", name, e.toString());
       LOG.debug("stack trace of {}", name, e);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | LinkageError | VirtualMachineError e) {
+      // The JVM exits only when the heap is full, not when threads or direct buffers run out.
       LOG.error("{} failed and will run again", name, e);
     }
   }
