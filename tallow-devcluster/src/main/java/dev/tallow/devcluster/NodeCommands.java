@@ -38,6 +38,10 @@ record NodeCommands(Installation installation, ClusterFiles files) {
     } else {
       command.add("-XX:+UseSerialGC");
     }
+    if (isTallow) {
+      command.addAll(
+          List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=9"));
+    }
     if (!hasOwnHost && (role == Role.ZOOKEEPER || role == Role.MASTER)) {
       command.add("-XX:TieredStopAtLevel=1");
     }
