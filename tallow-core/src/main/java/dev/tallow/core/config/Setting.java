@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 public record Setting<T>(
     String key, @Nullable String defaultValue, Function<String, T> parser, String description) {
 
-  public static Setting<Duration> ofDuration(String key, String defaultValue, String description) {
+  public static Setting<Duration> ofDuration(
+      String key, @Nullable String defaultValue, String description) {
     return new Setting<>(key, defaultValue, Units::parseDuration, description);
   }
 

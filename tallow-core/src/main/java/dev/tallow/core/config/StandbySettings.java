@@ -33,9 +33,15 @@ public final class StandbySettings {
           "30s",
           "time between checks that the standby still has a tenant");
 
+  /**
+   * Off by default: renewals add no safety, and each takes two procedures of the HBase master,
+   * which delays every tenant's log. Set it to test fencing. See journal/standby-lag.md.
+   */
   public static final Setting<Duration> EPOCH_INTERVAL =
       Setting.ofDuration(
-          "standby.epoch-interval", "5m", "time between renewals of a tenant's fence");
+          "standby.epoch-interval",
+          null,
+          "time between renewals of a tenant's fence; by default, only a failure or a move renews it");
 
   private StandbySettings() {}
 }

@@ -17,6 +17,7 @@ import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.TenantId;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
@@ -48,7 +49,7 @@ public final class StandbyApplier implements Closeable {
   private @Nullable StandbyReplica replica;
   private @Nullable PartialTable partialTable;
   private long epoch;
-  private long epochEndTime;
+  private long claimTime;
   private long committedTarget;
   private long nextCheckTime;
   private long retryTime;
@@ -66,7 +67,7 @@ public final class StandbyApplier implements Closeable {
       return false;
     }
     try {
-      if (context.clock().millis() >= epochEndTime) {
+      if (isRenewalDue()) {
         close();
       }
       boolean progressed = advance(catalog.refresh());
@@ -315,6 +316,12 @@ public final class StandbyApplier implements Closeable {
         state -> state.withPhase(Phase.DROPPED).withProgress(0, 0, StandbyState.Replica.NONE));
   }
 
+  private boolean isRenewalDue() {
+    Optional<Duration> interval = context.settings().get().find(StandbySettings.EPOCH_INTERVAL);
+    return interval.isPresent()
+        && context.clock().millis() - claimTime >= interval.get().toMillis();
+  }
+
   private boolean isCheckDue(StandbyState standby) {
     return standby.promotionRequested() || context.clock().millis() >= nextCheckTime;
   }
@@ -422,9 +429,7 @@ public final class StandbyApplier implements Closeable {
       epoch = claimed.epoch();
       committedTarget = claimed.target();
       replica = context.cluster().claim(tenant, epoch);
-      epochEndTime =
-          context.clock().millis()
-              + context.settings().get().get(StandbySettings.EPOCH_INTERVAL).toMillis();
+      claimTime = context.clock().millis();
     }
     return replica;
   }

@@ -164,7 +164,6 @@ class StandbyApplierIT extends StandbyRowCases {
   void h10RepositoryRollbackWithinAnEpochIsNoticed(boolean interrupted) throws Exception {
     ScriptedTenant tenant = createTenant("recent" + interrupted);
     tenant.settings.put("standby.check-interval", "1h");
-    tenant.settings.put("standby.epoch-interval", "1h");
     Cell cell = tenant.logCell(PUT, "r3", "d:a", 1);
     tenant.applyAndCompare();
     StandbyState older = tenant.getState();
@@ -205,11 +204,16 @@ class StandbyApplierIT extends StandbyRowCases {
   }
 
   @Test
-  void epochIsRenewedAfterItsInterval() throws Exception {
+  void epochIsRenewedOnlyAfterAConfiguredInterval() throws Exception {
     ScriptedTenant tenant = createTenant("renewal");
     long epoch = tenant.getState().epoch();
     tenant.logCell(PUT, "r1", "d:a", 1);
     tenant.advanceClock(Duration.ofMinutes(5));
+    tenant.applyAndCompare();
+    assertThat(tenant.getState().epoch()).isEqualTo(epoch);
+
+    tenant.settings.put("standby.epoch-interval", "5m");
+    tenant.logCell(PUT, "r1", "d:a", 2);
     tenant.applyAndCompare();
     assertThat(tenant.getState().epoch()).isEqualTo(epoch + 1);
   }

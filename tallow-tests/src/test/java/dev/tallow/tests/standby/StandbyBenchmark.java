@@ -66,7 +66,6 @@ class StandbyBenchmark {
         HBaseStandby cluster = new HBaseStandby(site);
         ScriptedTenant tenant =
             new ScriptedTenant(new TenantId("bench", 1), directory, cluster, connection)) {
-      tenant.settings.put("standby.epoch-interval", "30d");
       List<byte[]> splitKeys =
           IntStream.range(1, REGION_COUNT)
               .mapToObj(index -> new byte[] {(byte) (256 / REGION_COUNT * index)})
