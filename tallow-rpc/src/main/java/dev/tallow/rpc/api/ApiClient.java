@@ -5,6 +5,7 @@ import dev.tallow.core.config.ApiSettings;
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.Setting;
 import dev.tallow.core.config.Settings;
+import dev.tallow.core.link.AsyncTasks;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -15,8 +16,10 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -38,6 +41,7 @@ public final class ApiClient {
 
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
   private static final long PROBE_STAGGER_MILLIS = 150;
+  private static final long HEDGE_DELAY_MILLIS = 1000;
   private static final ExecutorService THREADS =
       Executors.newCachedThreadPool(
           task -> {
@@ -87,49 +91,73 @@ public final class ApiClient {
             .toArray());
   }
 
-  /** Reads, and repeats the read once if its process dies, since another one can answer it. */
+  /** Reads, and repeats the read at another process if its own dies or pauses. */
   public <T> T get(String path, Class<T> type) throws IOException, InterruptedException {
     try {
-      return call(path, null, DEFAULT_TIMEOUT, type);
+      return readHedged(path, type);
     } catch (IOException e) {
       if (!(e.getCause() instanceof SocketException)) {
         throw e;
       }
-      return call(path, null, DEFAULT_TIMEOUT, type);
+      return readHedged(path, type);
     }
   }
 
   /** Sends a change once. After an {@link IOException} its outcome is unknown. */
   public <T> T post(String path, Object body, Duration timeout, Class<T> type)
       throws IOException, InterruptedException {
-    return call(path, ApiJson.MAPPER.writeValueAsBytes(body), timeout, type);
+    return call(selectUrl() + path, ApiJson.MAPPER.writeValueAsBytes(body), timeout, type);
   }
 
-  private <T> T call(String path, byte @Nullable [] body, Duration timeout, Class<T> type)
-      throws IOException, InterruptedException {
-    String url = selectedUrl;
-    if (url == null || body != null) {
-      url = selectUrl();
-      selectedUrl = url;
+  /**
+   * Probes again while a read is unanswered, and sends it once to each process that is selected.
+   */
+  private <T> T readHedged(String path, Class<T> type) throws IOException, InterruptedException {
+    CompletionService<T> reads = new ExecutorCompletionService<>(THREADS);
+    Set<String> requestedUrls = new HashSet<>();
+    String knownUrl = selectedUrl;
+    String url = knownUrl != null ? knownUrl : selectUrl();
+    while (true) {
+      String requestUrl = url + path;
+      if (requestedUrls.add(requestUrl)) {
+        reads.submit(() -> call(requestUrl, null, DEFAULT_TIMEOUT, type));
+      }
+      Future<T> read = reads.poll(HEDGE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+      if (read != null) {
+        return AsyncTasks.waitForResult(read);
+      }
+      try {
+        url = selectUrl();
+      } catch (IOException | ApiException ignored) {
+        // No process can take over, so the pending read gets its whole timeout.
+      }
     }
+  }
+
+  private <T> T call(String url, byte @Nullable [] body, Duration timeout, Class<T> type)
+      throws IOException {
     try {
-      return ApiJson.MAPPER.readValue(send(url + path, body, timeout), type);
+      return ApiJson.MAPPER.readValue(send(url, body, timeout), type);
     } catch (IOException e) {
       selectedUrl = null;
-      throw new IOException("the request to " + url + path + " failed: " + e.getMessage(), e);
+      throw new IOException("the request to " + url + " failed: " + e.getMessage(), e);
     }
   }
 
-  /** Probes the processes at staggered times, because a paused one accepts connections. */
+  /**
+   * Probes the processes at staggered times, starting with the selected one, because a paused one
+   * accepts connections.
+   */
   private String selectUrl() throws IOException, InterruptedException {
     if (urls.isEmpty()) {
       throw new IOException(key + " lists no URL; add one to the configuration");
     }
     CompletionService<String> probes = new ExecutorCompletionService<>(THREADS);
+    int firstIndex = Math.max(0, urls.indexOf(Objects.toString(selectedUrl, "")));
     int startedCount = 0;
     for (int failureCount = 0; ; ) {
       if (startedCount < urls.size()) {
-        String url = urls.get(startedCount++);
+        String url = urls.get((firstIndex + startedCount++) % urls.size());
         probes.submit(
             () -> {
               send(url + ApiServer.HEALTH_PATH, null, PROBE_TIMEOUT);
@@ -139,7 +167,9 @@ public final class ApiClient {
       Future<String> probe = probes.poll(PROBE_STAGGER_MILLIS, TimeUnit.MILLISECONDS);
       try {
         if (probe != null) {
-          return probe.get();
+          String url = probe.get();
+          selectedUrl = url;
+          return url;
         }
       } catch (ExecutionException e) {
         if (++failureCount == urls.size()) {

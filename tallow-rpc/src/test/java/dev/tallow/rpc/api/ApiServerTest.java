@@ -3,6 +3,7 @@ package dev.tallow.rpc.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.tallow.core.access.Actor;
 import dev.tallow.core.access.Tokens;
 import dev.tallow.core.config.ApiSettings;
@@ -16,6 +17,7 @@ import dev.tallow.storage.Storages;
 import dev.tallow.storage.store.FileObjectStore;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -28,6 +30,7 @@ import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,6 +113,33 @@ class ApiServerTest {
       client.get("/v1/echo/second", Change.class);
     }
     assertThat(client.get("/v1/echo/second", Change.class).tenantName()).isEqualTo("second");
+  }
+
+  @Test
+  void readContinuesOnAnotherProcessWhenItsOwnHasPaused() throws Exception {
+    Semaphore responsePermits = new Semaphore(2);
+    HttpServer first = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    first.createContext(
+        "/",
+        exchange -> {
+          responsePermits.acquireUninterruptibly();
+          try (exchange) {
+            exchange.sendResponseHeaders(200, 0);
+            ApiJson.MAPPER.writeValue(
+                exchange.getResponseBody(), new Change("first", Instant.EPOCH));
+          }
+        });
+    first.start();
+    try {
+      ApiClient client = newClient("http://127.0.0.1:" + first.getAddress().getPort() + "," + url);
+      // The probe and this read use up responsePermits.
+      client.get("/v1/echo/second", Change.class);
+
+      assertThat(client.get("/v1/echo/second", Change.class).tenantName()).isEqualTo("second");
+    } finally {
+      responsePermits.release(Short.MAX_VALUE);
+      first.stop(0);
+    }
   }
 
   @Test
