@@ -12,9 +12,11 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -39,11 +41,22 @@ public final class TenantReports<T extends TenantReport> {
 
   private static final long MAX_FILE_AGE_MILLIS = 600_000;
 
+  /** A longer time between two reports means that this process was paused. */
+  private static final long MIN_PAUSE_MILLIS = 5_000;
+
   private final Storage storage;
   private final InstantSource clock;
   private final Executor executor;
   private final Reporter<T> reporter;
   private final CachedValue<Map<String, T>> published;
+
+  /**
+   * The tenants that this process has owned without a pause since it last refreshed them. The
+   * cached state of any other may be older than the report that it would replace.
+   */
+  private final Set<String> refreshedKeys = new HashSet<>();
+
+  private long lastBuildTime;
 
   /** Reads one site's tenants. */
   interface Reporter<T> {
@@ -71,17 +84,24 @@ public final class TenantReports<T extends TenantReport> {
   }
 
   /** Replaces this process's published reports. */
-  public void publish(Ownership ownership) throws IOException {
+  public synchronized void publish(Ownership ownership) throws IOException {
     Map<String, T> previous = published.get();
     List<T> reports = new ArrayList<>();
     for (String key : reporter.listKeys()) {
-      if (ownership.owns(reporter.getNamespace(key))) {
-        try {
-          reports.add(reporter.buildReport(key, previous.get(key), false));
-        } catch (IOException e) {
-          LOG.debug("tenant {} is left for readers to report", key, e);
-        }
+      if (!ownership.owns(reporter.getNamespace(key))) {
+        refreshedKeys.remove(key);
+        continue;
       }
+      if (Math.abs(clock.millis() - lastBuildTime) > MIN_PAUSE_MILLIS) {
+        refreshedKeys.clear();
+      }
+      try {
+        reports.add(reporter.buildReport(key, previous.get(key), !refreshedKeys.contains(key)));
+        refreshedKeys.add(key);
+      } catch (IOException e) {
+        LOG.debug("tenant {} is left for readers to report", key, e);
+      }
+      lastBuildTime = clock.millis();
     }
     String name = UrlEscapers.urlFormParameterEscaper().escape(ownership.getSelf());
     storage.objects().replace(DIRECTORY + "/" + name, storage.documents().encode(reports));

@@ -24,6 +24,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RemoteReporterTest {
   private static final int TENANT_COUNT = 100;
@@ -47,9 +49,7 @@ class RemoteReporterTest {
 
   @Test
   void listUsesPublishedReportsUntilTheyAreOutdatedAndOneTenantIsAlwaysRead() throws Exception {
-    new Repository(openStorage(), clock)
-        .open(new TenantId("t0", 1))
-        .appendSegments(List.of(Segment.ofIdle(10, 20)), 0);
+    extendLogOfFirstTenant();
     // The clock goes back so that the reports are valid however slowly this test runs.
     offsetMillis.set(-3_600_000);
 
@@ -58,6 +58,23 @@ class RemoteReporterTest {
 
     offsetMillis.set(60_000);
     assertThat(listLogEnds(null)).hasSize(TENANT_COUNT).containsOnlyOnce(20L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serverPublishesNoCachedStateAfterAPauseOrAChangeOfOwner(boolean paused) throws Exception {
+    RemoteReporter reporter = newReporter();
+    reporter.publish(new FixedOwnership("a", List.of("a")));
+    if (!paused) {
+      reporter.publish(new FixedOwnership("a", List.of("b")));
+    }
+    extendLogOfFirstTenant();
+    offsetMillis.set(paused ? 45_000 : 1);
+
+    reporter.publish(new FixedOwnership("a", List.of("a")));
+
+    offsetMillis.set(-3_600_000);
+    assertThat(listLogEnds(null)).containsOnlyOnce(20L);
   }
 
   @Test
@@ -73,6 +90,12 @@ class RemoteReporterTest {
 
     assertThat(report.tenants()).hasSize(TENANT_COUNT - 1);
     assertThat(report.problems()).singleElement().asString().contains("t0@1");
+  }
+
+  private void extendLogOfFirstTenant() throws IOException {
+    new Repository(openStorage(), clock)
+        .open(new TenantId("t0", 1))
+        .appendSegments(List.of(Segment.ofIdle(10, 20)), 0);
   }
 
   private List<Long> listLogEnds(String tenant) throws Exception {
