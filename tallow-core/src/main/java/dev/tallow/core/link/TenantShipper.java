@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ final class TenantShipper {
   private static final long MIN_BACKOFF_MILLIS = 250;
   private static final int MAX_BACKOFF_DOUBLINGS = 6;
   private static final int MAX_SHIPMENT_COUNT = 128;
+  private static final int READ_RANGE_BYTES = 2 << 20;
   private static final Duration WRITE_RATE_DECAY = Duration.ofSeconds(60);
 
   private final String name;
@@ -194,9 +196,22 @@ final class TenantShipper {
     return contents.size() == 1 ? contents.get(0) : Bytes.concat(contents.toArray(byte[][]::new));
   }
 
+  /** Reads ranges in parallel, since the part occupies the send buffer while it is read. */
   private byte[] readPart(ObjectRef part) throws IOException {
-    byte[] content = spool.readPart(part);
-    if (content.length != part.size() || Checksums.compute(content) != part.checksum()) {
+    byte[] content = new byte[Math.toIntExact(part.size())];
+    List<Callable<Integer>> reads = new ArrayList<>();
+    for (int offset = 0; offset < content.length; offset += READ_RANGE_BYTES) {
+      int start = offset;
+      reads.add(
+          () -> {
+            byte[] range =
+                spool.readPart(part, start, Math.min(READ_RANGE_BYTES, content.length - start));
+            System.arraycopy(range, 0, content, start, range.length);
+            return range.length;
+          });
+    }
+    int readBytes = AsyncTasks.callAll(reads, executor).stream().reduce(0, Integer::sum);
+    if (readBytes != part.size() || Checksums.compute(content) != part.checksum()) {
       throw new CorruptObjectException(part.name(), "it does not match its size and checksum");
     }
     return content;

@@ -60,8 +60,8 @@ final class PartFiles {
     }
   }
 
-  byte[] read(ObjectRef part) throws IOException {
-    return store.read(directory + "/" + part.name());
+  byte[] read(ObjectRef part, int offset, int maxLength) throws IOException {
+    return store.readUpTo(directory + "/" + part.name(), offset, maxLength);
   }
 
   /** Whether this process stored every part in the state's epoch, so that none can be deleted. */

@@ -199,8 +199,8 @@ public final class TenantQueue implements TenantSpool {
   }
 
   @Override
-  public byte[] readPart(ObjectRef part) throws IOException {
-    return files.read(part);
+  public byte[] readPart(ObjectRef part, int offset, int maxLength) throws IOException {
+    return files.read(part, offset, maxLength);
   }
 
   @Override

@@ -56,7 +56,8 @@ public interface TenantSpool {
   /** Returns the idle range that follows the last sealed segment, if one is known. */
   Optional<Segment> findIdleRange() throws IOException;
 
-  byte[] readPart(ObjectRef part) throws IOException;
+  /** Reads {@code maxLength} bytes of a part, or fewer if it is truncated. */
+  byte[] readPart(ObjectRef part, int offset, int maxLength) throws IOException;
 
   /**
    * Frees the segments of {@code tenant} up to {@code time}, which are durable at the remote site.
