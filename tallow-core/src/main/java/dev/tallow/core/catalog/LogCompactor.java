@@ -65,6 +65,7 @@ public final class LogCompactor {
         update -> {
           List<Segment> current = update.getState().listSegments(merged.from(), merged.to());
           if (current.size() == group.size()
+              && !isBeingApplied(update.getState(), merged)
               && CatalogUpdate.listPartNames(current).equals(inputNames)) {
             update.requireLiveParts(merged);
             update.replaceLog(current, List.of(merged));
@@ -96,6 +97,7 @@ public final class LogCompactor {
     for (Segment segment : state.log().subList(0, Math.max(0, state.log().size() - 1))) {
       boolean mergeable =
           segment.gap() == null
+              && !isBeingApplied(state, segment)
               && segment.getRawBytes() < getGroupLimit(state, segment, maxBytes) / MIN_GROUP_SIZE;
       if (mergeable) {
         candidates.add(segment);
@@ -109,6 +111,13 @@ public final class LogCompactor {
       }
     }
     return selectTier(state, candidates, maxBytes);
+  }
+
+  /** A step of the standby pins nothing, so it fails if its parts are merged and collected. */
+  private static boolean isBeingApplied(CatalogState state, Segment segment) {
+    StandbyState standby = state.standby();
+    return standby.phase() == StandbyState.Phase.FOLLOWING
+        && Math.max(segment.from(), standby.watermark()) < Math.min(segment.to(), standby.target());
   }
 
   /**

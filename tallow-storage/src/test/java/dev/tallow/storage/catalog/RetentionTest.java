@@ -11,6 +11,7 @@ import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.Chains;
 import dev.tallow.core.catalog.LogCompactor;
 import dev.tallow.core.catalog.RestorePlan;
+import dev.tallow.core.catalog.StandbyState;
 import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.model.ObjectRef;
@@ -29,6 +30,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetentionTest {
   @Property(tries = 40)
@@ -155,6 +158,33 @@ class RetentionTest {
     List<Segment> late = List.of(new Segment(logEnd, logEnd + 1, List.of(orphan), List.of(), null));
     assertThatThrownBy(() -> fixture.catalog.appendSegments(late, 0))
         .isInstanceOf(RefusedException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void compactionKeepsThePartsOfTheStandbysPendingStep(
+      boolean knownToCompactor, @TempDir Path directory) throws IOException {
+    RepositoryFixture fixture = new RepositoryFixture(directory);
+    fixture.completeFull();
+    long watermark = fixture.appendRow();
+    for (int i = 0; i < 20; i++) {
+      fixture.appendRow();
+    }
+    RestorePlan plan = Chains.planLatest(TENANT, fixture.catalog.refresh());
+    TenantCatalog applierCatalog =
+        knownToCompactor ? fixture.catalog : new RepositoryFixture(directory).catalog;
+    applierCatalog.updateStandby(
+        state ->
+            state
+                .withPhase(StandbyState.Phase.FOLLOWING)
+                .withProgress(watermark, plan.cut(), state.replica()));
+
+    boolean merged =
+        new LogCompactor(fixture.repository, () -> new Settings(Map.of())).runOnce(TENANT);
+    fixture.collect(Map.of());
+
+    assertComplete(fixture, plan);
+    assertThat(merged).isNotEqualTo(knownToCompactor);
   }
 
   @Test
