@@ -42,11 +42,11 @@ public final class SegmentMerger {
     List<ObjectRef> parts = new ArrayList<>();
     RunFormat.Writer writer = format.newWriter(effort);
     for (Map.Entry<String, List<SortedRun.Piece>> table : listPiecesByTable(segments).entrySet()) {
-      try (CellCursor cells =
-          CellCursors.merge(
-              SortedRun.arrange(table.getValue()).stream()
-                  .map(run -> run.read(KeyRange.ALL))
-                  .toList())) {
+      List<CellCursor> cursors = new ArrayList<>();
+      for (SortedRun run : SortedRun.arrange(table.getValue())) {
+        cursors.add(run.read(KeyRange.ALL));
+      }
+      try (CellCursor cells = CellCursors.merge(cursors)) {
         for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
           writer.append(table.getKey(), cell);
           if (writer.getRawBytes() >= maxPartBytes) {

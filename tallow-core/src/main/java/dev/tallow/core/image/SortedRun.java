@@ -60,11 +60,16 @@ record SortedRun(List<Piece> pieces) {
     return pieces.stream().mapToLong(Piece::rawBytes).sum();
   }
 
-  CellCursor read(KeyRange range) {
+  /**
+   * Opens the first piece at once, so that the runs of a merge fetch their first blocks together.
+   */
+  CellCursor read(KeyRange range) throws IOException {
     Iterator<Piece> remaining =
         pieces.stream().filter(piece -> piece.range().overlaps(range)).iterator();
+    CellCursor first =
+        remaining.hasNext() ? remaining.next().source().read(range) : CellCursor.of(List.of());
     return new CellCursor() {
-      private CellCursor current = CellCursor.of(List.of());
+      private CellCursor current = first;
 
       @Override
       public @Nullable Cell next() throws IOException {

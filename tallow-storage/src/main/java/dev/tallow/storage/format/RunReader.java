@@ -1,5 +1,6 @@
 package dev.tallow.storage.format;
 
+import com.google.common.collect.MapMaker;
 import com.google.common.util.concurrent.Futures;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
@@ -13,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,10 @@ final class RunReader implements RunFormat.Reader {
   /** The offset of each block, with one more for the end of the last. */
   private final List<Long> offsets = new ArrayList<>(List.of(0L));
 
+  /** The blocks that cursors hold, so that adjacent key ranges share the one at their boundary. */
+  private final Map<Integer, Future<byte[]>> blockReads =
+      new MapMaker().concurrencyLevel(1).weakValues().makeMap();
+
   /** Random access to the run's bytes. */
   @FunctionalInterface
   interface Source {
@@ -34,8 +40,8 @@ final class RunReader implements RunFormat.Reader {
   }
 
   /**
-   * Opens a run of {@code size} bytes that ends with {@code tail}. While a cursor decodes a block,
-   * {@code prefetcher} reads its next one.
+   * Opens a run of {@code size} bytes that ends with {@code tail}. {@code prefetcher} reads a new
+   * cursor's first block, and its next one while it decodes.
    */
   RunReader(String name, long size, byte[] tail, Source source, Executor prefetcher)
       throws IOException {
@@ -113,6 +119,11 @@ final class RunReader implements RunFormat.Reader {
     return low;
   }
 
+  private synchronized Future<byte[]> fetchBlock(int index) {
+    return blockReads.computeIfAbsent(
+        index, key -> Futures.submit(() -> readBlock(index), prefetcher));
+  }
+
   private byte[] readBlock(int index) throws IOException {
     long offset = offsets.get(index);
     return source.read(offset, (int) (offsets.get(index + 1) - offset));
@@ -122,6 +133,10 @@ final class RunReader implements RunFormat.Reader {
     private final String table;
     private final KeyRange range;
     private int nextBlockIndex;
+
+    /** Keeps the block in {@code blockReads} while it is decoded. */
+    private @Nullable Future<byte[]> currentBlock;
+
     private @Nullable Future<byte[]> nextBlock;
     private @Nullable BlockDecoder decoder;
 
@@ -132,6 +147,7 @@ final class RunReader implements RunFormat.Reader {
       this.table = table;
       this.range = range;
       this.nextBlockIndex = findBlock(table, range.start());
+      prefetchBlock(nextBlockIndex);
     }
 
     @Override
@@ -155,15 +171,26 @@ final class RunReader implements RunFormat.Reader {
     }
 
     private BlockDecoder openBlock(int index) throws IOException {
-      Future<byte[]> prefetched = nextBlock;
+      Future<byte[]> read = nextBlock == null ? fetchBlock(index) : nextBlock;
+      currentBlock = read;
       nextBlock = null;
-      byte[] bytes = prefetched == null ? readBlock(index) : IoFutures.getResult(prefetched);
-      BlockDecoder opened =
-          new BlockDecoder(Crc.verify(name, "block " + index, bytes), blocks.get(index));
-      if (isInRange(index + 1)) {
-        nextBlock = Futures.submit(() -> readBlock(index + 1), prefetcher);
+      try {
+        BlockDecoder opened =
+            new BlockDecoder(
+                Crc.verify(name, "block " + index, IoFutures.getResult(currentBlock)),
+                blocks.get(index));
+        prefetchBlock(index + 1);
+        return opened;
+      } catch (IOException | RuntimeException e) {
+        blockReads.remove(index, read);
+        throw e;
       }
-      return opened;
+    }
+
+    private void prefetchBlock(int index) {
+      if (isInRange(index)) {
+        nextBlock = fetchBlock(index);
+      }
     }
 
     private boolean isInRange(int index) {
@@ -175,6 +202,7 @@ final class RunReader implements RunFormat.Reader {
     @Override
     public void close() {
       decoder = null;
+      currentBlock = null;
       nextBlock = null;
       nextBlockIndex = blocks.size();
     }

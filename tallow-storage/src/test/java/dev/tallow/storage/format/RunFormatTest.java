@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Combinators;
@@ -111,6 +112,29 @@ class RunFormatTest {
     assertThat(readCells(reader, "aa", KeyRange.ALL)).isEmpty();
     assertThat(run.object().rawBytes())
         .isEqualTo(3L * cells.stream().mapToInt(Cell::rawSize).sum());
+  }
+
+  @Test
+  void openCursorsShareABlockButNotAFailedRead() throws IOException {
+    byte[] key = {1};
+    Cell cell = new Cell(key, key, key, 1, CellType.PUT, key, Cell.EMPTY, 1, 1);
+    byte[] content = encode(format.newWriter(RunFormat.Effort.FAST), List.of(cell)).content();
+    AtomicInteger readCount = new AtomicInteger();
+    RunReader.Source source =
+        (offset, length) -> {
+          if (readCount.incrementAndGet() == 1) {
+            throw new IOException("transient failure");
+          }
+          return Arrays.copyOfRange(content, (int) offset, (int) offset + length);
+        };
+    RunReader reader = new RunReader("run", content.length, content, source, Runnable::run);
+
+    assertThatThrownBy(reader.read("a", KeyRange.ALL)::next).hasMessage("transient failure");
+    try (CellCursor first = reader.read("a", KeyRange.ALL)) {
+      assertThat(first.next()).isEqualTo(cell);
+      assertThat(readCells(reader, "a", KeyRange.ALL)).containsExactly(cell);
+    }
+    assertThat(readCount).hasValue(2);
   }
 
   @Property(tries = 300)

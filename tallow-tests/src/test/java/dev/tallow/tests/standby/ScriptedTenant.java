@@ -263,17 +263,29 @@ final class ScriptedTenant implements Closeable {
     return cell;
   }
 
-  void logPut(byte[] row, byte[] value) {
-    byte[] name = Bytes.toBytes("d");
+  /** Logs one WAL entry that divides {@code value} among {@code cellCount} columns. */
+  void logPut(byte[] row, byte[] value, int cellCount) {
+    byte[] family = Bytes.toBytes("d");
     long now = time.incrementAndGet();
-    cells.add(new Cell(row, name, name, now, CellType.PUT, value, Cell.EMPTY, now, ++sequenceId));
+    int length = value.length / cellCount;
+    sequenceId++;
+    for (int index = 0; index < cellCount; index++) {
+      byte[] qualifier = {(byte) index};
+      byte[] slice = Bytes.copy(value, index * length, length);
+      cells.add(
+          new Cell(row, family, qualifier, now, CellType.PUT, slice, Cell.EMPTY, now, sequenceId));
+    }
   }
 
   /** Appends what was logged as a segment, and returns its end. */
   long sealSegment() throws IOException {
+    return sealSegment(RunFormat.Effort.FAST);
+  }
+
+  long sealSegment(RunFormat.Effort effort) throws IOException {
     List<ObjectRef> parts = new ArrayList<>();
     if (!cells.isEmpty()) {
-      RunFormat.Writer writer = storage.getRunFormat(id).newWriter(RunFormat.Effort.FAST);
+      RunFormat.Writer writer = storage.getRunFormat(id).newWriter(effort);
       cells.stream().sorted(Cell.ORDER).forEach(cell -> writer.append(TABLE, cell));
       RunFormat.Encoded part = writer.finish();
       parts.add(catalog.storePart(part.object(), part.content()));

@@ -2,10 +2,12 @@ package dev.tallow.tests.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallow.core.config.Setting;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SiteSettings;
 import dev.tallow.core.model.Operation;
 import dev.tallow.core.model.TenantId;
+import dev.tallow.core.store.RunFormat;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Role;
 import dev.tallow.devcluster.Site;
@@ -17,7 +19,6 @@ import dev.tallow.tests.harness.SlowStorage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -34,14 +35,20 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Prints the rate at which one tenant's steps are applied, as puts and as HFiles, in one range and
- * in parallel. Rows have random keys and 1 kB, in 32 regions. {@link SlowStorage} delays the
- * repository.
+ * Prints the rate at which one tenant's log is applied, as puts and as HFiles. Rows have random
+ * keys and 1 kB of random values, in 32 regions. {@link SlowStorage} delays the repository. The
+ * system properties {@code benchmark.megabytes} and {@code benchmark.methods} list the cases, and
+ * {@code benchmark.cells} is the number of cells in a row.
  */
 class StandbyBenchmark {
   private static final int REGION_COUNT = 32;
   private static final int ROWS_PER_MEGABYTE = 1000;
   private static final int ROWS_PER_SEGMENT = 32 * ROWS_PER_MEGABYTE;
+  private static final int CELLS_PER_ROW = Integer.getInteger("benchmark.cells", 1);
+  private static final List<String> MEGABYTES =
+      Setting.splitList(System.getProperty("benchmark.megabytes", "16,64,192,480"));
+  private static final List<String> METHODS =
+      Setting.splitList(System.getProperty("benchmark.methods", "puts,files"));
   private static final int REPEAT_COUNT = Integer.getInteger("benchmark.repeats", 3);
 
   @RegisterExtension
@@ -75,21 +82,17 @@ class StandbyBenchmark {
               SchemaConverter.fromHBase(tenant.describeTable().build()), splitKeys));
       Map<String, List<Long>> rates = new TreeMap<>();
       for (int repeat = -1; repeat < REPEAT_COUNT; repeat++) {
-        for (int megabytes : repeat < 0 ? List.of(32) : List.of(2, 16, 64, 192)) {
-          for (String method : List.of("puts", "files")) {
-            for (int threadCount : List.of(1, 8)) {
-              tenant.settings.put(
-                  "standby.bulk-load-threshold",
-                  method.equals("puts") ? "1GB" : Math.min(32, megabytes) + "MB");
-              tenant.settings.put("standby.load-threads", threadCount + "");
-              long rate = measureStep(tenant, megabytes);
-              if (repeat >= 0) {
-                rates
-                    .computeIfAbsent(
-                        "%3d MB, %s, %d threads".formatted(megabytes, method, threadCount),
-                        key -> new ArrayList<>())
-                    .add(rate);
-              }
+        for (String megabytes : repeat < 0 ? List.of("64") : MEGABYTES) {
+          for (String method : METHODS) {
+            tenant.settings.put(
+                "standby.bulk-load-threshold",
+                method.equals("puts") ? "1TB" : Math.min(32, Integer.parseInt(megabytes)) + "MB");
+            long rate = measureStep(tenant, Integer.parseInt(megabytes));
+            if (repeat >= 0) {
+              rates
+                  .computeIfAbsent(
+                      "%4s MB, %s".formatted(megabytes, method), key -> new ArrayList<>())
+                  .add(rate);
             }
           }
         }
@@ -103,16 +106,16 @@ class StandbyBenchmark {
   private long measureStep(ScriptedTenant tenant, int megabytes) throws Exception {
     for (int count = 1; count <= megabytes * ROWS_PER_MEGABYTE; count++) {
       byte[] row = new byte[16];
-      byte[] value = new byte[440];
+      byte[] value = new byte[1000];
       random.nextBytes(row);
       random.nextBytes(value);
-      tenant.logPut(row, Arrays.copyOf(value, 1000));
+      tenant.logPut(row, value, CELLS_PER_ROW);
       rowCount++;
       if (count % ROWS_PER_SEGMENT == 0) {
-        tenant.sealSegment();
+        tenant.sealSegment(RunFormat.Effort.MAXIMUM);
       }
     }
-    tenant.sealSegment();
+    tenant.sealSegment(RunFormat.Effort.MAXIMUM);
     tenant.slowStorage.setEnabled(true);
     long startNanos = System.nanoTime();
     tenant.runApplier();
