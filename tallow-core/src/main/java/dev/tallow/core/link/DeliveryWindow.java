@@ -23,6 +23,10 @@ final class DeliveryWindow {
 
   private final Deque<Long> rateSamples = new ArrayDeque<>(List.of(INITIAL_RATE));
   private long rate = INITIAL_RATE;
+
+  /** The estimate after the last sample with deliveries. */
+  private long confirmedRate = INITIAL_RATE;
+
   private long baseRoundTripMillis = -1;
   private long sampleStart;
   private long sampleBytes;
@@ -71,6 +75,9 @@ final class DeliveryWindow {
               ? rateSamples.stream().mapToLong(Long::longValue).sum() / rateSamples.size()
               : Collections.max(rateSamples);
     }
+    if (sampleBytes > 0) {
+      confirmedRate = rate;
+    }
     sampleStart = now;
     sampleBytes = 0;
     sampleRoundTripMillis = Long.MAX_VALUE;
@@ -79,11 +86,12 @@ final class DeliveryWindow {
 
   /**
    * Handles an agent that fell silent with {@code outstandingBytes}. If they were much of the
-   * window, its reports may be queued behind them on a link that slowed sharply.
+   * window, its reports may be queued behind them on a link that slowed sharply. An outage silences
+   * all agents, and lowers the estimate only once.
    */
   void recordSilence(long outstandingBytes) {
     if (outstandingBytes > getBytes() / BACKOFF_DIVISOR) {
-      rate /= BACKOFF_DIVISOR;
+      rate = confirmedRate / BACKOFF_DIVISOR;
       rateSamples.clear();
       rateSamples.add(rate);
     }

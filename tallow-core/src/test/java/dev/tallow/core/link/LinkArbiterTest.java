@@ -10,8 +10,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The arbiter and agents' queues in simulated time, over a first-in, first-out link. */
 class LinkArbiterTest {
@@ -24,6 +27,7 @@ class LinkArbiterTest {
   private long bandwidth = 10 * MEGABYTE;
   private long linkRate = 100 * MEGABYTE;
   private double linkIdleAt;
+  private boolean reportsLost;
   private final InstantSource clock = () -> Instant.ofEpochMilli(now);
   private final Settings settings = new Settings(Map.of("link.bandwidth", "10MB/s"));
   private final LinkArbiter arbiter = new LinkArbiter(clock);
@@ -60,7 +64,9 @@ class LinkArbiterTest {
       SenderReport report =
           new SenderReport(bandwidth, deliveredBytes, 0, inFlightBytes, roundTripMillis, lanes);
       deliveredBytes = 0;
-      transmit(40, 0, () -> arbiter.recordReport(sender, report));
+      if (!reportsLost) {
+        transmit(40, 0, () -> arbiter.recordReport(sender, report));
+      }
     }
   }
 
@@ -186,6 +192,23 @@ class LinkArbiterTest {
     Flow weekly = new Flow(1, "old", TrafficClass.FULL, UNLIMITED);
     measureRate(120);
     assertThat((double) baseline.deliveredBytes / weekly.deliveredBytes).isBetween(8.0, 24.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {90 * MEGABYTE, 100 * MEGABYTE})
+  void linkIsFullSoonAfterAnOutageSilencedEveryAgent(long rate) {
+    bandwidth = 100 * MEGABYTE;
+    linkRate = rate;
+    Flow[] flows =
+        IntStream.range(0, agents.size())
+            .mapToObj(index -> new Flow(index, "t" + index, TrafficClass.FULL, UNLIMITED))
+            .toArray(Flow[]::new);
+    measureRate(10);
+    reportsLost = true;
+    measureRate(60);
+    reportsLost = false;
+
+    assertThat(measureRate(3, flows)).isGreaterThan(0.65 * linkRate);
   }
 
   @Test
