@@ -35,6 +35,7 @@ public final class ColumnarRunFormat implements RunFormat {
           new ThreadFactoryBuilder().setNameFormat("block-prefetch-%d").setDaemon(true).build());
 
   private final IntSupplier maxVersion;
+  private final Executor prefetcher;
 
   public ColumnarRunFormat() {
     this(() -> VERSION);
@@ -42,6 +43,12 @@ public final class ColumnarRunFormat implements RunFormat {
 
   /** Each writer asks {@code maxVersion} for the newest version that all readers know. */
   public ColumnarRunFormat(IntSupplier maxVersion) {
+    this(maxVersion, PREFETCHER);
+  }
+
+  /** {@code prefetcher} reads the blocks of large runs. */
+  public ColumnarRunFormat(IntSupplier maxVersion, Executor prefetcher) {
+    this.prefetcher = prefetcher;
     this.maxVersion = maxVersion;
   }
 
@@ -79,7 +86,7 @@ public final class ColumnarRunFormat implements RunFormat {
           object.size(),
           source.read(object.size() - TAIL_BYTES, TAIL_BYTES),
           source,
-          PREFETCHER);
+          prefetcher);
     }
     byte[] content = source.read(0, (int) object.size());
     if (Checksums.compute(content) != object.checksum()) {

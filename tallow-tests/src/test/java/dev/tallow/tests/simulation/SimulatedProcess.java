@@ -7,6 +7,7 @@ import dev.tallow.core.work.Ownership;
 import dev.tallow.core.work.Task;
 import dev.tallow.core.work.TaskRunner;
 import dev.tallow.storage.Storages;
+import dev.tallow.storage.format.ColumnarRunFormat;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -166,7 +167,9 @@ final class SimulatedProcess implements Ownership, InstantSource {
         storage.objects(),
         storage.logs(),
         storage.documents(),
-        tenant -> new SeededRunFormat(storage.getRunFormat(tenant), scheduler.random));
+        tenant ->
+            new SeededRunFormat(
+                new ColumnarRunFormat(() -> Ownership.VERSION, Runnable::run), scheduler.random));
   }
 
   @Override
