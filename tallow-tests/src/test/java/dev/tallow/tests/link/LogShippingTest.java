@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -115,6 +116,21 @@ class LogShippingTest {
     assertThat(rig.spool.open("acme").getState().events())
         .extracting(Event::type)
         .contains("corruption");
+  }
+
+  @Test
+  void partOfSeveralReadRangesArrivesWholeUnlessItIsTruncated() throws Exception {
+    Segment intact = rig.appendSegment("intact", 5_000_000);
+    String name = rig.appendSegment("truncated", 5_000_000).parts().get(0).name();
+    Path file = directory.resolve("spool/tenants/truncated/parts").resolve(name);
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 3_000_000));
+    rig.startAgents(1);
+    waitUntilDrained("intact");
+    waitUntilDrained("truncated");
+
+    assertLogEquals("intact", List.of(intact));
+    assertThat(rig.openCatalog("truncated").refresh().log().get(0).gap().cause())
+        .isEqualTo(Gap.Cause.CORRUPTION);
   }
 
   @Test
