@@ -26,7 +26,7 @@ public final class StandbySettings {
       Setting.ofSize(
           "standby.bulk-load-threshold",
           "32MB",
-          "raw bytes of one table's log from which it is applied as HFiles");
+          "raw bytes of one table's log, for every eight regions that it spans, from which it is applied as HFiles");
   public static final Setting<Duration> CHECK_INTERVAL =
       Setting.ofDuration(
           "standby.check-interval",

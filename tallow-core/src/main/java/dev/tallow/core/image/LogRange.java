@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** The raw cells that a tenant committed in {@code (from, to]}, merged per table. */
 public final class LogRange implements Closeable {
@@ -40,6 +41,20 @@ public final class LogRange implements Closeable {
         .flatMap(part -> part.blocks().stream())
         .mapToLong(RunFormat.Block::rawBytes)
         .sum();
+  }
+
+  /** Counts the regions, given by their {@code startKeys}, that the table's blocks overlap. */
+  public int countRegions(String table, List<byte[]> startKeys) throws IOException {
+    TreeSet<byte[]> allKeys = new TreeSet<>(Arrays::compareUnsigned);
+    allKeys.add(Cell.EMPTY);
+    allKeys.addAll(startKeys);
+    TreeSet<byte[]> untouchedKeys = new TreeSet<>(allKeys);
+    for (LogIndex.Part part : index.listParts(table, 0)) {
+      for (RunFormat.Block block : part.blocks()) {
+        untouchedKeys.subSet(allKeys.floor(block.firstRow()), true, block.lastRow(), true).clear();
+      }
+    }
+    return allKeys.size() - untouchedKeys.size();
   }
 
   /** Divides the table's rows into ranges with about {@code rawBytes} of log each. */

@@ -34,6 +34,9 @@ public interface StandbyReplica extends Closeable {
   /** Returns the table's schema, or empty if the table does not exist. */
   Optional<TableSchema> findSchema(String table) throws IOException;
 
+  /** Lists the start keys of the table's regions. */
+  List<byte[]> listStartKeys(String table) throws IOException;
+
   void dropAllTables() throws IOException;
 
   void dropNamespace() throws IOException;

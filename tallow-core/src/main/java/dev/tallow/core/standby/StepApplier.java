@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies one step to the standby: its operations, then each table's cells. */
 final class StepApplier implements Closeable {
+  /** Each region costs an HFile, so beyond this many, the bulk-load threshold grows with them. */
+  private static final int REGIONS_PER_THRESHOLD = 8;
+
   private static final long MIN_FILE_RANGE_BYTES = 16_000_000;
 
   private final StandbyContext context;
@@ -138,7 +141,10 @@ final class StepApplier implements Closeable {
     Settings settings = context.settings().get();
     long rawBytes = log.getRawBytes(table);
     long thresholdBytes = settings.get(StandbySettings.BULK_LOAD_THRESHOLD);
-    boolean asFiles = rawBytes >= thresholdBytes;
+    boolean asFiles =
+        rawBytes >= thresholdBytes
+            && rawBytes / log.countRegions(table, replica.listStartKeys(table))
+                >= thresholdBytes / REGIONS_PER_THRESHOLD;
     // Each range adds an HFile to every store that it touches, so those ranges are larger.
     long minRangeBytes = Math.min(thresholdBytes / 2, MIN_FILE_RANGE_BYTES) / (asFiles ? 1 : 4);
     long rangeBytes =

@@ -107,12 +107,10 @@ final class HBaseReplica implements StandbyReplica {
   private void reloadFences(TableName table) throws IOException {
     byte[] attribute = Bytes.toBytes(Fence.RELOAD_ATTRIBUTE);
     List<Get> gets = new ArrayList<>();
-    try (RegionLocator locator = session.getSite().getConnection().getRegionLocator(table)) {
-      for (byte[] startKey : locator.getStartKeys()) {
-        gets.add(
-            new Get(startKey.length == 0 ? new byte[1] : startKey)
-                .setAttribute(Fence.RELOAD_ATTRIBUTE, attribute));
-      }
+    for (byte[] startKey : listStartKeys(table.getQualifierAsString())) {
+      gets.add(
+          new Get(startKey.length == 0 ? new byte[1] : startKey)
+              .setAttribute(Fence.RELOAD_ATTRIBUTE, attribute));
     }
     for (Result result :
         FutureUtils.get(session.getAsyncConnection().getTable(table).getAll(gets))) {
@@ -203,6 +201,14 @@ final class HBaseReplica implements StandbyReplica {
       return Optional.of(SchemaConverter.fromHBase(admin.getDescriptor(qualify(table))));
     } catch (TableNotFoundException e) {
       return Optional.empty();
+    }
+  }
+
+  @Override
+  public List<byte[]> listStartKeys(String table) throws IOException {
+    try (RegionLocator locator =
+        session.getSite().getConnection().getRegionLocator(qualify(table))) {
+      return List.of(locator.getStartKeys());
     }
   }
 

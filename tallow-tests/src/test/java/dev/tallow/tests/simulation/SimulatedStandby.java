@@ -127,6 +127,11 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
     }
 
     @Override
+    public List<byte[]> listStartKeys(String table) {
+      return List.of(Cell.EMPTY);
+    }
+
+    @Override
     public Optional<TableSchema> findSchema(String table) {
       return copy.hasTable ? Optional.of(NamespaceHistory.SCHEMA) : Optional.empty();
     }

@@ -22,7 +22,10 @@ import dev.tallow.hbase.standby.StandbyMarks;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.RegionMetrics;
+import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Table;
@@ -216,6 +219,31 @@ class StandbyApplierIT extends StandbyRowCases {
     tenant.logCell(PUT, "r1", "d:a", 2);
     tenant.applyAndCompare();
     assertThat(tenant.getState().epoch()).isEqualTo(epoch + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 12})
+  void stepIsLoadedAsFilesOnlyIfItIsLargeForTheRegionsThatItSpans(int regionCount)
+      throws Exception {
+    ScriptedTenant tenant = openTenant("span" + regionCount, 1);
+    tenant.settings.put("standby.bulk-load-threshold", "12kB");
+    tenant.logOperation(
+        new Operation.CreateTable(
+            SchemaConverter.fromHBase(tenant.describeTable().build()),
+            IntStream.range(1, 12).mapToObj(index -> new byte[] {(byte) index}).toList()));
+    tenant.applyAndCompare();
+    for (byte index = 0; index < 12; index++) {
+      tenant.logPut(new byte[] {(byte) (index % regionCount), index}, new byte[1000], 1);
+    }
+    tenant.applyAndCompare();
+
+    int fileCount = 0;
+    for (ServerName server : admin.getRegionServers()) {
+      for (RegionMetrics region : admin.getRegionMetrics(server, tenant.getTableName())) {
+        fileCount += region.getStoreFileCount();
+      }
+    }
+    assertThat(fileCount).isEqualTo(regionCount == 1 ? 1 : 0);
   }
 
   @Test

@@ -86,7 +86,7 @@ class StandbyBenchmark {
           for (String method : METHODS) {
             tenant.settings.put(
                 "standby.bulk-load-threshold",
-                method.equals("puts") ? "1TB" : Math.min(32, Integer.parseInt(megabytes)) + "MB");
+                method.equals("puts") ? "1TB" : Integer.parseInt(megabytes) * 250 + "kB");
             long rate = measureStep(tenant, Integer.parseInt(megabytes));
             if (repeat >= 0) {
               rates
