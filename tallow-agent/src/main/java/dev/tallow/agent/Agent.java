@@ -19,6 +19,7 @@ import dev.tallow.core.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.store.ObjectStores;
 import dev.tallow.hbase.wal.HBaseWalSource;
+import dev.tallow.hbase.wal.PluginBorrower;
 import dev.tallow.rpc.Daemon;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
 import dev.tallow.storage.Storages;
@@ -55,6 +56,7 @@ public final class Agent {
             ObjectStores.open(spoolUri, site.getConfiguration()), ownership::getLowestVersion);
     TaskRunner tasks = daemon.startTasks(file);
     CappedSpool spool = new CappedSpool(storage, file, clock);
+    spool.setBorrower(new PluginBorrower(site.getConfiguration(), spoolUri));
     AgentContext context = new AgentContext(file, clock, ownership, tasks, site, storage, spool);
 
     SpoolService.start(context, spool);
@@ -63,6 +65,14 @@ public final class Agent {
         "held-file-budget",
         () -> BUDGET_INTERVAL,
         () -> walSource.publishBudget(new CapBudget(file.get().get(SpoolSettings.CAP))));
+    tasks.repeat(
+        "held-file-loan",
+        () -> BUDGET_INTERVAL,
+        () -> {
+          if (ownership.getLowestVersion() >= CappedSpool.LOAN_FORMAT_VERSION) {
+            spool.updateOffer();
+          }
+        });
     CaptureService capture = CaptureService.start(context, walSource);
     LinkService link = daemon.register(LinkService.start(context));
     capture.startSealPolling(link.getClient());

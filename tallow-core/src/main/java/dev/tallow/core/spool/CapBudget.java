@@ -1,8 +1,8 @@
 package dev.tallow.core.spool;
 
 /**
- * The fixed division of {@code log.cap}. Each holder enforces its own share, so the sum stays under
- * the cap whatever is down. The remaining 5% is for commit logs and breach records.
+ * The division of {@code log.cap}. Each holder enforces its own share, so the sum stays under the
+ * cap whatever is down. The remaining 5% is for commit logs and breach records.
  */
 public record CapBudget(long capBytes) {
   /** The parts of one tenant that an agent may write at once. */
@@ -29,6 +29,16 @@ public record CapBudget(long capBytes) {
    */
   public long getQuotaBytes() {
     return getSegmentBytes() - UNRESERVED_PART_COUNT * getMaxObjectBytes();
+  }
+
+  /** The part of {@link #getQuotaBytes} that held files may borrow until segments need it. */
+  public long getLoanBytes() {
+    return getQuotaBytes() / 2;
+  }
+
+  /** The largest sum of quotas at which a loan is offered. */
+  long getLendingThresholdBytes() {
+    return getQuotaBytes() / 4;
   }
 
   /** The largest raw size of one batch or segment part. */

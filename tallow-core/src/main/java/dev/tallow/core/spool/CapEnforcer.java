@@ -7,8 +7,10 @@ import dev.tallow.core.config.Units;
 import dev.tallow.core.model.Gap;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Grants space for segments, and evicts the tenant furthest over its share when there is none. */
 final class CapEnforcer {
@@ -21,12 +23,21 @@ final class CapEnforcer {
   private final QuotaLedger ledger;
   private final Supplier<Settings> settings;
   private final Function<String, TenantQueue> queues;
+  private volatile @Nullable HeldFileLender lender;
 
   CapEnforcer(
       QuotaLedger ledger, Supplier<Settings> settings, Function<String, TenantQueue> queues) {
     this.ledger = ledger;
     this.settings = settings;
     this.queues = queues;
+  }
+
+  void setBorrower(Borrower borrower) {
+    lender = new HeldFileLender(ledger, borrower);
+  }
+
+  void updateOffer() throws IOException {
+    Objects.requireNonNull(lender, "no borrower is set").updateOffer(getCapBudget());
   }
 
   CapBudget getCapBudget() {
@@ -78,21 +89,27 @@ final class CapEnforcer {
       reserve(tenant, usedBytes);
     }
     QuotaLedger.Quotas quotas = ledger.refresh();
-    if (quotas.getTotal() > getBudgetBytes() && findLargest(quotas).equals(tenant)) {
+    if (quotas.getFreeBytes(getBudgetBytes()) < 0 && findLargest(quotas).equals(tenant)) {
       reclaim(tenant, usedBytes);
     }
   }
 
   /**
-   * Frees space from the largest holder. Shares are equal, so that holder is the furthest over its
-   * share, and while the budget is full it cannot be under it.
+   * Frees space from the loan, then from the largest holder. Shares are equal, so that holder is
+   * the furthest over its share, and while the budget is full it cannot be under it.
    *
-   * @return the evicted tenant, or an empty string if a quota only had unused space
+   * @return the evicted tenant, or an empty string if no eviction was needed
    */
   private synchronized String reclaim(String requester, long requiredBytes) throws IOException {
+    HeldFileLender currentLender = lender;
+    if (currentLender != null) {
+      currentLender.recallLoan();
+    }
     QuotaLedger.Quotas quotas = ledger.refresh();
-    if (quotas.getTotal() + Math.max(0, requiredBytes - quotas.get(requester))
-        <= getBudgetBytes()) {
+    boolean offeredAgain = currentLender != null && quotas.getLoan().offeredBytes() > 0;
+    if (offeredAgain
+        || Math.max(0, requiredBytes - quotas.get(requester))
+            <= quotas.getFreeBytes(getBudgetBytes())) {
       return "";
     }
     String largest = findLargest(quotas);
@@ -134,14 +151,15 @@ final class CapEnforcer {
   }
 
   /**
-   * Gives back a quota's unused space if there is much of it, and returns whether it did. While
-   * half of the budget is free, a tenant keeps its quota for its next segment.
+   * Gives back a quota's unused space if there is much of it, and returns whether it did. While the
+   * quotas allow a loan, a tenant keeps its quota for its next segment.
    */
   boolean maybeLowerQuota(String tenant, long usedBytes) throws IOException {
     QuotaLedger.Quotas quotas = ledger.getCached();
     long quota = quotas.get(tenant);
     long slackBytes = getSlackBytes();
-    if (quota <= usedBytes + 2 * slackBytes || quotas.getTotal() <= getBudgetBytes() / 2) {
+    if (quota <= usedBytes + 2 * slackBytes
+        || quotas.getTotal() <= getCapBudget().getLendingThresholdBytes()) {
       return false;
     }
     ledger.lower(tenant, quota, usedBytes + slackBytes);

@@ -14,6 +14,9 @@ import java.util.function.Supplier;
 
 /** The spool in an object store: one queue per namespace, and one ledger of their quotas. */
 public final class CappedSpool implements Spool {
+  /** The first format version whose ledger can hold a loan. */
+  public static final int LOAN_FORMAT_VERSION = 2;
+
   static final String TENANTS = "tenants";
 
   private final Storage storage;
@@ -41,6 +44,16 @@ public final class CappedSpool implements Spool {
   @Override
   public TenantQueue open(String tenant) {
     return queues.computeIfAbsent(tenant, name -> new TenantQueue(name, storage, cap, clock));
+  }
+
+  /** Must precede the first sealing, which otherwise cannot recall a loan and evicts instead. */
+  public void setBorrower(Borrower borrower) {
+    cap.setBorrower(borrower);
+  }
+
+  /** Offers unused space to the borrower. Every agent must read {@link #LOAN_FORMAT_VERSION}. */
+  public void updateOffer() throws IOException {
+    cap.updateOffer();
   }
 
   Storage getStorage() {

@@ -12,6 +12,7 @@ public final class ClusterFlags {
   public static final String REPLACER_ATTRIBUTE = "tallow.failback";
 
   private static final String DISABLED = "disabled";
+  private static final String BORROWED = "borrowed";
   private static final String FENCES = "fences";
   private static final String REPLACEABLE = "replaceable/";
 
@@ -54,6 +55,17 @@ public final class ClusterFlags {
       records.delete(name);
     } else if (!records.exists(name)) {
       records.createMarker(name);
+    }
+  }
+
+  /** Returns an upper bound of the bytes that the cleaners hold above their budget. */
+  public long readBorrowedBytes() throws IOException {
+    return records.readNumber(BORROWED);
+  }
+
+  void publishBorrowedBytes(long borrowedBytes) throws IOException {
+    if (readBorrowedBytes() != borrowedBytes) {
+      records.writeNumber(BORROWED, borrowedBytes);
     }
   }
 

@@ -74,6 +74,15 @@ public final class ControlDirectory {
     return records.readNumber("budget");
   }
 
+  /** Sets how many bytes the cleaners may borrow above the budget. The greatest number counts. */
+  public void publishOffer(long offerNumber, long offeredBytes) throws IOException {
+    records.writeNumber("offer", offerNumber, offeredBytes);
+  }
+
+  long readOfferedBytes() throws IOException {
+    return records.readNumber("offer");
+  }
+
   void publishHeldBytes(long heldBytes) throws IOException {
     records.writeNumber("held", heldBytes);
   }
@@ -121,6 +130,10 @@ public final class ControlDirectory {
 
   void addLoss(LossRecord loss) throws IOException {
     records.createRecord("losses/" + loss.id(), loss::write);
+  }
+
+  void removeLoss(String id) throws IOException {
+    records.delete("losses/" + id);
   }
 
   public Optional<LossRecord> findLoss(String id) throws IOException {

@@ -37,13 +37,16 @@ final class HeldFiles {
     /** Records the loss of a needed file; {@code attached} is false if capture never began. */
     void recordRelease(ControlDirectory control, FileStatus file, boolean attached, String cause)
         throws IOException;
+
+    /** Deletes the record of an earlier release of {@code file}, which is now held or captured. */
+    default void revokeRelease(ControlDirectory control, FileStatus file) throws IOException {}
   }
 
   private record Hold(FileStatus file, Policy policy) {}
 
   private final Map<String, Hold> holds = new HashMap<>();
+  private final HeldFileBudget budget = new HeldFileBudget();
   private long heldBytes;
-  private long budgetBytes;
 
   static void markLoaded(Class<?> cleaner) {
     LOADED_CLEANERS.add(cleaner);
@@ -60,24 +63,24 @@ final class HeldFiles {
   /** Rereads the budget and forgets holds that ended. A failure leaves both as they were. */
   synchronized void refresh(Configuration configuration) {
     try {
-      if (new ClusterFlags(configuration).isDisabled()) {
-        budgetBytes = 0;
+      if (!budget.refreshShare(configuration)) {
         return;
       }
       ControlDirectory control = ControlDirectory.open(configuration);
-      budgetBytes = control.readBudget();
       for (Hold hold : List.copyOf(holds.values())) {
         if (!hold.policy().isNeeded(control, hold.file())) {
           removeHold(hold.file());
         }
       }
     } catch (IOException | RuntimeException e) {
-      LOG.warn("Tallow cannot read the spool; it holds at most {} bytes", budgetBytes, e);
+      LOG.warn(
+          "Tallow cannot read the spool; it holds at most {} bytes", budget.getLimitBytes(), e);
     }
   }
 
   synchronized void publishHeldBytes(Configuration configuration) {
     try {
+      budget.releaseUnusedBytes(heldBytes, configuration);
       ControlDirectory.open(configuration).publishHeldBytes(heldBytes);
     } catch (IOException | RuntimeException e) {
       LOG.warn("Tallow cannot publish that it holds {} bytes: {}", heldBytes, e.toString());
@@ -99,21 +102,38 @@ final class HeldFiles {
   private synchronized boolean tryHold(
       FileStatus file, Policy policy, Configuration configuration) {
     removeHold(file);
-    try {
-      if (!policy.isNeeded(ControlDirectory.open(configuration), file)) {
-        return false;
-      }
-    } catch (IOException | RuntimeException e) {
-      LOG.warn("Tallow cannot tell whether {} is captured: {}", file.getPath(), e.toString());
-    }
-    if (heldBytes + file.getLen() <= budgetBytes) {
+    boolean needed = isNeeded(file, policy, configuration);
+    boolean held = needed && budget.tryReserve(heldBytes + file.getLen(), configuration);
+    if (held) {
       holds.put(file.getPath().getName(), new Hold(file, policy));
       heldBytes += file.getLen();
+    }
+    // The first call may have failed, or capture may have passed the file since.
+    if (needed && !held && isNeeded(file, policy, configuration)) {
+      recordRelease(file, policy, configuration);
+    } else {
+      try {
+        policy.revokeRelease(ControlDirectory.open(configuration), file);
+      } catch (IOException | RuntimeException e) {
+        LOG.debug("Tallow cannot delete a loss record of {}", file.getPath(), e);
+      }
+    }
+    return held;
+  }
+
+  private static boolean isNeeded(FileStatus file, Policy policy, Configuration configuration) {
+    try {
+      return policy.isNeeded(ControlDirectory.open(configuration), file);
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("Tallow cannot tell whether {} is captured: {}", file.getPath(), e.toString());
       return true;
     }
+  }
+
+  private void recordRelease(FileStatus file, Policy policy, Configuration configuration) {
     String cause =
         "%s (%d bytes) was released uncaptured: %d of %d bytes of held files were in use"
-            .formatted(file.getPath().getName(), file.getLen(), heldBytes, budgetBytes);
+            .formatted(file.getPath().getName(), file.getLen(), heldBytes, budget.getLimitBytes());
     try {
       ControlDirectory control = ControlDirectory.open(configuration);
       policy.recordRelease(control, file, control.findAttachTime().isPresent(), cause);
@@ -121,7 +141,6 @@ final class HeldFiles {
       // The record that held the file remains, so capture still finds the file missing.
       LOG.error("Tallow cannot record that {}", cause, e);
     }
-    return false;
   }
 
   private void removeHold(FileStatus file) {

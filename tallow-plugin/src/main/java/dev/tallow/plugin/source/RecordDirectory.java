@@ -121,8 +121,19 @@ final class RecordDirectory {
       return;
     }
     long version = previous.isEmpty() ? 0 : parseField(previous.last(), 0) + 1;
-    createMarker("%s/%019d.%d".formatted(directory, version, value));
-    for (String name : previous) {
+    writeNumber(directory, version, value);
+  }
+
+  /**
+   * Stores {@code value}, which has no effect if {@code directory} has a greater {@code version}.
+   */
+  void writeNumber(String directory, long version, long value) throws IOException {
+    String marker = "%019d.%d".formatted(version, value);
+    NavigableSet<String> previous = listNames(directory);
+    if (!previous.contains(marker)) {
+      createMarker(directory + "/" + marker);
+    }
+    for (String name : previous.headSet(marker)) {
       delete(directory + "/" + name);
     }
   }

@@ -27,6 +27,12 @@ public final class WalCleaner extends BaseLogCleanerDelegate implements HoldingC
         WalFileName.parse(file.getPath().getName()), file.getModificationTime());
   }
 
+  /** The file still exists, so its deletion failed and the release lost nothing. */
+  @Override
+  public void revokeRelease(ControlDirectory control, FileStatus file) throws IOException {
+    control.removeLoss(WalFileName.parse(file.getPath().getName()).toString());
+  }
+
   @Override
   public void recordRelease(
       ControlDirectory control, FileStatus file, boolean attached, String cause)

@@ -10,6 +10,7 @@ import dev.tallow.core.model.Gap;
 import dev.tallow.core.model.Segment;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.spool.BacklogMerger;
+import dev.tallow.core.spool.Borrower;
 import dev.tallow.core.spool.CapBudget;
 import dev.tallow.core.spool.CappedSpool;
 import dev.tallow.core.spool.SpoolCollector;
@@ -39,6 +40,8 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CappedSpoolTest {
   private static final long CAP_BYTES = 2_000_000;
@@ -154,6 +157,53 @@ class CappedSpoolTest {
       peakBytes = Math.max(peakBytes, measurePartBytes());
     }
     assertThat(peakBytes).isBetween(CAP_BYTES / 2, new CapBudget(CAP_BYTES).getQuotaBytes());
+  }
+
+  private static final class RecordingBorrower implements Borrower {
+    long offeredBytes;
+    long borrowedBytes;
+
+    @Override
+    public void publishOffer(long offerNumber, long bytes) {
+      offeredBytes = bytes;
+    }
+
+    @Override
+    public long readBorrowedBytes() {
+      assertThat(offeredBytes).as("the offer while the borrowed bytes are read").isZero();
+      return borrowedBytes;
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 40_000})
+  void segmentsRecallOnlyTheUnusedPartOfALoan(long borrowedBytes) throws IOException {
+    texts.put("log.cap", "200kB");
+    CapBudget budget = new CapBudget(200_000);
+    RecordingBorrower borrower = new RecordingBorrower();
+    CappedSpool lendingAgent = newAgent();
+    lendingAgent.setBorrower(borrower);
+    spool.setBorrower(borrower);
+    lendingAgent.updateOffer();
+    assertThat(borrower.offeredBytes).isEqualTo(budget.getLoanBytes());
+    borrower.borrowedBytes = borrowedBytes;
+
+    TenantSpool queue = spool.open("acme");
+    long peakBytes = 0;
+    while (!queue.refresh().isDiscarding()) {
+      lendingAgent.updateOffer();
+      seal(queue);
+      peakBytes = Math.max(peakBytes, measurePartBytes());
+      assertThat(peakBytes + Math.max(borrower.offeredBytes, borrowedBytes))
+          .isLessThanOrEqualTo(budget.getQuotaBytes());
+    }
+    assertThat(peakBytes + borrowedBytes).isGreaterThan(budget.getQuotaBytes() - 2 * VALUE_BYTES);
+
+    lendingAgent.updateOffer();
+    assertThat(borrower.offeredBytes).isEqualTo(budget.getLoanBytes());
+    texts.put("log.cap", "150kB");
+    lendingAgent.updateOffer();
+    assertThat(borrower.offeredBytes).isEqualTo(new CapBudget(150_000).getLoanBytes());
   }
 
   @Test

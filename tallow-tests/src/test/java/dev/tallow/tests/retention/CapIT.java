@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tallow.core.spool.CapBudget;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
@@ -159,7 +160,8 @@ class CapIT {
     }
     burst.stop();
     archiveWals();
-    await().atMost(TIMEOUT).until(() -> monitor.measureArchivedWalBytes() < CAP_BYTES / 4);
+    long maxArchivedBytes = CAP_BYTES / 4 + new CapBudget(CAP_BYTES).getLoanBytes();
+    await().atMost(TIMEOUT).until(() -> monitor.measureArchivedWalBytes() < maxArchivedBytes);
     assertThat(listGapEvents(BURSTING, start)).isNotEmpty();
 
     for (String agent : agents) {
