@@ -30,3 +30,17 @@ The epoch alone revealed an older repository only if it had been renewed since. 
 steps does not suffice either: a step that was interrupted has written rows and no mark, and after a
 baseline from an older repository the mark is too high for good. So each step also records its target in
 the standby, in a column of its epoch, before it writes. That is one more synced put per step.
+
+## A fence without a procedure
+
+`modifyNamespace` needs the namespace's exclusive lock, and every region procedure holds it shared. In
+the campaign of seed 31 one assignment never finished, and the tenant's next epoch waited for it.
+
+| option | result |
+| --- | --- |
+| Store the fence in `hbase:tallow_standby` | It would outlive a dropped namespace, and 0.1.0 plugins and servers would not see it. |
+| Bypass the unfinished procedure | Can assign a region twice. |
+| A master RPC that writes the descriptor's row and the master's cache itself | Chosen. The stored form is unchanged. It runs the same coprocessor hooks, so permissions are too. |
+
+The lock also ordered the fence after earlier namespace procedures. The RPC now counts those as DDL in
+flight, writes with a compare-and-set, and reads the fence again once no DDL is left.

@@ -84,13 +84,7 @@ final class HBaseReplica implements StandbyReplica {
             "namespace %s exists at the remote site and is not a standby; drop it there, or set tenants.%1$s.standby to false"
                 .formatted(namespace));
       }
-      NamespaceDescriptor fenced =
-          NamespaceDescriptor.create(current)
-              .addConfiguration(Fence.PROPERTY, fence.format())
-              .build();
-      admin.modifyNamespace(fenced);
-      // The master answers the holder's own modification only after all earlier DDL has ended.
-      admin.modifyNamespace(fenced);
+      NamespaceClient.writeDescriptor(admin, current, fence);
       reloadFences(admin);
     }
   }
@@ -137,6 +131,14 @@ final class HBaseReplica implements StandbyReplica {
   private void applySettings(NamespaceSettings settings, Fence newFence) throws IOException {
     Map<String, String> properties = new TreeMap<>(settings.properties());
     properties.put(Fence.PROPERTY, newFence.format());
+    try (Admin admin = openAdmin()) {
+      if (!admin.getNamespaceDescriptor(namespace).getConfiguration().equals(properties)) {
+        NamespaceClient.writeDescriptor(
+            admin,
+            NamespaceDescriptor.create(namespace).addConfiguration(properties).build(),
+            newFence);
+      }
+    }
     NamespaceSettingsConverter.apply(
             session.getSite().getConnection(),
             namespace,
@@ -283,10 +285,7 @@ final class HBaseReplica implements StandbyReplica {
         applySettings(settings, fence);
       }
       Fence promoted = new Fence(fence.incarnation(), fence.epoch(), fence.session(), true);
-      admin.modifyNamespace(
-          NamespaceDescriptor.create(admin.getNamespaceDescriptor(namespace))
-              .addConfiguration(Fence.PROPERTY, promoted.format())
-              .build());
+      NamespaceClient.writeDescriptor(admin, admin.getNamespaceDescriptor(namespace), promoted);
       reloadFences(admin);
     }
   }

@@ -5,26 +5,24 @@ import dev.tallow.core.standby.StandbyCluster;
 import dev.tallow.core.standby.StandbyReplica;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.plugin.standby.Fence;
+import dev.tallow.plugin.standby.NamespaceRows;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.NamespaceNotFoundException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
-import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Table;
-import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
-import org.apache.hadoop.hbase.shaded.protobuf.ProtobufUtil;
-import org.apache.hadoop.hbase.shaded.protobuf.generated.HBaseProtos;
-import org.apache.hadoop.hbase.util.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /** The remote HBase cluster as a standby. */
 public final class HBaseStandby implements StandbyCluster, Closeable {
+  /** The session of a fence that admits no writer. */
+  static final String FROZEN_SESSION = "frozen";
+
   private final HBaseSite site;
   private Session session;
 
@@ -66,17 +64,7 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
    */
   private @Nullable Fence readFence(String namespace) throws IOException {
     try (Table table = site.getConnection().getTable(TableName.NAMESPACE_TABLE_NAME)) {
-      byte[] descriptor =
-          table
-              .get(new Get(Bytes.toBytes(namespace)))
-              .getValue(
-                  TableDescriptorBuilder.NAMESPACE_FAMILY_INFO_BYTES,
-                  TableDescriptorBuilder.NAMESPACE_COL_DESC_BYTES);
-      return descriptor == null
-          ? null
-          : Fence.find(
-              ProtobufUtil.toNamespaceDescriptor(
-                  HBaseProtos.NamespaceDescriptor.parseFrom(descriptor)));
+      return NamespaceRows.readFence(table, namespace);
     }
   }
 
@@ -98,11 +86,8 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
     if (holder.promoted()) {
       // The plugin lets no applier session change a promoted namespace.
       try (Admin admin = site.getConnection().getAdmin()) {
-        Fence frozen = new Fence(holder.incarnation(), holder.epoch(), "frozen", false);
-        admin.modifyNamespace(
-            NamespaceDescriptor.create(admin.getNamespaceDescriptor(namespace))
-                .addConfiguration(Fence.PROPERTY, frozen.format())
-                .build());
+        Fence frozen = new Fence(holder.incarnation(), holder.epoch(), FROZEN_SESSION, false);
+        NamespaceClient.writeDescriptor(admin, admin.getNamespaceDescriptor(namespace), frozen);
       }
     }
     claim(new TenantId(namespace, holder.incarnation()), holder.epoch() + 1).close();

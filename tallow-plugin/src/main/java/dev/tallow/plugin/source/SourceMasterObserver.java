@@ -72,7 +72,7 @@ public final class SourceMasterObserver implements MasterCoprocessor, MasterObse
 
   @Override
   public Iterable<Service> getServices() {
-    return List.of(new SampleService(() -> getJournal().takeSample()));
+    return List.of(SampleService.createService(() -> getJournal().takeSample()));
   }
 
   /** Namespace hooks are not persisted, so a previous master may have skipped some. */

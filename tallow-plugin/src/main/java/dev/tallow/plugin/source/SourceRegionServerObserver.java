@@ -24,7 +24,7 @@ public final class SourceRegionServerObserver implements RegionServerCoprocessor
   @Override
   public Iterable<Service> getServices() {
     return List.of(
-        new SampleService(
+        SampleService.createService(
             () -> ServerRecorder.getInstance(Objects.requireNonNull(services)).takeSample()));
   }
 }

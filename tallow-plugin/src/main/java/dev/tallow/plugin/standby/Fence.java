@@ -55,7 +55,14 @@ public record Fence(long incarnation, long epoch, String session, boolean promot
     return "1:" + incarnation + ":" + epoch + ":" + session + (promoted ? ":promoted" : ":standby");
   }
 
-  boolean supersedes(Fence other) {
+  /** Whether the current RPC replaces {@code current} with a later fence of its own session. */
+  static boolean isTakeover(@Nullable Fence current, @Nullable Fence proposed) {
+    return proposed != null
+        && proposed.session.equals(findCallerSession())
+        && (current == null || (!current.promoted && proposed.supersedes(current)));
+  }
+
+  private boolean supersedes(Fence other) {
     return incarnation != other.incarnation ? incarnation > other.incarnation : epoch > other.epoch;
   }
 

@@ -1,6 +1,8 @@
 package dev.tallow.plugin.standby;
 
+import com.google.protobuf.Service;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -9,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.hbase.CoprocessorEnvironment;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.NamespaceNotFoundException;
+import org.apache.hadoop.hbase.PleaseHoldException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.SnapshotDescription;
@@ -22,7 +25,9 @@ import org.apache.hadoop.hbase.coprocessor.ObserverContext;
 import org.apache.hadoop.hbase.ipc.RpcCall;
 import org.apache.hadoop.hbase.ipc.RpcServer;
 import org.apache.hadoop.hbase.master.MasterServices;
+import org.apache.hadoop.hbase.master.procedure.AbstractStateMachineNamespaceProcedure;
 import org.apache.hadoop.hbase.master.procedure.TableProcedureInterface;
+import org.apache.hadoop.hbase.procedure2.Procedure;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +60,11 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
   @Override
   public Optional<MasterObserver> getMasterObserver() {
     return Optional.of(this);
+  }
+
+  @Override
+  public Iterable<Service> getServices() {
+    return List.of(NamespaceService.createService(() -> Objects.requireNonNull(master), this));
   }
 
   @Override
@@ -149,15 +159,18 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
       throws IOException {
     String namespace = modified.getName();
     Fence fence = admitCall(namespace);
-    Fence proposed = Fence.find(modified);
-    if (proposed != null
-        && proposed.session().equals(Fence.findCallerSession())
-        && (fence == null || (!fence.promoted() && proposed.supersedes(fence)))) {
+    if (Fence.isTakeover(fence, Fence.find(modified))) {
       return;
     }
     Fence.checkCaller(namespace, fence);
-    if (Fence.isStandby(fence) && hasOtherDdl(namespace)) {
-      throw new IOException("earlier DDL of namespace " + namespace + " is still running");
+    if (Fence.isStandby(fence)) {
+      requireNoOtherDdl(namespace);
+    }
+  }
+
+  void requireNoOtherDdl(String namespace) throws PleaseHoldException {
+    if (hasOtherDdl(namespace)) {
+      throw new PleaseHoldException("earlier DDL of namespace " + namespace + " is still running");
     }
   }
 
@@ -195,13 +208,20 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
             .getMasterProcedureExecutor()
             .getActiveProceduresNoCopy()
             .stream()
-            .anyMatch(
-                procedure ->
-                    !procedure.isFinished()
-                        && procedure instanceof TableProcedureInterface ddl
-                        && ddl.getTableOperationType() != null
-                        && DDL_TYPES.contains(ddl.getTableOperationType())
-                        && ddl.getTableName() != null
-                        && ddl.getTableName().getNamespaceAsString().equals(namespace));
+            .anyMatch(procedure -> !procedure.isFinished() && isDdlOf(procedure, namespace));
+  }
+
+  private static boolean isDdlOf(Procedure<?> procedure, String namespace) {
+    if (procedure instanceof AbstractStateMachineNamespaceProcedure<?> namespaceDdl) {
+      // The accessor of the namespace's name is protected.
+      StringBuilder description = new StringBuilder();
+      namespaceDdl.toStringClassDetails(description);
+      return description.toString().endsWith(", namespace=" + namespace);
+    }
+    return procedure instanceof TableProcedureInterface ddl
+        && ddl.getTableOperationType() != null
+        && DDL_TYPES.contains(ddl.getTableOperationType())
+        && ddl.getTableName() != null
+        && ddl.getTableName().getNamespaceAsString().equals(namespace);
   }
 }

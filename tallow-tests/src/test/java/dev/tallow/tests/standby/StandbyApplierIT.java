@@ -5,7 +5,9 @@ import static dev.tallow.tests.standby.ScriptedTenant.TABLE;
 import static dev.tallow.tests.standby.ScriptedTenant.formatCell;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tallow.core.catalog.StandbyState;
 import dev.tallow.core.catalog.StandbyState.Phase;
 import dev.tallow.core.config.Settings;
@@ -19,17 +21,30 @@ import dev.tallow.core.standby.StandbyStatus;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.restore.TableLoader;
 import dev.tallow.hbase.standby.StandbyMarks;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.RegionMetrics;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Delete;
+import org.apache.hadoop.hbase.client.PerClientRandomNonceGenerator;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.locking.EntityLock;
+import org.apache.hadoop.hbase.client.locking.LockServiceClient;
+import org.apache.hadoop.hbase.ipc.RpcClient;
+import org.apache.hadoop.hbase.ipc.RpcClientFactory;
+import org.apache.hadoop.hbase.security.User;
+import org.apache.hadoop.hbase.shaded.protobuf.generated.LockServiceProtos.LockService;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +52,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The applier and the plugin on a real remote cluster, fed with scripted logs. */
 class StandbyApplierIT extends StandbyRowCases {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
   @Test
   void operationsApplyAtTheirPosition() throws Exception {
     ScriptedTenant tenant = createTenant("ddl");
@@ -111,6 +128,79 @@ class StandbyApplierIT extends StandbyRowCases {
     tenant.logCell(PUT, "r3", "d:moved", 1);
     tenant.applyAndCompare();
     assertThat(tenant.getState().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void h3FenceAndPromotionDoNotWaitForARegionProcedure() throws Exception {
+    ScriptedTenant tenant = createTenant("locked");
+    StandbyReplica stale = resources.register(cluster.claim(tenant.id, 100));
+    List<Cell> cells = List.of(tenant.logCell(PUT, "r1", "d:a", 1));
+    // This lock is the one that an unfinished assignment holds.
+    EntityLock lock = acquireRegionLock(tenant.getTableName());
+    try (StandbyReplica current = cluster.claim(tenant.id, 101)) {
+      current.writeCells(TABLE, cells);
+      assertThatThrownBy(() -> stale.writeCells(TABLE, cells))
+          .hasStackTraceContaining("fenced off");
+      assertThatThrownBy(() -> stale.promote(null)).hasStackTraceContaining("fenced off");
+      current.promote(new NamespaceSettings(Map.of("owner", "x"), Cell.EMPTY, Cell.EMPTY));
+      putAsClient(tenant.getTableName());
+      assertThat(admin.getNamespaceDescriptor("locked").getConfiguration()).containsKey("owner");
+      assertThat(lock.isLocked()).isTrue();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  @Test
+  void h3FenceWaitsForTheDdlOfAnEarlierEpoch() throws Exception {
+    ScriptedTenant tenant = createTenant("queued");
+    StandbyReplica stale = resources.register(cluster.claim(tenant.id, 100));
+    ExecutorService executor = Executors.newCachedThreadPool();
+    resources.register(executor::shutdownNow);
+    EntityLock lock = acquireRegionLock(tenant.getTableName());
+    Future<?> disabling =
+        executor.submit(
+            () -> {
+              stale.setTableEnabled(TABLE, false);
+              return null;
+            });
+    Future<StandbyReplica> claim;
+    try {
+      await().atMost(TIMEOUT).until(() -> isDisableQueued());
+      claim = executor.submit(() -> cluster.claim(tenant.id, 101));
+      await().atMost(TIMEOUT).until(() -> cluster.inspect("queued").orElseThrow().epoch() == 101);
+      assertThatThrownBy(() -> claim.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    } finally {
+      lock.unlock();
+    }
+    claim.get().close();
+    assertThat(admin.isTableDisabled(tenant.getTableName())).isTrue();
+    disabling.get();
+  }
+
+  private boolean isDisableQueued() throws IOException {
+    return new ObjectMapper()
+        .readTree(admin.getProcedures())
+        .valueStream()
+        .anyMatch(
+            procedure ->
+                procedure.path("className").asText().endsWith("DisableTableProcedure")
+                    && procedure.path("state").asText().equals("RUNNABLE"));
+  }
+
+  private EntityLock acquireRegionLock(TableName table) throws Exception {
+    RpcClient client =
+        resources.register(RpcClientFactory.createClient(connection.getConfiguration(), null));
+    LockServiceClient locks =
+        new LockServiceClient(
+            connection.getConfiguration(),
+            LockService.newBlockingStub(
+                client.createBlockingRpcChannel(admin.getMaster(), User.getCurrent(), 60_000)),
+            PerClientRandomNonceGenerator.get());
+    EntityLock lock = locks.regionLock(admin.getRegions(table).subList(0, 1), "test", null);
+    lock.requestLock();
+    lock.await();
+    return lock;
   }
 
   @Test
