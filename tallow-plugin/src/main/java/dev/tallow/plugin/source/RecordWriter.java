@@ -12,6 +12,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
@@ -35,6 +36,7 @@ import org.slf4j.LoggerFactory;
 final class RecordWriter {
   private static final Logger LOG = LoggerFactory.getLogger(RecordWriter.class);
   private static final long DEADLINE_MILLIS = 10_000;
+  private static final long READ_DEADLINE_MILLIS = 3_000;
   private static final long WAIT_STEP_MILLIS = 500;
   private static final long RETRY_MILLIS = 500;
   private static final long POLL_MILLIS = 2_000;
@@ -50,11 +52,13 @@ final class RecordWriter {
   private final Function<String, Write> lossFactory;
   private final ClusterFlags flags;
   private final ExecutorService writeExecutor = createExecutor("tallow-records");
+  private final ExecutorService readExecutor = createExecutor("tallow-record-reader");
   private final ScheduledExecutorService pollExecutor = createExecutor("tallow-kill-switch");
   private volatile boolean disabled;
   private volatile Set<String> fencedNamespaces = Set.of();
   private volatile boolean flagOutdated;
   private volatile boolean spoolFull;
+  private volatile boolean readOverdue;
   private int pendingCount;
   private boolean backlogged;
   private boolean overflowed;
@@ -104,7 +108,7 @@ final class RecordWriter {
       wait = !backlogged && !disabled;
     }
     try {
-      waitForResult(result, wait ? DEADLINE_MILLIS : 0);
+      waitForResult(result, wait ? DEADLINE_MILLIS : 0, () -> spoolFull);
       return true;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -112,6 +116,34 @@ final class RecordWriter {
       LOG.debug("A record of {} missed its deadline", process, e);
     }
     markBacklogged();
+    return false;
+  }
+
+  /**
+   * Runs {@code read} ahead of the pending writes; a full spool is still readable. Returns whether
+   * it succeeded in time, and the backlog flag stalls capture until those writes are durable.
+   */
+  boolean readWhileBacklogged(Write read) {
+    if (disabled || flagOutdated || readOverdue) {
+      return false;
+    }
+    Future<?> result =
+        readExecutor.submit(
+            () -> {
+              read.run(ControlDirectory.open(configuration));
+              return null;
+            });
+    try {
+      waitForResult(result, READ_DEADLINE_MILLIS, () -> false);
+      return true;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (TimeoutException e) {
+      readOverdue = true;
+      readExecutor.execute(() -> readOverdue = false);
+    } catch (ExecutionException e) {
+      LOG.debug("{} cannot read the spool", process, e);
+    }
     return false;
   }
 
@@ -128,7 +160,7 @@ final class RecordWriter {
     FutureTask<T> task = new FutureTask<>(query);
     writeExecutor.execute(task);
     try {
-      return waitForResult(task, DEADLINE_MILLIS);
+      return waitForResult(task, DEADLINE_MILLIS, () -> spoolFull);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while sampling " + process);
@@ -140,13 +172,14 @@ final class RecordWriter {
   }
 
   /** Waits in steps, so that a pause of this process uses up one step and not the whole timeout. */
-  private <T> T waitForResult(Future<T> result, long timeoutMillis)
+  private static <T> T waitForResult(
+      Future<T> result, long timeoutMillis, BooleanSupplier abortCondition)
       throws InterruptedException, ExecutionException, TimeoutException {
     for (long remaining = timeoutMillis; ; remaining -= WAIT_STEP_MILLIS) {
       try {
         return result.get(Math.min(remaining, WAIT_STEP_MILLIS), TimeUnit.MILLISECONDS);
       } catch (TimeoutException e) {
-        if (remaining <= WAIT_STEP_MILLIS || spoolFull) {
+        if (remaining <= WAIT_STEP_MILLIS || abortCondition.getAsBoolean()) {
           throw e;
         }
       }

@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.TableName;
@@ -28,7 +27,6 @@ import org.apache.hadoop.hbase.security.visibility.VisibilityController;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.wal.WAL;
 import org.apache.hadoop.hbase.wal.WALSplitUtil;
-import org.jspecify.annotations.Nullable;
 
 /** Records a RegionServer's WAL files, regions, bulk loads and losses, and answers samples. */
 final class ServerRecorder {
@@ -115,33 +113,27 @@ final class ServerRecorder {
                 () -> CommonFSUtils.getWALFileSystem(configuration))
             + 1;
     long number = recordCounter.incrementAndGet();
-    AtomicReference<PendingChanges.@Nullable Content> pending = new AtomicReference<>();
-    RecordWriter.Write write =
-        control -> {
-          // A generation that the master has yet to write would order this region's entries before
-          // the creation of their table, which a restore would then replay over them.
-          if (MasterJournal.isBacklogged(configuration)) {
-            throw new IOException("the master has not written its pending records yet");
-          }
-          long generation = control.getJournal().readGeneration(info.getTable());
-          RegionPresence presence =
-              new RegionPresence(
-                  info.getEncodedName(),
-                  info.getStartKey(),
-                  info.getEndKey(),
-                  Math.max(info.getRegionId(), generation + 1),
-                  openSequenceId,
-                  start);
-          control.getServer(server).addPresence(tenant, number, presence);
-          pending.set(control.getPendingChanges(info.getEncodedName()).read(control));
-        };
-    if (!writer.write(write)) {
-      // A late write may read a generation that is newer than the opening.
+    OpeningReader reader = new OpeningReader(info, configuration);
+    boolean durable =
+        writer.write(
+            control -> {
+              RegionPresence presence =
+                  new RegionPresence(
+                      info.getEncodedName(),
+                      info.getStartKey(),
+                      info.getEndKey(),
+                      Math.max(info.getRegionId(), reader.readOnce(control).generation() + 1),
+                      openSequenceId,
+                      start);
+              control.getServer(server).addPresence(tenant, number, presence);
+            });
+    if (!durable && !writer.readWhileBacklogged(reader::readOnce)) {
+      // A late read may return a generation that is newer than the opening.
       recordLoss(tenant, "region " + info.getEncodedName() + " opened before it was recorded");
       clearPendingChanges(info);
       return Optional.empty();
     }
-    return Optional.ofNullable(pending.get()).filter(content -> !content.isEmpty());
+    return Optional.of(reader.getResult().pending()).filter(content -> !content.isEmpty());
   }
 
   void clearPendingChanges(RegionInfo region) {

@@ -154,6 +154,34 @@ class PluginFaultIT {
   }
 
   @Test
+  void h7RegionThatOpensWhileTheSpoolIsFullLeavesNoGap() throws IOException {
+    TableName table = rig.createTenant("reopened", 1);
+    rig.putValue(table, "before");
+    rig.probe.catchUp();
+    String server = rig.findServer(table).getServerName();
+    byte[] region = rig.admin.getRegions(table).get(0).getRegionName();
+    Path spool = new Path(FIXTURE.getCluster().getSpoolUri());
+    getFileSystem().setQuota(spool, 1, HdfsConstants.QUOTA_DONT_SET);
+    try {
+      rig.admin.unassign(region);
+      rig.admin.assign(region);
+      rig.putValue(table, "during");
+      assertThatThrownBy(() -> rig.source.sample(server))
+          .hasMessageContaining("cannot write to the spool");
+    } finally {
+      getFileSystem().setQuota(spool, HdfsConstants.QUOTA_RESET, HdfsConstants.QUOTA_DONT_SET);
+    }
+    rig.probe.catchUp();
+
+    assertThat(rig.probe.listGaps("reopened")).isEmpty();
+    assertThat(rig.listValues("reopened")).containsExactly("before", "during");
+    assertThat(rig.probe.listEntries("reopened", WalEntry.Cells.class))
+        .extracting(WalEntry::epoch)
+        .doesNotHaveDuplicates()
+        .isSortedAccordingTo(RegionEpoch.ORDER);
+  }
+
+  @Test
   void recordsNeedNoDataBlock() throws IOException {
     Path spool = new Path(FIXTURE.getCluster().getSpoolUri());
     getFileSystem().setQuota(spool, HdfsConstants.QUOTA_DONT_SET, 1);

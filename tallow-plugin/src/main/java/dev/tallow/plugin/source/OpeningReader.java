@@ -1,0 +1,46 @@
+package dev.tallow.plugin.source;
+
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.client.RegionInfo;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the records that a region's opening depends on. The first result is kept, so a presence
+ * record that is written late has the same content as a timely one. Thread-safe.
+ */
+final class OpeningReader {
+  private final RegionInfo region;
+  private final Configuration configuration;
+  private final AtomicReference<@Nullable Result> result = new AtomicReference<>();
+
+  record Result(long generation, PendingChanges.Content pending) {}
+
+  OpeningReader(RegionInfo region, Configuration configuration) {
+    this.region = region;
+    this.configuration = configuration;
+  }
+
+  Result readOnce(ControlDirectory control) throws IOException {
+    if (result.get() == null) {
+      // A generation that the master has yet to write would order this region's entries before
+      // the creation of their table, which a restore would then replay over them.
+      if (MasterJournal.isBacklogged(configuration)) {
+        throw new IOException("the master has not written its pending records yet");
+      }
+      result.compareAndSet(
+          null,
+          new Result(
+              control.getJournal().readGeneration(region.getTable()),
+              control.getPendingChanges(region.getEncodedName()).read(control)));
+    }
+    return getResult();
+  }
+
+  /** Requires a successful {@link #readOnce}. */
+  Result getResult() {
+    return Objects.requireNonNull(result.get());
+  }
+}
