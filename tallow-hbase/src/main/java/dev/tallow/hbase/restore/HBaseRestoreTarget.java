@@ -121,8 +121,18 @@ public final class HBaseRestoreTarget implements RestoreTarget {
 
   @Override
   public Totals load(RestoreSpec spec, int tableIndex, CellCursor cells) throws IOException {
-    TableLoader.Totals totals = loader.load(getStagingName(spec, tableIndex), cells);
-    return new Totals(totals.rowCount(), totals.rawBytes());
+    try {
+      TableLoader.Totals totals = loader.load(getStagingName(spec, tableIndex), cells);
+      return new Totals(totals.rowCount(), totals.rawBytes());
+    } catch (IOException e) {
+      try (Admin admin = site.getConnection().getAdmin()) {
+        RegionRepair.recoverUnknownServers(admin, getStagingName(spec, tableIndex));
+        RegionRepair.assignClosedRegions(admin, getStagingName(spec, tableIndex));
+      } catch (IOException repairFailure) {
+        e.addSuppressed(repairFailure);
+      }
+      throw e;
+    }
   }
 
   @Override
@@ -134,6 +144,8 @@ public final class HBaseRestoreTarget implements RestoreTarget {
           TableName staging = getStagingName(spec, index);
           if (!hasSnapshot(admin, spec, index)) {
             if (!admin.isTableDisabled(staging)) {
+              // Closing a region on an unknown server never ends.
+              RegionRepair.recoverUnknownServers(admin, staging);
               admin.disableTable(staging);
             }
             admin.modifyTable(toDescriptor(spec, staging, tables.get(index)));

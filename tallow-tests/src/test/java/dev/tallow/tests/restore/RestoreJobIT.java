@@ -58,6 +58,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restore jobs on real servers and a real HBase, with no agent at the source. */
 class RestoreJobIT {
@@ -133,6 +135,12 @@ class RestoreJobIT {
             () -> client.submit(createRequest("dropped", drop.restoreTime(), "before_drop")))
         .isInstanceOf(RefusedException.class)
         .hasMessageContaining("before_drop:t already exists");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failedLoadRecoversAnOfflineStagingRegion(boolean onUnknownServer) throws IOException {
+    OfflineStagingCase.checkRecovery(client.getSite(), onUnknownServer);
   }
 
   @Test

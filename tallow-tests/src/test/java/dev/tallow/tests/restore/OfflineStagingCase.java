@@ -1,0 +1,109 @@
+package dev.tallow.tests.restore;
+
+import static org.apache.hadoop.hbase.util.Bytes.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import dev.tallow.core.config.SelectionSettings;
+import dev.tallow.core.image.TenantImage;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.TableSchema;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.restore.RestoreRequest;
+import dev.tallow.core.restore.RestoreSpec;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.SchemaConverter;
+import dev.tallow.hbase.restore.HBaseRestoreTarget;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.MetaTableAccessor;
+import org.apache.hadoop.hbase.ServerName;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.Hbck;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.RegionInfo;
+import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.master.RegionState;
+
+/** A case of {@link RestoreJobIT}: a staging region that HBase does not assign by itself. */
+final class OfflineStagingCase {
+  private record Definition(TableSchema getSchema, boolean isEnabled)
+      implements TenantImage.TableDefinition {}
+
+  private OfflineStagingCase() {}
+
+  static void checkRecovery(HBaseSite remote, boolean onUnknownServer) throws IOException {
+    String id = "offline" + onUnknownServer;
+    RestoreRequest request =
+        new RestoreRequest(
+            id, null, null, id, null, null, KeyRange.ALL, false, RestoreRequest.Site.REMOTE);
+    RestoreSpec spec =
+        new RestoreSpec(
+            id,
+            request,
+            new TenantId(id, 1),
+            1,
+            1,
+            true,
+            List.of(new RestoreSpec.Table("t", "t")),
+            List.of());
+    TableSchema schema =
+        SchemaConverter.fromHBase(
+            TableDescriptorBuilder.newBuilder(TableName.valueOf("t"))
+                .setColumnFamily(RandomHistory.createFamily("f", 1).build())
+                .build());
+    try (HBaseSite site = remote.deriveSite(Map.of(HConstants.HBASE_CLIENT_PAUSE, "1"), Map.of());
+        Admin admin = remote.getConnection().getAdmin()) {
+      HBaseRestoreTarget target =
+          new HBaseRestoreTarget(remote, MoreExecutors.newDirectExecutorService());
+      target.prepare(spec, List.of(new Definition(schema, true)), List.of(List.of()));
+      TableName staging = admin.listTableNamesByNamespace(SelectionSettings.STAGING_PREFIX + id)[0];
+      RegionInfo region = admin.getRegions(staging).get(0);
+      admin.unassign(region.getRegionName());
+      if (onUnknownServer) {
+        moveToUnknownServer(admin, region);
+      }
+      Callable<Long> load =
+          () ->
+              new HBaseRestoreTarget(site, MoreExecutors.newDirectExecutorService())
+                  .load(
+                      spec,
+                      0,
+                      CellCursor.of(
+                          List.of(ChainBuilder.createPut("r", "f", "q", 1, toBytes("v")))))
+                  .rowCount();
+
+      assertThatThrownBy(load::call).isInstanceOf(IOException.class);
+      await().atMost(RestoreClient.TIMEOUT).ignoreExceptions().until(() -> load.call() == 1);
+      assertThat(RestoreClient.scanCells(remote.getConnection(), staging, new Scan()))
+          .containsExactly("r/f:q/1=v");
+      target.deleteStaging(spec);
+    }
+  }
+
+  /** Records the region as open on an earlier process of a live server's address. */
+  private static void moveToUnknownServer(Admin admin, RegionInfo region) throws IOException {
+    ServerName server =
+        ServerName.valueOf(admin.getRegionServers().iterator().next().getAddress().toString(), 1);
+    Put put =
+        new Put(region.getRegionName())
+            .addColumn(
+                HConstants.CATALOG_FAMILY,
+                HConstants.SERVERNAME_QUALIFIER,
+                toBytes(server.getServerName()));
+    try (Table meta = admin.getConnection().getTable(TableName.META_TABLE_NAME);
+        Hbck hbck = admin.getConnection().getHbck()) {
+      meta.put(MetaTableAccessor.addLocation(put, server, 1, 0));
+      hbck.setRegionStateInMeta(Map.of(region.getEncodedName(), RegionState.State.OPEN));
+    }
+  }
+}
