@@ -5,10 +5,12 @@ import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
 import dev.tallow.workload.CheckResult;
 import dev.tallow.workload.Cut;
+import dev.tallow.workload.history.SourceChange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.apache.hadoop.fs.Path;
@@ -57,8 +59,18 @@ final class Campaign {
       copies.waitUntilDrained(options.getDrainTimeout());
     } finally {
       log.add("restores not attempted in time", copies.getPendingCount());
+      recordSourceChanges();
     }
     checkFinalState();
+    recordSourceChanges();
+  }
+
+  private void recordSourceChanges() {
+    for (SourceChange kind : SourceChange.values()) {
+      log.recordMaximum(
+          "source cells changed without a write, " + kind.name().toLowerCase(Locale.ROOT),
+          rig.history().countSourceChanges(kind));
+    }
   }
 
   private void startAudits(Loops loops) {

@@ -71,6 +71,10 @@ final class HistoryTable {
     return recordedTable.getName();
   }
 
+  Stream<SourceChange> streamSourceChanges() {
+    return serialRows.values().stream().flatMap(row -> row.listSourceChanges().stream());
+  }
+
   /** Sends one request, unless the chosen row is busy or cannot be read. */
   Optional<Outcome> sendRequest(MutationKind kind, SplittableRandom random) {
     requestLock.readLock().lock();
@@ -155,7 +159,7 @@ final class HistoryTable {
       }
       RandomMutation mutation = new RandomMutation(kind, Bytes.toBytes(key), current, random);
       Request request = sendOnce(mutation.toString(), mutation::send);
-      row.recordRequest(request, mutation::settlesCell);
+      row.recordRequest(request, mutation.getEffect());
       outcome = Optional.of(request.outcome());
       readRow(key, row);
     } catch (IOException e) {
@@ -210,9 +214,21 @@ final class HistoryTable {
     return new Request(description, beginTime, System.currentTimeMillis(), outcome);
   }
 
+  /**
+   * Prefers the writes' region locations. A paused RegionServer answers reads for a moment after it
+   * resumes, although a write may have reached the region's next server.
+   */
   private Result readRow(String key, SerialRow row) throws IOException {
+    try {
+      return readRow(writeConnection, key, row);
+    } catch (IOException e) {
+      return readRow(readConnection, key, row);
+    }
+  }
+
+  private Result readRow(Connection connection, String key, SerialRow row) throws IOException {
     long beginTime = System.currentTimeMillis();
-    try (Table table = readConnection.getTable(getName())) {
+    try (Table table = connection.getTable(getName())) {
       Result result = table.get(new Get(Bytes.toBytes(key)).readAllVersions());
       row.recordRead(RowRecord.formatState(result), beginTime);
       return result;

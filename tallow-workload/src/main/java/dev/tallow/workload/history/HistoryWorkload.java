@@ -114,6 +114,11 @@ public final class HistoryWorkload implements Workload {
     return Stream.of(MutationKind.values()).mapToInt(kind -> countRequests(kind, outcome)).sum();
   }
 
+  /** Counts the cells that appeared or vanished at the source without a write. */
+  public long countSourceChanges(SourceChange kind) {
+    return tables.stream().flatMap(HistoryTable::streamSourceChanges).filter(kind::equals).count();
+  }
+
   @Override
   public CheckResult check(String tenant, Connection connection, String namespace, Cut cut)
       throws IOException {

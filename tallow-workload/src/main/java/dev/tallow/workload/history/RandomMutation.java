@@ -1,6 +1,10 @@
 package dev.tallow.workload.history;
 
+import com.google.common.collect.Iterables;
+import dev.tallow.workload.history.RequestEffect.PutCell;
+import dev.tallow.workload.history.RequestEffect.Tombstone;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.apache.hadoop.hbase.Cell;
@@ -13,6 +17,7 @@ import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Durability;
 import org.apache.hadoop.hbase.client.Increment;
+import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.RowMutations;
@@ -29,6 +34,7 @@ final class RandomMutation {
   private static final byte[] COUNTER_QUALIFIER = Bytes.toBytes("n");
   private static final byte[] APPEND_QUALIFIER = Bytes.toBytes("s");
   private static final int QUALIFIER_COUNT = 3;
+  private static final int MULTI_VERSION_LIMIT = 3;
   private static final List<Durability> DURABILITIES =
       List.of(
           Durability.USE_DEFAULT,
@@ -44,6 +50,8 @@ final class RandomMutation {
   private final byte[] qualifier;
   private final long timestamp;
   private final byte @Nullable [] currentValue;
+  private final long latestTimestamp;
+  private final List<Mutation> mutations = new ArrayList<>();
   private long deleteTimestamp = HConstants.LATEST_TIMESTAMP;
 
   RandomMutation(MutationKind kind, byte[] row, Result current, SplittableRandom random) {
@@ -63,6 +71,8 @@ final class RandomMutation {
     qualifier = target == null ? drawQualifier() : CellUtil.cloneQualifier(target);
     timestamp = target == null ? System.currentTimeMillis() : target.getTimestamp();
     currentValue = current.getValue(family, qualifier);
+    latestTimestamp =
+        target == null ? timestamp : current.getColumnLatestCell(family, qualifier).getTimestamp();
   }
 
   static TableDescriptor createDescriptor(TableName name) {
@@ -70,9 +80,13 @@ final class RandomMutation {
         .setColumnFamily(ColumnFamilyDescriptorBuilder.of(SINGLE_VERSION_FAMILY))
         .setColumnFamily(
             ColumnFamilyDescriptorBuilder.newBuilder(MULTI_VERSION_FAMILY)
-                .setMaxVersions(3)
+                .setMaxVersions(MULTI_VERSION_LIMIT)
                 .build())
         .build();
+  }
+
+  static int getMaxVersions(String column) {
+    return column.startsWith(Bytes.toString(MULTI_VERSION_FAMILY) + ":") ? MULTI_VERSION_LIMIT : 1;
   }
 
   void send(Table table) throws IOException {
@@ -94,17 +108,16 @@ final class RandomMutation {
       case DELETE_LATEST_VERSION -> table.delete(createDelete().addColumn(family, qualifier));
       case INCREMENT ->
           table.increment(
-              new Increment(row)
-                  .setDurability(durability)
+              registerMutation(new Increment(row))
                   .addColumn(drawFamily(), COUNTER_QUALIFIER, random.nextLong(1, 100)));
       case APPEND ->
           table.append(
-              new Append(row)
-                  .setDurability(durability)
+              registerMutation(new Append(row))
                   .addColumn(drawFamily(), APPEND_QUALIFIER, drawValue()));
-      case CHECK_AND_PUT -> table.checkAndMutate(drawCondition().build(createMultiColumnPut()));
+      case CHECK_AND_PUT -> sendConditional(table, drawCondition().build(createMultiColumnPut()));
       case CHECK_AND_DELETE ->
-          table.checkAndMutate(drawCondition().build(createDelete().addColumns(family, qualifier)));
+          sendConditional(
+              table, drawCondition().build(createDelete().addColumns(family, qualifier)));
       case ROW_MUTATIONS ->
           table.mutateRow(
               RowMutations.of(
@@ -115,11 +128,56 @@ final class RandomMutation {
     }
   }
 
+  private void sendConditional(Table table, CheckAndMutate request) throws IOException {
+    if (!table.checkAndMutate(request).isSuccess()) {
+      mutations.clear();
+    }
+  }
+
+  private <T extends Mutation> T registerMutation(T mutation) {
+    mutations.add(mutation.setDurability(durability));
+    return mutation;
+  }
+
+  /** Describes the sent request. */
+  RequestEffect getEffect() {
+    List<PutCell> puts = new ArrayList<>();
+    List<Tombstone> tombstones = new ArrayList<>();
+    if (kind == MutationKind.DELETE_ROW) {
+      tombstones.add(new Tombstone("", HConstants.LATEST_TIMESTAMP, false));
+    }
+    for (Mutation mutation : mutations) {
+      for (Cell cell : Iterables.concat(mutation.getFamilyCellMap().values())) {
+        String familyPrefix = Bytes.toString(CellUtil.cloneFamily(cell)) + ":";
+        String column = familyPrefix + Bytes.toString(CellUtil.cloneQualifier(cell)) + "@";
+        if (mutation instanceof Delete) {
+          tombstones.add(
+              new Tombstone(
+                  cell.getQualifierLength() == 0 ? familyPrefix : column,
+                  kind == MutationKind.DELETE_LATEST_VERSION
+                      ? latestTimestamp
+                      : cell.getTimestamp(),
+                  cell.getType() == Cell.Type.Delete
+                      || cell.getType() == Cell.Type.DeleteFamilyVersion));
+        } else {
+          puts.add(
+              new PutCell(
+                  column,
+                  cell.getTimestamp() == HConstants.LATEST_TIMESTAMP ? null : cell.getTimestamp(),
+                  mutation instanceof Put
+                      ? Bytes.toStringBinary(CellUtil.cloneValue(cell))
+                      : null));
+        }
+      }
+    }
+    return new RequestEffect(puts, tombstones, this::settlesCell);
+  }
+
   /**
    * Whether the sent request decides if {@code cell}, as {@code family:qualifier@timestamp=value},
    * exists, whatever a flush did to it. A version delete does so for its whole column.
    */
-  boolean settlesCell(String cell) {
+  private boolean settlesCell(String cell) {
     boolean sameFamily = cell.startsWith(Bytes.toString(family) + ":");
     boolean sameColumn =
         cell.startsWith(Bytes.toString(family) + ":" + Bytes.toString(qualifier) + "@");
@@ -167,11 +225,11 @@ final class RandomMutation {
   }
 
   private Put createPut() {
-    return new Put(row).setDurability(durability);
+    return registerMutation(new Put(row));
   }
 
   private Delete createDelete() {
-    return new Delete(row).setDurability(durability);
+    return registerMutation(new Delete(row));
   }
 
   private long drawDeleteTimestamp() {

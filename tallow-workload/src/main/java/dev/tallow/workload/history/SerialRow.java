@@ -1,14 +1,15 @@
 package dev.tallow.workload.history;
 
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import dev.tallow.workload.Cut;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The reads give the exact state after every prefix of the commit order, server-assigned
  * timestamps and the effects of flush and compaction timing included, so no model of HBase is
- * needed. A request with an unknown outcome may be applied arbitrarily late, so the row takes no
- * further request until a read shows its effect.
+ * needed to predict a state. A request with an unknown outcome may be applied arbitrarily late, so
+ * the row takes no further request until a read shows its effect.
  */
 final class SerialRow implements RowRecord {
   private static final int CONTEXT_STEP_COUNT = 6;
@@ -39,9 +40,6 @@ final class SerialRow implements RowRecord {
     }
   }
 
-  /** A space inside a value is not followed by the name, timestamp and equals sign of a cell. */
-  private static final Pattern CELL_SEPARATOR = Pattern.compile(" (?=\\w+:\\w+@\\d+=)");
-
   private final List<Step> steps =
       new ArrayList<>(
           List.of(
@@ -50,8 +48,11 @@ final class SerialRow implements RowRecord {
                       "initial state", Long.MIN_VALUE, Long.MIN_VALUE, Outcome.ACKNOWLEDGED),
                   "",
                   Set.of())));
+  private final SourceChangeClassifier classifier = new SourceChangeClassifier();
+  private final List<SourceChange> sourceChanges = new ArrayList<>();
+  private @Nullable String sourceViolation;
   private @Nullable Request unobservedRequest;
-  private Predicate<String> unobservedSettles = cell -> false;
+  private RequestEffect unobservedEffect = RequestEffect.NONE;
   private long lastReadTime = Long.MIN_VALUE;
 
   /** Returns whether the effect of the last request is still to be observed. */
@@ -59,19 +60,15 @@ final class SerialRow implements RowRecord {
     return unobservedRequest != null;
   }
 
-  /**
-   * Records a request that has ended.
-   *
-   * @param settles whether, once it is applied, a copy must agree with the source about a cell
-   */
-  synchronized void recordRequest(Request request, Predicate<String> settles) {
+  /** Records a request that has ended. */
+  synchronized void recordRequest(Request request, RequestEffect effect) {
     if (unobservedRequest != null) {
       throw new IllegalStateException(
           "request " + request + " follows the unobserved " + unobservedRequest);
     }
     if (request.outcome() != Outcome.FAILED) {
       unobservedRequest = request;
-      unobservedSettles = settles;
+      unobservedEffect = effect;
     }
   }
 
@@ -82,29 +79,58 @@ final class SerialRow implements RowRecord {
     if (unobservedRequest == null) {
       if (changed) {
         // A flush or compaction can change the visible versions. Either answer is then valid.
-        steps.add(
-            new Step(
-                new Request("change without a write", lastReadTime, beginTime, Outcome.UNKNOWN),
-                state,
-                Set.copyOf(
-                    Sets.union(
-                        previous.unstableChanges(),
-                        findColumnDifferences(previous.state(), state)))));
+        addStep(
+            new Request("change without a write", lastReadTime, beginTime, Outcome.UNKNOWN),
+            RequestEffect.NONE,
+            state);
       }
     } else if (changed || unobservedRequest.outcome() == Outcome.ACKNOWLEDGED) {
-      Set<Set<String>> unsettled =
-          previous.unstableChanges().stream()
-              .map(cells -> Set.copyOf(Sets.filter(cells, cell -> !unobservedSettles.test(cell))))
-              .filter(cells -> !cells.isEmpty())
-              .collect(Collectors.toSet());
-      steps.add(new Step(unobservedRequest, state, unsettled));
+      addStep(unobservedRequest, unobservedEffect, state);
       unobservedRequest = null;
     }
     lastReadTime = beginTime;
   }
 
+  /** Lists one element for each cell that appeared or vanished without a write. */
+  synchronized List<SourceChange> listSourceChanges() {
+    return List.copyOf(sourceChanges);
+  }
+
+  private void addStep(Request request, RequestEffect effect, String state) {
+    Step previous = steps.get(steps.size() - 1);
+    SetMultimap<String, String> before = CellText.groupByColumn(previous.state());
+    SetMultimap<String, String> after = CellText.groupByColumn(state);
+    Set<Set<String>> unstableChanges = new HashSet<>();
+    for (Set<String> cells : previous.unstableChanges()) {
+      unstableChanges.add(Set.copyOf(Sets.filter(cells, cell -> !effect.settles().test(cell))));
+    }
+    List<String> writtenCells = new ArrayList<>();
+    for (String column : Sets.union(before.keySet(), after.keySet())) {
+      if (effect.writesColumn(column)) {
+        writtenCells.addAll(Sets.difference(after.get(column), before.get(column)));
+        continue;
+      }
+      Map<String, SourceChange> changes =
+          classifier.classifyChanges(column, before.get(column), after.get(column));
+      sourceChanges.addAll(changes.values());
+      unstableChanges.add(Set.copyOf(changes.keySet()));
+      if (sourceViolation == null && changes.containsValue(SourceChange.UNEXPLAINED)) {
+        sourceViolation =
+            "changed at the source in a way that no flush or compaction explains: %s, by %s -> {%s}, after:%s"
+                .formatted(
+                    changes, request, state, formatSteps(steps.size() - 1, steps.size() - 1));
+      }
+    }
+    classifier.recordWrite(effect, writtenCells);
+    unstableChanges.remove(Set.<String>of());
+    steps.add(new Step(request, state, Set.copyOf(unstableChanges)));
+  }
+
   @Override
   public synchronized Optional<String> findViolation(String state, Cut cut) {
+    if (sourceViolation != null) {
+      return Optional.of(sourceViolation);
+    }
     int first = 0;
     int last = 0;
     for (int index = 0;
@@ -118,17 +144,21 @@ final class SerialRow implements RowRecord {
     if (steps.subList(first, last + 1).stream().anyMatch(step -> step.matches(state))) {
       return Optional.empty();
     }
-    StringBuilder text =
-        new StringBuilder(
-            "has {"
-                + state
-                + "}, which is "
-                + locateState(state, first)
-                + "; expected the state after a step from "
-                + first
-                + " to "
-                + last
-                + ":");
+    return Optional.of(
+        "has {"
+            + state
+            + "}, which is "
+            + locateState(state, first)
+            + "; expected the state after a step from "
+            + first
+            + " to "
+            + last
+            + ":"
+            + formatSteps(first, last));
+  }
+
+  private String formatSteps(int first, int last) {
+    StringBuilder text = new StringBuilder();
     for (int index = Math.max(0, first - CONTEXT_STEP_COUNT);
         index <= Math.min(last, first + CONTEXT_STEP_COUNT);
         index++) {
@@ -141,22 +171,17 @@ final class SerialRow implements RowRecord {
               + steps.get(index).state()
               + "}");
     }
-    return Optional.of(text.toString());
+    return text.toString();
   }
 
   private static Set<Set<String>> findColumnDifferences(String left, String right) {
-    return Set.copyOf(
-        Sets.symmetricDifference(splitCells(left), splitCells(right)).stream()
-            .collect(
-                Collectors.groupingBy(
-                    cell -> cell.substring(0, cell.indexOf('@') + 1), Collectors.toSet()))
-            .values());
-  }
-
-  private static Set<String> splitCells(String state) {
-    return CELL_SEPARATOR
-        .splitAsStream(state)
-        .filter(cell -> !cell.isEmpty())
+    SetMultimap<String, String> leftCells = CellText.groupByColumn(left);
+    SetMultimap<String, String> rightCells = CellText.groupByColumn(right);
+    return Sets.union(leftCells.keySet(), rightCells.keySet()).stream()
+        .map(
+            column ->
+                Set.copyOf(Sets.symmetricDifference(leftCells.get(column), rightCells.get(column))))
+        .filter(cells -> !cells.isEmpty())
         .collect(Collectors.toSet());
   }
 

@@ -3,17 +3,23 @@ package dev.tallow.workload.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.workload.Cut;
+import dev.tallow.workload.history.RequestEffect.PutCell;
+import dev.tallow.workload.history.RequestEffect.Tombstone;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RowRecordTest {
   private final SerialRow row = new SerialRow();
@@ -70,14 +76,62 @@ class RowRecordTest {
   }
 
   @Test
-  void permitsBothStatesWhenTheSourceChangesWithoutAWrite() {
-    row.recordRead("v4", 50);
-    assertThat(listValidStates(Cut.at(60))).containsExactly("v3", "v4");
+  void permitsBothStatesWhenAPurgeUnmasksAPut() {
+    applyDelete(34, new Tombstone("", 5, false), "");
+    row.recordRequest(
+        new Request("put", 40, 42, Outcome.ACKNOWLEDGED),
+        new RequestEffect(List.of(new PutCell("a:q0@", 3L, "x")), List.of(), cell -> false));
+    row.recordRead("", 42);
+    row.recordRead("a:q0@3=x", 50);
+
+    assertThat(row.findViolation("", Cut.at(60))).isEmpty();
+    assertThat(row.findViolation("a:q0@3=x", Cut.at(60))).isEmpty();
+    assertThat(row.findViolation("v3", Cut.at(60))).isPresent();
+    assertThat(row.listSourceChanges()).containsExactly(SourceChange.UNMASKED_PUT);
+  }
+
+  /**
+   * In order: a lost newest version, a deleted version, an unwritten value, an unwritten column.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a:q1@1=y",
+        "a:q0@1=x a:q1@2=z",
+        "a:q0@1=x a:q1@1=w",
+        "a:q0@1=x a:q1@1=y b:q0@1=x"
+      })
+  void rejectsASourceChangeThatNoCompactionCauses(String state) {
+    uncoverVersion();
+    row.recordRead(state, 50);
+
+    assertThat(row.listSourceChanges()).contains(SourceChange.UNEXPLAINED);
+    assertThat(check(Map.of("r", state), Cut.at(60)))
+        .singleElement()
+        .asString()
+        .contains("changed at the source");
+  }
+
+  @Test
+  void rejectsALostVersionBelowTheFamilyLimit() {
+    write(34, 35, Outcome.ACKNOWLEDGED, "b:q0@3=z b:q0@2=y b:q0@1=x");
+    applyDelete(40, new Tombstone("b:q0@", 3, true), "b:q0@2=y b:q0@1=x");
+    row.recordRead("b:q0@2=y", 50);
+
+    assertThat(row.listSourceChanges()).containsExactly(SourceChange.UNEXPLAINED);
+  }
+
+  @Test
+  void rejectsALossDuringARequestToAnotherColumn() {
+    uncoverVersion();
+    applyDelete(50, new Tombstone("a:q1@", 9, false), "");
+
+    assertThat(row.listSourceChanges()).containsExactly(SourceChange.UNEXPLAINED);
   }
 
   @Test
   void permitsOnlyTheVanishedCellToDifferAfterLaterWrites() {
-    write(40, 42, Outcome.ACKNOWLEDGED, "a:q0@1=x a:q1@1=y");
+    uncoverVersion();
     row.recordRead("a:q0@1=x", 50);
     write(60, 62, Outcome.ACKNOWLEDGED, "a:q0@2=z");
     assertThat(
@@ -90,15 +144,14 @@ class RowRecordTest {
                     "")
                 .filter(state -> row.findViolation(state, Cut.at(70)).isEmpty()))
         .containsExactly("a:q0@2=z", "a:q0@2=z a:q1@1=y");
+    assertThat(row.listSourceChanges()).containsExactly(SourceChange.DROPPED_VERSION);
   }
 
   @Test
   void rejectsTheVanishedCellAfterADeleteThatCoversIt() {
-    write(40, 42, Outcome.ACKNOWLEDGED, "a:q0@1=x a:q1@1=y");
+    uncoverVersion();
     row.recordRead("a:q0@1=x", 50);
-    row.recordRequest(
-        new Request("delete", 60, 62, Outcome.ACKNOWLEDGED), cell -> cell.startsWith("a:q1@"));
-    row.recordRead("a:q0@1=x", 62);
+    applyDelete(60, new Tombstone("a:q1@", 9, false), "a:q0@1=x");
     assertThat(row.findViolation("a:q0@1=x a:q1@1=y", Cut.at(55))).isEmpty();
     assertThat(row.findViolation("a:q0@1=x a:q1@1=y", Cut.at(70))).isPresent();
   }
@@ -138,8 +191,29 @@ class RowRecordTest {
   }
 
   private void write(long beginTime, long endTime, Outcome outcome, String state) {
-    row.recordRequest(new Request("put", beginTime, endTime, outcome), cell -> false);
+    // The states v1 to v5 have the empty column name.
+    List<PutCell> puts =
+        CellText.groupByColumn(state).values().stream()
+            .map(cell -> new PutCell(CellText.parseColumn(cell), null, CellText.parseValue(cell)))
+            .collect(Collectors.toCollection(ArrayList::new));
+    puts.add(new PutCell("", null, null));
+    row.recordRequest(
+        new Request("put", beginTime, endTime, outcome),
+        new RequestEffect(puts, List.of(), cell -> false));
     row.recordRead(state, endTime);
+  }
+
+  private void applyDelete(long beginTime, Tombstone tombstone, String state) {
+    row.recordRequest(
+        new Request("delete", beginTime, beginTime + 2, Outcome.ACKNOWLEDGED),
+        new RequestEffect(List.of(), List.of(tombstone), tombstone::appliesTo));
+    row.recordRead(state, beginTime + 2);
+  }
+
+  private void uncoverVersion() {
+    write(34, 35, Outcome.ACKNOWLEDGED, "a:q0@1=x a:q1@1=y");
+    write(36, 37, Outcome.ACKNOWLEDGED, "a:q0@1=x a:q1@2=z");
+    applyDelete(40, new Tombstone("a:q1@", 2, true), "a:q0@1=x a:q1@1=y");
   }
 
   private List<String> check(Map<String, String> states, Cut cut) {
