@@ -41,3 +41,11 @@ than the required prefix are held. Its record is 24 bytes per batch.
   write, as happens when a flush that began before the delete ends. The restore kept the version,
   which is valid, but the checker allowed that only until the next write to any column of the row.
   It now lets exactly the cells that changed without a write differ from then on.
+
+## Causes of a change without a write
+
+Accepting every such change hid any cell that the plugin's own flush and compaction scanner lost. The
+checker now keeps each row's puts and tombstones and accepts four kinds of change. It still predicts no
+state: the rules are necessary conditions. A put whose timestamp the server chose, and that no read
+showed, counts as newer than any cell. Rows are now read through the connection that writes them,
+because a stale read from a RegionServer that resumes after a pause would look like such a change.

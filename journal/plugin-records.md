@@ -61,3 +61,12 @@ HBase's tailing reader reopens the file and reads its trailer on each reset, swa
 reads an unbuffered stream. It now runs over `WalInputStream`, which buffers, follows the file,
 stops at the synced length and keeps I/O errors, so that an unreachable DataNode is retried and only
 damage becomes a gap. The parser is never reset, so a compressed WAL is read once.
+
+## A region that opens while the spool is full
+
+The presence record holds the table's generation. It was read when the record was written, which could
+be after a later truncation, so a late record was a loss. A quota does not stop reads: the hook now reads
+the generation and the pending changes on a second thread, and only the write is late. The backlog flag
+already stalls every tenant until then. The loss remains if the read fails, or if the master is
+backlogged, since its unwritten record may be that table's generation. Reserving names in the spool was
+rejected: HDFS refuses any new name while the directory is over its quota.
