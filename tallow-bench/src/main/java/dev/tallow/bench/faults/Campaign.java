@@ -139,7 +139,7 @@ final class Campaign {
     }
     waitForRecovery();
     if (hasRollback) {
-      // The rollback takes away backups that are still to be judged.
+      // The rollback takes away backups that are still to be checked.
       copies.waitUntilDrained(options.getRoundDuration().dividedBy(4));
       copies.runExclusively(this::rollBackRepository);
       waitForRecovery();
@@ -199,7 +199,7 @@ final class Campaign {
         for (String namespace :
             List.of(tenant, rig.cli().restoreTime(tenant, status.restorableTo()))) {
           CheckResult result = rig.checkCopy(tenant, namespace, Cut.at(status.restorableTo()));
-          log.increment("final copies judged");
+          log.increment("final copies checked");
           if (!result.isValid()) {
             log.addFinding("wrong final copy " + namespace + ": " + result);
           }

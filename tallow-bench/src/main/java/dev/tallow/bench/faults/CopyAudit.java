@@ -21,7 +21,7 @@ import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.jspecify.annotations.Nullable;
 
-/** Restores every completed backup and sampled times, and judges them and the standby. */
+/** Restores every completed backup and sampled times, and checks them and the standby. */
 final class CopyAudit {
   private static final int MAX_ATTEMPT_COUNT = 8;
   private static final long SAMPLE_RANGE_MILLIS = 90_000;
@@ -111,7 +111,7 @@ final class CopyAudit {
     }
     rollbackLock.readLock().lock();
     try {
-      restoreAndJudge(check);
+      restoreAndCheck(check);
     } catch (IOException | UncheckedIOException e) {
       log.increment("restore checks repeated after an error");
       log.print(check + " failed: " + e.toString().lines().findFirst().orElseThrow());
@@ -133,7 +133,7 @@ final class CopyAudit {
     }
   }
 
-  private void restoreAndJudge(Check check) throws IOException, InterruptedException {
+  private void restoreAndCheck(Check check) throws IOException, InterruptedException {
     TallowCli.BackupStatus backup = check.backup();
     String subject = backup == null ? "sampled times" : "backups";
     String namespace;
@@ -150,7 +150,7 @@ final class CopyAudit {
       throw e;
     }
     CheckResult result = rig.checkCopy(check.tenant(), namespace, Cut.at(check.cut()));
-    log.increment(subject + " restored and judged");
+    log.increment(subject + " restored and checked");
     if (result.isValid()) {
       deleteNamespace(namespace);
     } else {
@@ -193,7 +193,7 @@ final class CopyAudit {
   }
 
   /**
-   * Scans the standby at its reported sync point. A scan that meets a re-baseline is not judged.
+   * Scans the standby at its reported sync point. A scan that meets a re-baseline is not checked.
    */
   void checkSyncPoint(String tenant) throws IOException, InterruptedException {
     rollbackLock.readLock().lock();
@@ -217,7 +217,7 @@ final class CopyAudit {
         }
         log.addFinding("wrong standby of " + tenant + ": " + result);
       }
-      log.increment("sync points judged");
+      log.increment("sync points checked");
     } finally {
       rollbackLock.readLock().unlock();
     }

@@ -31,7 +31,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "tallow bench faults",
     description =
-        "Inject overlapping faults into a temporary two-site cluster under load, and judge every backup.")
+        "Inject overlapping faults into a temporary two-site cluster under load, and check every backup.")
 public final class FaultsCommand implements Callable<Integer> {
   /** The kinds that need no control over a host's processes or over the link emulator. */
   private static final Set<FaultKind> ATTACHED_KINDS =

@@ -147,7 +147,7 @@ final class CapEnforcer {
       throw new IOException(
           "evicting tenant " + tenant + " left " + remainingBytes + " bytes in use");
     }
-    ledger.lower(tenant, quota, remainingBytes);
+    ledger.lowerQuota(tenant, quota, remainingBytes);
   }
 
   /**
@@ -162,7 +162,7 @@ final class CapEnforcer {
         || quotas.getTotal() <= getCapBudget().getLendingThresholdBytes()) {
       return false;
     }
-    ledger.lower(tenant, quota, usedBytes + slackBytes);
+    ledger.lowerQuota(tenant, quota, usedBytes + slackBytes);
     return true;
   }
 }

@@ -89,7 +89,7 @@ final class QuotaLedger {
   }
 
   /** Lowers a quota to {@code bytes}, unless it changed from {@code expectedBytes} meanwhile. */
-  void lower(String tenant, long expectedBytes, long bytes) throws IOException {
+  void lowerQuota(String tenant, long expectedBytes, long bytes) throws IOException {
     committer.commit(
         current ->
             current.get(tenant) == expectedBytes && bytes < expectedBytes
