@@ -155,6 +155,8 @@ final class BenchOptions {
           site,
           Role.REGIONSERVER,
           Objects.requireNonNullElse(regionServerCount, profile.regionServerCount));
+      // HDFS reserves a block per open file, and a WAL split would open one for every region.
+      spec.withSiteProperty(site, "hbase.split.writer.creation.bounded", "true");
     }
     if (profile.isRealTime()) {
       for (Setting<?> setting :
