@@ -38,6 +38,37 @@ backlog's gain is established. The target is still missed. Those runs had phases
 compiler is still busy, and also include run format 2 and earlier seals of busy tenants. Compressing
 batches for T8 costs 9%; without it the backlog figure would be about at the target.
 
+### Third profile
+
+On an overloaded machine: the JIT compiler 19%, encoding parts 15%, the HDFS client's own threads 11%,
+reading and parsing WALs 10%, zstd for batches 7%, the collector 7%. No method had over 4.2%.
+
+Three runs each, with phases of 1.5 GB, two variants at a time on 16 vCPUs each. The first two rows
+ran together, as did the last two. The host was busy in the first and third run of the first pair, so
+only figures within a pair compare well. Every backlog took 630 to 639 MB on the link.
+
+| MB/s per core | first phase | live | backlog |
+| --- | --- | --- | --- |
+| before | 21, 27, 29 | 29, 40, 28 | 32, 38, 31 |
+| transparent huge pages | 21, 25, 28 | 35, 39, 32 | 31, 39, 32 |
+| those, and fewer buffers | 30, 27, 28 | 38, stalled, 36 | 34, stalled, 33 |
+| those, and less inlining | 35, 35, 33 | 43, 43, 39 | 37, 43, 37 |
+
+| change | gain alone | verdict |
+| --- | --- | --- |
+| Transparent huge pages | -1 to 5% of CPU time | Not kept: within the spread, and the flag exists only on Linux. |
+| Fewer buffers: slices of 128 KiB or more bypass the block cache, frames are compressed and decompressed in pooled arrays, and HDFS objects are read into an array of their size | None. The two runs took 135 and 143 CPU seconds, and the undisturbed run without it 137. | Not kept. The guess was that the block cache caused the collector's copying. |
+| `FreqInlineSize=100`, `InlineSmallCode=1000`, `MaxInlineLevel=9` | 12% of CPU time in both complete pairs | Kept. |
+
+With phases of 3.5 GB and without the two rejected changes, one pair gave 28, 34 and 37 MB/s per core
+before and 31, 40 and 38 after. The second live phase shipped 15% fewer bytes than the first, so part of
+that difference is unsealed log. The gain fades as compilation ends, and no loss appeared in four minutes;
+longer runs were not measured. The target of 40 is still missed on a backlog.
+
+In the stalled run the link carried half of the usual bytes in the live phase, and the run had not
+ended at its limit of 150 s, against 124 to 131 s for the others. Its logs were not kept, and the cause
+is unknown. capture-slow-reads.md has two ways to stall that were fixed afterwards.
+
 ## T11
 
 TenantWriteBenchmark: 8 closed-loop writers of 1 kB rows, the second of two 12 s phases, three

@@ -78,3 +78,24 @@ since JDK 17 leaves picocli's old class files out of a dynamic one.
 | `hold --all` | One commit after another, now 32 at once. | 9.0 s with 4,000 tenants; not timed before. |
 | `check` | 17 s with 4,000 tenants, 5 s with 10. | Not profiled. |
 | `status` with 4,000 tenants | 1.2 s of CPU time, of which 46% in the compiler's threads and 7% in merging the reports. | Left as it is. |
+
+## The remaining commands
+
+| command | finding | before | after |
+| --- | --- | --- | --- |
+| `backup start --full --wait` | The seal request started a second barrier of two capture passes, although the cut had passed one. A requested tenant is now sealed after every pass, for a few more small segments. | 10.5 s | 8.0 s |
+| `wait --time now`, `backup start --incremental` | The same change; they need one pass. | 4.0 s, 3.9 s | 2.0 s, 2.0 s |
+| `check`, 4,000 tenants | Listed and read one tenant's key after another; now 32 at once. | 35, 41, 73 s | 20, 26, 44 s |
+| `uninstall --dry-run`, 4,000 tenants | The same, for spool queues. | 63, 65, 103 s | 24, 29, 53 s |
+| `keys retire`, 4,000 tenants | The same, with two creates and two deletes each. | not timed | 26 s |
+| `verify`, 4,000 tenants | Two audit objects and two commits for each. Small tenants now run 32 at once instead of 4. | not timed | 89 s; over 170 s at a load average of 300 to 400 |
+
+The first two rows are medians of three calls, with both versions side by side on six idle cores each. In
+the next two, both versions ran at once against one cluster, at a load average of 135 to 280. A thread
+dump during `verify` had nearly all requests waiting for HDFS. One request for all tenants would halve
+its writes and keep 4,000 entries out of the audit log; it was not built.
+
+A failback of a small tenant took 47 s with 4,000 tenants on a loaded machine: 4 to 6 s until the freeze,
+2 to 4 s for the frozen copy's full, 7 to 13 s to stage, 10 to 17 s to replace the tables, and 10 s for the
+re-baseline. Four of its steps wait for a barrier. No step dominates, and nothing was changed. Checking
+both sites at once in `check` was rejected: a host has one site, and Hadoop's login is global to a process.

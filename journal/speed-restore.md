@@ -48,3 +48,15 @@ Each change has only these shares; none was timed alone. Transparent huge pages 
 
 On one disk, 1, 2, 4 and 8 servers of one thread restored 2,147 MB in 14.6, 10.1, 9.0 and 8.8 s (the
 better of two runs each). That floor is about the same as with one server of four threads.
+
+## The first restore
+
+The inlining limits of speed-agent.md, in three pairs of JVMs side by side on 10 vCPUs each, with HDFS in
+memory and 2,147 MB:
+
+| MB/s per core | first restore | second | third |
+| --- | --- | --- | --- |
+| the JVM's defaults | 44, 49, 46 | 69, 75, 73 | 76, 82, 82 |
+| less inlining | 55, 59, 60 | 71, 77, 75 | 76, 85, 81 |
+
+The elapsed time is the same, because the compiler had cores of its own. A first restore still misses 100.
