@@ -6,6 +6,7 @@ import dev.tallow.core.config.Settings;
 import dev.tallow.core.store.ObjectStore;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,9 +17,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
@@ -26,13 +30,17 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** Objects in an S3 bucket. Create-if-absent is a PUT with {@code If-None-Match: *}. */
 public final class S3ObjectStore implements ObjectStore {
+  private static final int CONFLICT = 409;
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
@@ -67,6 +75,10 @@ public final class S3ObjectStore implements ObjectStore {
                     .build())
             // A refusal that precedes the body leaves the JDK's client with an unusable connection.
             .serviceConfiguration(s3 -> s3.expectContinueEnabled(false))
+            .overrideConfiguration(
+                overrides ->
+                    overrides.retryStrategy(
+                        retries -> retries.retryOnException(S3ObjectStore::isConflict)))
             .region(Region.of(settings.get(RepositorySettings.S3_REGION)))
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
@@ -89,14 +101,14 @@ public final class S3ObjectStore implements ObjectStore {
         () -> {
           try {
             client.putObject(
-                request -> request.bucket(bucket).key(toKey(name)).ifNoneMatch("*"),
+                newPutRequest(name, content).ifNoneMatch("*").build(),
                 RequestBody.fromBytes(content));
             return true;
           } catch (S3Exception e) {
             if (e.statusCode() == PRECONDITION_FAILED) {
               // After a retry, the object that exists may be the one that the first attempt wrote.
               return Objects.requireNonNullElse(e.numAttempts(), 1) > 1
-                  && Arrays.equals(getContent(name), content);
+                  && Arrays.equals(getContent(name, null), content);
             }
             throw e;
           }
@@ -108,20 +120,50 @@ public final class S3ObjectStore implements ObjectStore {
     send(
         name,
         () ->
-            client.putObject(
-                request -> request.bucket(bucket).key(toKey(name)),
-                RequestBody.fromBytes(content)));
+            client.putObject(newPutRequest(name, content).build(), RequestBody.fromBytes(content)));
+  }
+
+  /** The server refuses a body with another digest. A bucket with Object Lock requires one. */
+  private PutObjectRequest.Builder newPutRequest(String name, byte[] content) {
+    return PutObjectRequest.builder()
+        .bucket(bucket)
+        .key(toKey(name))
+        .contentMD5(Md5Utils.md5AsBase64(content));
+  }
+
+  /** S3 asks for a retry of a conditional PUT that overlaps another request for its key. */
+  private static boolean isConflict(Throwable failure) {
+    return failure instanceof S3Exception refusal && refusal.statusCode() == CONFLICT;
   }
 
   @Override
   public byte[] read(String name) throws IOException {
-    return send(name, () -> getContent(name));
+    return send(name, () -> getContent(name, null));
   }
 
-  private byte[] getContent(String name) {
-    return client
-        .getObjectAsBytes(request -> request.bucket(bucket).key(toKey(name)))
-        .asByteArrayUnsafe();
+  private byte[] getContent(String name, @Nullable String range) {
+    return client.getObject(
+        request -> request.bucket(bucket).key(toKey(name)).range(range), S3ObjectStore::readBody);
+  }
+
+  /**
+   * The JDK's client reports a closed connection as the end of a body that is not chunked. Callers
+   * take a short result for a truncated object, and record a gap.
+   */
+  private static byte[] readBody(GetObjectResponse response, InputStream body) {
+    byte[] content;
+    try {
+      content = body.readAllBytes();
+    } catch (IOException e) {
+      throw RetryableException.create("cannot read the response: " + e, e);
+    }
+    if (!Objects.equals(response.contentLength(), (long) content.length)
+        && response.sdkHttpResponse().firstMatchingHeader("Transfer-Encoding").isEmpty()) {
+      throw RetryableException.create(
+          "the connection closed after %d bytes of a response with Content-Length=%d"
+              .formatted(content.length, response.contentLength()));
+    }
+    return content;
   }
 
   @Override
@@ -131,13 +173,7 @@ public final class S3ObjectStore implements ObjectStore {
         name,
         () -> {
           try {
-            return ObjectStore.slice(
-                client
-                    .getObjectAsBytes(
-                        request -> request.bucket(bucket).key(toKey(name)).range(range))
-                    .asByteArrayUnsafe(),
-                0,
-                maxLength);
+            return ObjectStore.slice(getContent(name, range), 0, maxLength);
           } catch (S3Exception e) {
             if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
               return new byte[0];
@@ -157,6 +193,10 @@ public final class S3ObjectStore implements ObjectStore {
           for (ListObjectsV2Response page :
               client.listObjectsV2Paginator(
                   request -> request.bucket(bucket).prefix(keyPrefix).delimiter("/"))) {
+            // The SDK parses a response without a body as a page without objects.
+            if (page.isTruncated() == null) {
+              throw SdkClientException.create("the response holds no listing");
+            }
             page.commonPrefixes()
                 .forEach(
                     child ->
