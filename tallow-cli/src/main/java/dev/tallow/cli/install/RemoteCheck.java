@@ -1,19 +1,24 @@
 package dev.tallow.cli.install;
 
+import dev.tallow.core.catalog.Repository;
 import dev.tallow.core.config.ApiSettings;
 import dev.tallow.core.config.RepositorySettings;
 import dev.tallow.core.config.Setting;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SiteSettings;
+import dev.tallow.core.model.TenantId;
+import dev.tallow.core.store.ObjectStore;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.store.RepositoryStore;
 import dev.tallow.plugin.standby.StandbyMasterObserver;
 import dev.tallow.plugin.standby.StandbyPluginSettings;
 import dev.tallow.plugin.standby.StandbyRegionObserver;
+import dev.tallow.storage.Storages;
 import dev.tallow.storage.crypto.MasterKeys;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +78,10 @@ public final class RemoteCheck extends SiteCheck {
 
   private void checkRepository(Findings output, HBaseSite site) throws IOException {
     URI uri = settings.get(SiteSettings.REPOSITORY);
-    checkStore(output, uri, RepositoryStore.openUnencrypted(settings, site.getConfiguration()));
+    ObjectStore store = RepositoryStore.openUnencrypted(settings, site.getConfiguration());
+    checkStore(output, uri, store);
+    Repository repository = new Repository(Storages.open(store), InstantSource.system());
+    checkOverrides(output, repository.listTenants().stream().map(TenantId::name).toList());
     if (uri.getAuthority() != null
         && settings
             .find(SiteSettings.SPOOL)

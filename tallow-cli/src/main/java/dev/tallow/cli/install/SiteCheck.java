@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -226,5 +227,21 @@ public abstract class SiteCheck {
             .map(setting -> "set " + setting.key() + ": " + setting.description())
             .toList(),
         "has every required key");
+  }
+
+  /**
+   * A misspelled name leaves the intended tenant with the default policy, its retention included.
+   */
+  void checkOverrides(Findings output, Collection<String> tenantNames) {
+    List<String> unmatched =
+        settings.listOverriddenTenants().stream()
+            .filter(name -> !tenantNames.contains(name))
+            .toList();
+    if (!unmatched.isEmpty()) {
+      output.add(
+          Finding.Result.WARNING,
+          "tenants.NAME keys match no tenant for %s; names are case-sensitive"
+              .formatted(String.join(", ", unmatched)));
+    }
   }
 }

@@ -122,5 +122,6 @@ public final class SourceCheck extends SiteCheck {
         "%d included; excluded: %s"
             .formatted(
                 includedCount, String.join(", ", byInclusion.getOrDefault(false, List.of()))));
+    checkOverrides(output, byInclusion.getOrDefault(true, List.of()));
   }
 }

@@ -2,8 +2,11 @@ package dev.tallow.cli.install;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallow.core.config.Settings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -37,5 +40,17 @@ class SiteCheckTest {
   void aCertificateWarnsBeforeItExpiresAndFailsAfterwards() {
     assertThat(Stream.of(91, 89, -1).map(Duration::ofDays).map(SiteCheck::classifyExpiry))
         .containsExactly(Finding.Result.OK, Finding.Result.WARNING, Finding.Result.FAILED);
+  }
+
+  @Test
+  void overrideOfAMisspelledTenantIsReported() {
+    Settings settings =
+        new Settings(Map.of("tenants.Acme.retention", "365d", "tenants.globex.retention", "90d"));
+    List<String> messages = new ArrayList<>();
+
+    new RemoteCheck(settings)
+        .checkOverrides((result, message) -> messages.add(message), List.of("acme", "globex"));
+
+    assertThat(messages).singleElement().asString().contains("Acme").doesNotContain("globex");
   }
 }

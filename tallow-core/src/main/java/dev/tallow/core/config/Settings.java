@@ -4,11 +4,11 @@ import java.lang.reflect.Field;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,6 +34,7 @@ public final class Settings {
           MonitoringSettings.class,
           ApiSettings.class);
 
+  private final SortedMap<String, String> normalizedTexts = new TreeMap<>();
   private final Map<String, Object> values = new HashMap<>();
   private final Map<String, Map<String, Object>> tenantValues = new HashMap<>();
 
@@ -48,11 +49,10 @@ public final class Settings {
         values.put(setting.key(), setting.parser().apply(setting.defaultValue()));
       }
     }
-    Set<String> seenKeys = new HashSet<>();
     texts.forEach(
         (key, text) -> {
           Matcher override = TENANT_KEY.matcher(key);
-          if (!seenKeys.add(normalizeKey(key))) {
+          if (normalizedTexts.put(normalizeKey(key), text) != null) {
             throw new ConfigException("configuration key " + key + " is set twice");
           }
           if (override.matches()) {
@@ -71,6 +71,16 @@ public final class Settings {
     return override.matches()
         ? "tenants." + override.group(1) + "." + override.group(2).toLowerCase(Locale.ROOT)
         : key.toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns the values that were set, as written, by normalized key. */
+  public SortedMap<String, String> getTexts() {
+    return Collections.unmodifiableSortedMap(normalizedTexts);
+  }
+
+  /** Lists the names that have a {@code tenants.NAME.KEY}, sorted. */
+  public List<String> listOverriddenTenants() {
+    return tenantValues.keySet().stream().sorted().toList();
   }
 
   /** Lists every key, sorted. */

@@ -3,26 +3,32 @@ package dev.tallow.storage.config;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
+import dev.tallow.core.config.CatalogSettings;
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.LinkSettings;
+import dev.tallow.core.config.PolicySettings;
 import dev.tallow.core.config.Setting;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SiteSettings;
 import dev.tallow.core.config.SpoolSettings;
+import dev.tallow.core.config.Units;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +43,10 @@ public final class SettingsFile implements Supplier<Settings> {
   private final Path path;
   private final Map<String, String> overrides;
   private byte[] content;
+
+  /** Content that looked truncated at the previous reload. */
+  private byte @Nullable [] unconfirmedContent;
+
   private volatile Settings settings;
 
   /**
@@ -57,20 +67,64 @@ public final class SettingsFile implements Supplier<Settings> {
     return settings;
   }
 
-  /** Applies changes to the file. After an invalid change, the previous settings stay in force. */
+  /**
+   * Applies changes to the file. After an invalid change, the previous settings stay in force. A
+   * file that may be half written applies only once two consecutive calls have read it.
+   */
   public synchronized void reload() {
+    byte[] previousContent = unconfirmedContent;
+    unconfirmedContent = null;
     try {
       byte[] current = readContent(path);
-      if (!Arrays.equals(current, content)) {
-        content = current;
-        Settings parsed = parse(path, current, overrides);
-        requireSameKeysPresent(parsed);
-        settings = parsed;
-        LOG.info("applied changes in {}", path);
+      boolean confirmed = Arrays.equals(current, previousContent);
+      if (!confirmed && Arrays.equals(current, content)) {
+        return;
       }
+      content = current;
+      Settings parsed = parse(path, current, overrides);
+      requireSameKeysPresent(parsed);
+      if (!confirmed && looksTruncated(parsed)) {
+        unconfirmedContent = current;
+        return;
+      }
+      settings = keepRemovedRetentions(parsed);
+      LOG.info("applied changes in {}", path);
     } catch (ConfigException e) {
       LOG.error("keeping the previous configuration: {}", e.getMessage());
     }
+  }
+
+  /** Whether a key, or the end of its value, is gone. A shorter list can exclude namespaces. */
+  private boolean looksTruncated(Settings parsed) {
+    return settings.getTexts().entrySet().stream()
+        .anyMatch(
+            previous -> {
+              String text = parsed.getTexts().getOrDefault(previous.getKey(), "");
+              return previous.getValue().startsWith(text) && !previous.getValue().equals(text);
+            });
+  }
+
+  /** Expiry cannot be undone, so a file that has lost a line must not shorten a retention. */
+  private Settings keepRemovedRetentions(Settings parsed) {
+    Setting<Duration> policy = PolicySettings.RETENTION;
+    Map<String, String> texts = new TreeMap<>(parsed.getTexts());
+    Duration fallback = parsed.get(policy);
+    // In key order, policy.retention precedes the tenants' keys, which fall back to it.
+    for (Map.Entry<String, String> previous : settings.getTexts().entrySet()) {
+      String key = previous.getKey();
+      boolean extendsRetention =
+          key.equals(CatalogSettings.MINIMUM_RETENTION.key())
+              || (key.endsWith(".retention")
+                  && Units.parseDuration(previous.getValue()).compareTo(fallback) > 0);
+      if (extendsRetention && texts.putIfAbsent(key, previous.getValue()) == null) {
+        LOG.warn(
+            "{} no longer has {}; keeping it until it is set or the process restarts",
+            path,
+            previous);
+        fallback = key.equals(policy.key()) ? settings.get(policy) : fallback;
+      }
+    }
+    return new Settings(texts);
   }
 
   /** A file that an editor has half written lacks required keys. */
@@ -159,22 +213,35 @@ public final class SettingsFile implements Supplier<Settings> {
       if (parser.nextToken() == JsonToken.START_OBJECT) {
         readMapping(parser, key + ".", texts);
       } else {
-        addValue(key, MAPPER.readTree(parser), texts);
+        addValue(key, parser, texts);
       }
     }
   }
 
-  private static void addValue(String key, JsonNode node, Map<String, String> texts) {
-    if (node.isNull()) {
+  private static void addValue(String key, JsonParser parser, Map<String, String> texts)
+      throws IOException {
+    if (parser.hasToken(JsonToken.VALUE_NULL)) {
       throw new ConfigException(
           "configuration key " + key + " has no value; set one or remove the key");
     }
-    String text =
-        node.isArray()
-            ? node.valueStream().map(JsonNode::asText).collect(Collectors.joining(","))
-            : node.asText();
+    // The text as written: as YAML numbers, the namespaces 007 and 2024_01 are 7 and 202401.
+    String text = parser.hasToken(JsonToken.START_ARRAY) ? readList(key, parser) : parser.getText();
     if (texts.put(key, text) != null) {
       throw new ConfigException("configuration key " + key + " is set twice; remove one value");
     }
+  }
+
+  private static String readList(String key, JsonParser parser) throws IOException {
+    StringJoiner items = new StringJoiner(",");
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      if (!parser.currentToken().isScalarValue()) {
+        throw new ConfigException(
+            "configuration key "
+                + key
+                + " has a list or mapping in its list; expected plain values");
+      }
+      items.add(parser.getText());
+    }
+    return items.toString();
   }
 }

@@ -3,9 +3,11 @@ package dev.tallow.storage.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallow.core.config.CatalogSettings;
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.LinkSettings;
 import dev.tallow.core.config.PolicySettings;
+import dev.tallow.core.config.SelectionSettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SpoolSettings;
 import java.io.IOException;
@@ -61,6 +63,7 @@ class SettingsFileTest {
         "{log.cap: 1TB, Log.Cap: 2TB} | set twice",
         "namespaces.exclude: *_tmp | quote a value that starts with *",
         "{log.cap:\u00A01TB: 1: 2} | no-break space",
+        "namespaces.include: [a, [b]] | expected plain values",
         "log.cap: [ | not valid YAML"
       })
   void badFileNamesTheCause(String text, String expectedMessage) {
@@ -84,5 +87,57 @@ class SettingsFileTest {
       file.reload();
       assertThat(file.get().get(SpoolSettings.CAP)).isEqualTo(2L << 40);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"007", "2024_01", "0x1F", "1e3", "True", "NO"})
+  void namespaceThatLooksLikeANumberOrBooleanKeepsItsSpelling(String name) throws IOException {
+    for (String value : List.of(name, "[acme, " + name + "]")) {
+      assertThat(SelectionSettings.isIncluded(load("namespaces.include: " + value).get(), name))
+          .isTrue();
+    }
+  }
+
+  private Settings reload(SettingsFile file, String text) throws IOException {
+    Files.writeString(directory.resolve("tallow.yaml"), text);
+    file.reload();
+    return file.get();
+  }
+
+  @Test
+  void halfWrittenListExcludesNoNamespace() throws IOException {
+    String prefix = "namespaces.include:\n- acme\n";
+    String complete = prefix + "- globex\n";
+    SettingsFile file = load(complete);
+
+    for (String text : List.of(prefix, complete, prefix)) {
+      assertThat(SelectionSettings.isIncluded(reload(file, text), "globex")).isTrue();
+    }
+
+    assertThat(SelectionSettings.isIncluded(reload(file, prefix), "globex")).isFalse();
+  }
+
+  @Test
+  void onlyAnExplicitValueShortensARetention() throws IOException {
+    SettingsFile file =
+        load(
+            """
+            log.cap: 1TB
+            policy.retention: 90d
+            repository.minimum-retention: 7d
+            tenants.acme.retention: 365d
+            tenants.globex.retention: 60d
+            """);
+
+    reload(file, "log.cap: 2 TiB");
+    Settings truncated = reload(file, "log.cap: 2 TiB");
+
+    assertThat(truncated.get(SpoolSettings.CAP)).isEqualTo(2L << 40);
+    assertThat(truncated.get(CatalogSettings.MINIMUM_RETENTION)).hasDays(7);
+    assertThat(truncated.get(PolicySettings.RETENTION, "acme")).hasDays(365);
+    assertThat(truncated.get(PolicySettings.RETENTION, "globex")).hasDays(90);
+    reload(file, "log.cap: 2 TiB\ntenants.acme.retention: 10d");
+    file.reload();
+    assertThat(file.get().get(PolicySettings.RETENTION, "acme")).hasDays(10);
   }
 }
