@@ -61,6 +61,7 @@ public final class KeyRing {
     if (!scope.equals(SHARED_SCOPE)) {
       // Proves that this process has the master key that the other processes use.
       getOrCreateKey(SHARED_SCOPE);
+      requireNoLostKey(scope);
     }
     // Copy 0 elects the key. A stale creator loses to the copies with greater indexes.
     MasterKeys activeKey = findActiveKey();
@@ -69,6 +70,16 @@ public final class KeyRing {
         findKey(scope).orElseThrow(() -> new IOException("the key of " + scope + " was erased"));
     store.create(formatName(scope, 1), activeKey.wrap(key, scope));
     return key;
+  }
+
+  /** Under a second key, the tenant's intact objects would be taken for corrupt ones. */
+  private void requireNoLostKey(String scope) throws IOException {
+    // A key precedes its first commit, so it is read after the listing.
+    if (!store.list("tenants/" + scope + "/catalog").isEmpty() && listCopies(scope).isEmpty()) {
+      throw new IOException(
+          "tenant %s has a catalog, but no key; restore %s/%1$s from a copy of the repository"
+              .formatted(scope, DIRECTORY));
+    }
   }
 
   /**

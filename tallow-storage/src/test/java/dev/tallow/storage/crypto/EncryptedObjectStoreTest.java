@@ -135,4 +135,14 @@ class EncryptedObjectStoreTest {
     assertThat(server.listServersLackingFirst(rotated)).isEmpty();
     assertThat(rotated.merge(masterKeys).listFingerprints()).isEqualTo(rotated.listFingerprints());
   }
+
+  @Test
+  void lostKeyOfATenantWithACatalogIsNotReplaced() throws IOException {
+    open(masterKeys).create("tenants/acme@1/catalog/1", SECRET);
+    files.delete("keys/acme@1");
+
+    assertThatThrownBy(() -> open(masterKeys).create(NAME, SECRET))
+        .hasMessageContaining("restore keys/acme@1");
+    assertThat(files.list("keys/acme@1")).isEmpty();
+  }
 }
