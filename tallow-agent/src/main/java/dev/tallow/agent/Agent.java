@@ -21,6 +21,7 @@ import dev.tallow.hbase.store.ObjectStores;
 import dev.tallow.hbase.wal.HBaseWalSource;
 import dev.tallow.hbase.wal.PluginBorrower;
 import dev.tallow.rpc.Daemon;
+import dev.tallow.rpc.membership.MemberGroup;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
 import dev.tallow.storage.Storages;
 import dev.tallow.storage.config.SettingsFile;
@@ -50,7 +51,11 @@ public final class Agent {
     HBaseSite site = daemon.register(HBaseSite.load(settings, SiteSettings.SOURCE_HBASE_CONFIG));
     URI spoolUri = settings.get(SiteSettings.SPOOL);
     Ownership ownership =
-        daemon.register(new ZooKeeperOwnership(site.getZooKeeperQuorum(), "agents", settings));
+        daemon.register(
+            new ZooKeeperOwnership(
+                MemberGroup.ofAgents(
+                    site.getZooKeeperQuorum(), site.getZooKeeperConfig(), site.getZooKeeperNode()),
+                settings));
     Storage storage =
         Storages.open(
             ObjectStores.open(spoolUri, site.getConfiguration()), ownership::getLowestVersion);

@@ -3,6 +3,7 @@ package dev.tallow.hbase;
 import dev.tallow.core.config.ConfigException;
 import dev.tallow.core.config.Setting;
 import dev.tallow.core.config.Settings;
+import dev.tallow.hbase.store.HdfsClients;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,10 +12,12 @@ import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.HBaseConfiguration;
+import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.ConnectionFactory;
 import org.apache.hadoop.hbase.security.UserProvider;
 import org.apache.hadoop.hbase.zookeeper.ZKConfig;
+import org.apache.zookeeper.client.ZKClientConfig;
 import org.jspecify.annotations.Nullable;
 
 /** One site's HBase cluster. The connection opens on first use, so a process starts without it. */
@@ -41,6 +44,7 @@ public final class HBaseSite implements Closeable {
         configuration.addResource(new org.apache.hadoop.fs.Path(directory.resolve(name).toUri()));
       }
     }
+    HdfsClients.requireCurrentReads(configuration);
     KerberosLogin.logIn(settings, configuration);
     return new HBaseSite(configuration, Map.of());
   }
@@ -72,6 +76,17 @@ public final class HBaseSite implements Closeable {
 
   public String getZooKeeperQuorum() {
     return ZKConfig.getZKQuorumServersString(configuration);
+  }
+
+  /** Returns the {@code hbase.zookeeper.property.*} client options, such as those of TLS. */
+  public ZKClientConfig getZooKeeperConfig() {
+    return ZKConfig.getZKClientConfig(configuration);
+  }
+
+  /** Returns the path that tells this cluster from others in its ZooKeeper ensemble. */
+  public String getZooKeeperNode() {
+    return configuration.get(
+        HConstants.ZOOKEEPER_ZNODE_PARENT, HConstants.DEFAULT_ZOOKEEPER_ZNODE_PARENT);
   }
 
   /** Returns the shared connection, which callers must not close. */

@@ -17,6 +17,7 @@ import dev.tallow.rpc.Daemon;
 import dev.tallow.rpc.LinkHandlers;
 import dev.tallow.rpc.api.Route;
 import dev.tallow.rpc.link.ServerLink;
+import dev.tallow.rpc.membership.MemberGroup;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
 import dev.tallow.server.api.ServerApi;
 import dev.tallow.server.chain.ChainService;
@@ -53,8 +54,13 @@ public final class Server {
     InstantSource clock = InstantSource.system();
     HBaseSite site = daemon.register(HBaseSite.load(settings, SiteSettings.REMOTE_HBASE_CONFIG));
     RepositoryStore store = RepositoryStore.open(settings, site.getConfiguration());
-    Ownership ownership =
-        daemon.register(new ZooKeeperOwnership(site.getZooKeeperQuorum(), "servers", settings));
+    MemberGroup group =
+        MemberGroup.ofServers(
+            site.getZooKeeperQuorum(),
+            site.getZooKeeperConfig(),
+            site.getZooKeeperNode(),
+            settings.get(SiteSettings.REPOSITORY));
+    Ownership ownership = daemon.register(new ZooKeeperOwnership(group, settings));
     // The runs that an agent ships are stored as they are, in the agent's format version.
     LongAccumulator agentVersion = new LongAccumulator(Math::max, 1);
     Storage storage =

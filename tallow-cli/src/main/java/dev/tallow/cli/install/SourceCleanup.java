@@ -13,6 +13,7 @@ import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
 import dev.tallow.hbase.store.ObjectStores;
 import dev.tallow.hbase.wal.PluginMonitor;
 import dev.tallow.plugin.source.SourceMasterObserver;
+import dev.tallow.rpc.membership.MemberGroup;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
 import dev.tallow.storage.Storages;
 import dev.tallow.storage.store.StagedObjectStore;
@@ -123,7 +124,9 @@ public final class SourceCleanup {
     try (Admin admin = site.getConnection().getAdmin()) {
       return new Result(
           dryRun,
-          ZooKeeperOwnership.listMembers(site.getZooKeeperQuorum(), "agents"),
+          ZooKeeperOwnership.listMembers(
+              MemberGroup.ofAgents(
+                  site.getZooKeeperQuorum(), site.getZooKeeperConfig(), site.getZooKeeperNode())),
           unshippedBytes,
           new PluginMonitor(site.getConfiguration(), uri).getHeldBytes(),
           List.copyOf(

@@ -1,74 +1,99 @@
 package dev.tallow.rpc.membership;
 
-import com.google.common.util.concurrent.RateLimiter;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.SiteSettings;
 import dev.tallow.core.work.Ownership;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
-import java.util.UUID;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
-import org.apache.curator.framework.recipes.nodes.GroupMember;
+import org.apache.curator.framework.imps.CuratorFrameworkState;
+import org.apache.curator.framework.recipes.nodes.PersistentNode;
 import org.apache.curator.retry.RetryNTimes;
+import org.apache.curator.utils.CloseableUtils;
+import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.WatchedEvent;
+import org.apache.zookeeper.Watcher;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Membership through ephemeral ZooKeeper nodes. While ZooKeeper is unreachable, each process keeps
  * the members that it last saw, so work goes on.
+ *
+ * <p>It uses one-time watches, because servers before ZooKeeper 3.6 close the connection of a
+ * client that adds a persistent one, as Curator's caches do.
  */
 public final class ZooKeeperOwnership implements Ownership, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperOwnership.class);
-  private static final String ROOT = "/tallow/";
-  private static final Pattern VERSION_SUFFIX = Pattern.compile("\\.v(\\d{1,9})$");
   private static final int RETRY_COUNT = 3;
   private static final int RETRY_DELAY_MILLIS = 500;
   private static final int CONNECT_TIMEOUT_SECONDS = 10;
 
   private final String self;
+  private final MemberGroup group;
   private final CuratorFramework client;
-  private final GroupMember group;
-  private final String groupPath;
-  private final RateLimiter versionReads = RateLimiter.create(1);
+  private final PersistentNode node;
+  private final Watcher watcher = this::processWatch;
+  private volatile List<String> members;
   private volatile int lowestVersion = 1;
 
-  /** Joins {@code groupName} under the configured node name. */
-  public ZooKeeperOwnership(String quorum, String groupName, Settings settings)
-      throws InterruptedException {
+  /** Joins {@code group} under the configured node name. */
+  public ZooKeeperOwnership(MemberGroup group, Settings settings) throws InterruptedException {
+    this.group = group;
     self = settings.get(SiteSettings.NODE_NAME);
+    members = List.of(self);
     int timeoutMillis = Math.toIntExact(settings.get(SiteSettings.SESSION_TIMEOUT).toMillis());
     client =
-        CuratorFrameworkFactory.newClient(
-            quorum, timeoutMillis, timeoutMillis, new RetryNTimes(RETRY_COUNT, RETRY_DELAY_MILLIS));
+        newClientBuilder(group, RETRY_COUNT)
+            .sessionTimeoutMs(timeoutMillis)
+            .connectionTimeoutMs(timeoutMillis)
+            .build();
+    // A new session has no watch, and a listing that failed has left none.
+    client
+        .getConnectionStateListenable()
+        .addListener(
+            (source, state) -> {
+              if (state.isConnected()) {
+                refreshMembers();
+              }
+            });
     client.start();
     client.blockUntilConnected(CONNECT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    groupPath = ROOT + groupName;
-    // The suffix keeps a restarted process's node apart from the one its old session still holds.
-    group = new GroupMember(client, groupPath, self + "#" + UUID.randomUUID() + ".v" + VERSION);
-    group.start();
+    node =
+        new PersistentNode(
+            client, CreateMode.EPHEMERAL, false, group.newMemberPath(self), new byte[0]);
+    node.getListenable().addListener(path -> refreshMembers());
+    node.start();
+  }
+
+  private static CuratorFrameworkFactory.Builder newClientBuilder(
+      MemberGroup group, int retryCount) {
+    return CuratorFrameworkFactory.builder()
+        .connectString(group.quorum())
+        .zkClientConfig(group.clientConfig())
+        .retryPolicy(new RetryNTimes(retryCount, RETRY_DELAY_MILLIS));
   }
 
   /** Lists a group's live members without joining it. */
-  public static List<String> listMembers(String quorum, String groupName)
+  public static List<String> listMembers(MemberGroup group)
       throws IOException, InterruptedException {
-    try (CuratorFramework reader =
-        CuratorFrameworkFactory.newClient(quorum, new RetryNTimes(0, RETRY_DELAY_MILLIS))) {
+    try (CuratorFramework reader = newClientBuilder(group, 0).build()) {
       reader.start();
-      return listNames(reader.getChildren().forPath(ROOT + groupName));
+      return List.copyOf(
+          group.parseVersions(reader.getChildren().forPath(group.getPath())).keySet());
     } catch (KeeperException.NoNodeException e) {
       return List.of();
     } catch (InterruptedException e) {
       throw e;
     } catch (Exception e) {
       throw new IOException(
-          "cannot list the " + groupName + " in ZooKeeper " + quorum + ": " + e, e);
+          "cannot list the " + group.name() + " in ZooKeeper " + group.quorum() + ": " + e, e);
     }
   }
 
@@ -79,50 +104,48 @@ public final class ZooKeeperOwnership implements Ownership, Closeable {
 
   @Override
   public List<String> getMembers() {
-    return listNames(group.getCurrentMembers().keySet());
+    return members;
   }
 
-  /** Lists the group in the background, since the member cache is incomplete while it loads. */
   @Override
   public int getLowestVersion() {
-    if (versionReads.tryAcquire()) {
-      try {
-        client
-            .getChildren()
-            .inBackground(
-                (source, event) -> {
-                  if (event.getResultCode() == KeeperException.Code.OK.intValue()) {
-                    lowestVersion =
-                        event.getChildren().stream()
-                            .mapToInt(ZooKeeperOwnership::parseVersion)
-                            .min()
-                            .orElse(VERSION);
-                  }
-                })
-            .forPath(groupPath);
-      } catch (Exception e) {
-        LOG.warn("cannot list the members of {}: {}", groupPath, e.toString());
-      }
+    return lowestVersion;
+  }
+
+  private void processWatch(WatchedEvent event) {
+    if (event.getType() != Watcher.Event.EventType.None) {
+      refreshMembers();
     }
-    return Math.min(VERSION, lowestVersion);
   }
 
-  private static int parseVersion(String memberId) {
-    Matcher matcher = VERSION_SUFFIX.matcher(memberId);
-    return matcher.find() ? Integer.parseInt(matcher.group(1)) : 1;
-  }
-
-  private static List<String> listNames(Collection<String> memberIds) {
-    return memberIds.stream()
-        .map(id -> id.substring(0, id.lastIndexOf('#')))
-        .distinct()
-        .sorted()
-        .toList();
+  private void refreshMembers() {
+    if (client.getState() != CuratorFrameworkState.STARTED) {
+      return;
+    }
+    try {
+      // A listing sets no watch while the group's node, which is deleted when empty, is missing.
+      client.checkExists().usingWatcher(watcher).inBackground().forPath(group.getPath());
+      client
+          .getChildren()
+          .usingWatcher(watcher)
+          .inBackground(
+              (source, event) -> {
+                if (event.getResultCode() == KeeperException.Code.OK.intValue()) {
+                  Map<String, Integer> versions = group.parseVersions(event.getChildren());
+                  versions.merge(self, VERSION, Math::min);
+                  lowestVersion = Collections.min(versions.values());
+                  members = List.copyOf(versions.keySet());
+                }
+              })
+          .forPath(group.getPath());
+    } catch (Exception e) {
+      LOG.warn("cannot list the members of {}: {}", group.getPath(), e.toString());
+    }
   }
 
   @Override
   public void close() {
-    group.close();
+    CloseableUtils.closeQuietly(node);
     client.close();
   }
 }
