@@ -46,6 +46,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HBaseRestoreTarget implements RestoreTarget {
 
+  private static final int MAX_STAGING_NAME_BYTES = 100;
+
   private final HBaseSite site;
   private final TableLoader loader;
   private final ExecutorService executor;
@@ -305,8 +307,14 @@ public final class HBaseRestoreTarget implements RestoreTarget {
     return SelectionSettings.STAGING_PREFIX + spec.id();
   }
 
+  /** A bulk load puts the name into one HDFS path component, with the user's and 68 more bytes. */
   private static TableName getStagingName(RestoreSpec spec, int index) {
-    return TableName.valueOf(getStagingNamespace(spec), spec.tables().get(index).target());
+    String target = spec.tables().get(index).target();
+    return TableName.valueOf(
+        getStagingNamespace(spec),
+        Bytes.toBytes(target).length <= MAX_STAGING_NAME_BYTES
+            ? target
+            : getSnapshotName(spec, index));
   }
 
   private static TableName getTargetName(RestoreSpec spec, int index) {

@@ -2,16 +2,19 @@ package dev.tallow.plugin.source;
 
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.ipc.RemoteException;
@@ -23,6 +26,14 @@ import org.apache.hadoop.ipc.RemoteException;
 final class RecordDirectory {
   private static final String ATTRIBUTE = "user.tallow.record";
 
+  /** HDFS's limit of a path component, which a table or namespace name alone may reach. */
+  private static final int MAX_COMPONENT_BYTES = 255;
+
+  /** A longer component is stored as nested directories, whose names end with this. */
+  private static final String CONTINUATION = "+";
+
+  private static final Pattern COMPONENT_PIECE = Pattern.compile(".{60}(?=.)");
+
   private final FileSystem fileSystem;
   private final Path root;
 
@@ -33,13 +44,23 @@ final class RecordDirectory {
 
   /** Lists the names in a subdirectory, which may be absent. */
   NavigableSet<String> listNames(String directory) throws IOException {
+    FileStatus[] children;
     try {
-      return Stream.of(fileSystem.listStatus(resolve(directory)))
-          .map(status -> status.getPath().getName())
-          .collect(Collectors.toCollection(TreeSet::new));
+      children = fileSystem.listStatus(resolve(directory));
     } catch (FileNotFoundException e) {
       return new TreeSet<>();
     }
+    NavigableSet<String> names = new TreeSet<>();
+    for (FileStatus child : children) {
+      String name = child.getPath().getName();
+      if (name.endsWith(CONTINUATION)) {
+        String piece = name.substring(0, name.length() - CONTINUATION.length());
+        listNames(directory + "/" + name).forEach(rest -> names.add(piece + rest));
+      } else {
+        names.add(name);
+      }
+    }
+    return names;
   }
 
   boolean exists(String name) throws IOException {
@@ -153,6 +174,16 @@ final class RecordDirectory {
   }
 
   private Path resolve(String name) {
-    return new Path(root, name);
+    return new Path(
+        root,
+        Stream.of(name.split("/"))
+            .map(RecordDirectory::splitComponent)
+            .collect(Collectors.joining("/")));
+  }
+
+  private static String splitComponent(String component) {
+    return component.getBytes(StandardCharsets.UTF_8).length <= MAX_COMPONENT_BYTES
+        ? component
+        : COMPONENT_PIECE.matcher(component).replaceAll("$0" + CONTINUATION + "/");
   }
 }

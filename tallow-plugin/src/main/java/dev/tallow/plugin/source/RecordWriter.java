@@ -281,7 +281,7 @@ final class RecordWriter {
     }
   }
 
-  private static ScheduledExecutorService createExecutor(String threadName) {
+  static ScheduledExecutorService createExecutor(String threadName) {
     return Executors.newSingleThreadScheduledExecutor(
         task -> {
           Thread thread = new Thread(task, threadName);

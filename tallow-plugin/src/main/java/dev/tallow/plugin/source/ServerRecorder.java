@@ -259,6 +259,7 @@ final class ServerRecorder {
                 cause -> writer.write(addLoss(Set.of(), "", cause)));
           }
         });
+    wal.registerWALActionsListener(new WalLeaseRecovery(wal, services.getConfiguration()));
     recordWalFile(getSyncedOffset(fileWal).file());
     trackedWals.put(wal, fileWal);
     return fileWal;

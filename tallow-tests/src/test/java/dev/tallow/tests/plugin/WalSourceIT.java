@@ -17,9 +17,11 @@ import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.CellConverter;
 import dev.tallow.hbase.restore.TableLoader;
+import dev.tallow.plugin.source.WalLeaseRecovery;
 import dev.tallow.tests.Compactions;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -32,6 +34,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableExistsException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Append;
@@ -41,8 +44,12 @@ import org.apache.hadoop.hbase.client.Durability;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.regionserver.wal.FSHLog;
+import org.apache.hadoop.hbase.regionserver.wal.ProtobufLogWriter;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.apache.hadoop.hbase.wal.FSHLogProvider;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -123,6 +130,52 @@ class WalSourceIT {
             "DropTable",
             "DropNamespace");
     assertThat(rig.probe.listGaps("ddl")).isEmpty();
+  }
+
+  @Test
+  void capturesATableWhoseNameFillsAnHdfsPathComponent() throws IOException {
+    TableName table = TableName.valueOf("long_name", "t".repeat(255));
+    rig.admin.createNamespace(NamespaceDescriptor.create("long_name").build());
+    rig.admin.createTable(
+        TableDescriptorBuilder.newBuilder(table)
+            .setColumnFamily(ColumnFamilyDescriptorBuilder.of(FAMILY))
+            .build());
+    rig.putValue(table, "value");
+    rig.probe.catchUp();
+
+    assertThat(rig.listValues("long_name")).containsExactly("value");
+    assertThat(rig.probe.listGaps("long_name")).isEmpty();
+  }
+
+  /** Fails as a close does when its DataNodes are gone. */
+  public static final class UnclosableWriter extends ProtobufLogWriter {
+    @Override
+    public void close() throws IOException {
+      sync(false);
+      throw new IOException("injected failure of a WAL's close");
+    }
+  }
+
+  @Test
+  void rolledWalThatHBaseFailsToCloseIsClosed() throws IOException {
+    Configuration configuration = FIXTURE.getCluster().loadConfiguration(Site.SOURCE);
+    Path root = new Path(CommonFSUtils.getRootDir(configuration), "/unclosed");
+    CommonFSUtils.setRootDir(configuration, root);
+    configuration.set(FSHLogProvider.WRITER_IMPL, UnclosableWriter.class.getName());
+    DistributedFileSystem hdfs = (DistributedFileSystem) root.getFileSystem(configuration);
+    try (FSHLog wal = new FSHLog(hdfs, root, "WALs", configuration)) {
+      wal.init();
+      wal.registerWALActionsListener(new WalLeaseRecovery(wal, configuration));
+      Path archived = new Path(root, "oldWALs/" + wal.getCurrentFileName().getName());
+      configuration.unset(FSHLogProvider.WRITER_IMPL);
+
+      wal.rollWriter(true);
+
+      await()
+          .atMost(Duration.ofMinutes(3))
+          .until(() -> hdfs.exists(archived) && hdfs.isFileClosed(archived));
+      assertThat(hdfs.getFileStatus(archived).getLen()).isPositive();
+    }
   }
 
   @Test

@@ -144,6 +144,26 @@ class RestoreJobIT {
   }
 
   @Test
+  void restoresATableWhoseNameIsTooLongForABulkLoad() throws IOException {
+    buildChain("long_name", createDescriptor(family -> family), 2, NamespaceSettings.DEFAULT);
+    String name = "t".repeat(200);
+
+    client.restore(
+        new RestoreRequest(
+            "long_name",
+            null,
+            null,
+            "default",
+            "t",
+            name,
+            KeyRange.ALL,
+            false,
+            RestoreRequest.Site.REMOTE));
+
+    assertThat(scanCells(TableName.valueOf(name))).containsExactly(listCells(0, 100));
+  }
+
+  @Test
   void restoresARowRangeUnderAnotherName() throws IOException {
     buildChain("ranged", createDescriptor(family -> family), 4, NamespaceSettings.DEFAULT);
     KeyRange rows = new KeyRange(toBytes(formatRow(70)), toBytes(formatRow(120)));
