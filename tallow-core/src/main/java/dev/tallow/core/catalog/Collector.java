@@ -4,8 +4,10 @@ import dev.tallow.core.config.CatalogSettings;
 import dev.tallow.core.config.PolicySettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.model.TenantId;
+import dev.tallow.core.store.ObjectStore;
 import java.io.IOException;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -91,7 +93,7 @@ public final class Collector {
   /** Condemns parts from before {@code floor} that no commit took, and leftovers of ended fulls. */
   private static void condemnOrphans(TenantRepository catalog, long floor) throws IOException {
     List<String> oldParts =
-        listNames(catalog, RepositoryLayout.LOG_PARTS).stream()
+        listParts(catalog).stream()
             .filter(name -> RepositoryLayout.parseCreationTime(name) < floor)
             .toList();
     List<String> fullDirectories = listNames(catalog, RepositoryLayout.FULLS);
@@ -112,6 +114,17 @@ public final class Collector {
             update.condemn(orphans);
           }
         });
+  }
+
+  private static List<String> listParts(TenantRepository catalog) throws IOException {
+    String directory = RepositoryLayout.LOG_PARTS;
+    List<String> names = new ArrayList<>();
+    for (ObjectStore.Entry entry :
+        catalog.getStorage().objects().list(catalog.getDirectory() + "/" + directory)) {
+      String name = directory + "/" + entry.name();
+      names.addAll(entry.directory() ? listNames(catalog, name) : List.of(name));
+    }
+    return names;
   }
 
   private static List<String> listNames(TenantRepository catalog, String directory)

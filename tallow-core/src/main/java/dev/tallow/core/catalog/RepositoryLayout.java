@@ -14,6 +14,7 @@ final class RepositoryLayout {
 
   static final String TOMBSTONE_SUFFIX = ".erased";
   private static final Pattern BACKUP_ID = Pattern.compile("(.+)-[fi][0-9a-z]+");
+  private static final int MAX_FLAT_PART_COUNT = 20_000;
   private static final int RADIX = Character.MAX_RADIX;
 
   private RepositoryLayout() {}
@@ -26,15 +27,19 @@ final class RepositoryLayout {
     return getTenantDirectory(tenant) + TOMBSTONE_SUFFIX;
   }
 
-  /** Returns a unique part name, relative to the tenant's directory, that records {@code time}. */
-  static String newPartName(long time) {
-    return LOG_PARTS + "/" + Long.toString(time, RADIX) + "-" + newSuffix(12);
+  /**
+   * Returns a unique part name, relative to the tenant's directory, that records {@code time}. A
+   * log of {@code partCount} parts that could fill an HDFS directory continues in subdirectories.
+   */
+  static String newPartName(long time, long partCount) {
+    String directory = partCount < MAX_FLAT_PART_COUNT ? LOG_PARTS : LOG_PARTS + "/" + newSuffix(1);
+    return directory + "/" + Long.toString(time, RADIX) + "-" + newSuffix(12);
   }
 
   /** Returns the time in a part's name, or the maximum time for a name that Tallow did not make. */
   static long parseCreationTime(String partName) {
     try {
-      return Long.parseLong(partName, LOG_PARTS.length() + 1, partName.indexOf('-'), RADIX);
+      return Long.parseLong(partName, partName.lastIndexOf('/') + 1, partName.indexOf('-'), RADIX);
     } catch (NumberFormatException | IndexOutOfBoundsException e) {
       return Long.MAX_VALUE;
     }

@@ -96,8 +96,10 @@ public final class TenantRepository implements TenantCatalog {
           part.name(), "the received bytes do not match its size and checksum");
     }
     // A clock that is behind the collector's must not produce names below the floor.
-    long time = Math.max(clock.millis(), log.getCached().state().garbage().orphanFloor());
-    String name = RepositoryLayout.newPartName(time);
+    CatalogState state = log.getCached().state();
+    long time = Math.max(clock.millis(), state.garbage().orphanFloor());
+    long partCount = state.log().stream().mapToLong(segment -> segment.parts().size()).sum();
+    String name = RepositoryLayout.newPartName(time, partCount);
     if (!storage.objects().create(getDirectory() + "/" + name, content)) {
       throw new IOException("object " + name + " of tenant " + tenant + " already exists");
     }

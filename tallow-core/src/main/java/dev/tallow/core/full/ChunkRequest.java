@@ -20,13 +20,15 @@ public record ChunkRequest(
     int symbolIndex,
     List<ObjectRef> runs,
     boolean baseline) {
-  private static final Pattern RUN_NAME = Pattern.compile("\\w[\\w.-]{0,99}");
+  private static final Pattern RUN_NAME = Pattern.compile("(?:\\w/)?\\w[\\w.-]{0,99}");
 
   public ChunkRequest {
     for (ObjectRef run : runs) {
       if (!RUN_NAME.matcher(run.name()).matches()) {
         throw new IllegalArgumentException(
-            "run name '" + run.name() + "' is not a plain file name");
+            "run name '"
+                + run.name()
+                + "' is not a plain file name, alone or in a directory of one character");
       }
     }
   }

@@ -9,6 +9,7 @@ import dev.tallow.core.image.LayeredHistory;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
+import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.store.RunFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -84,7 +85,12 @@ final class Rows {
   static RunFormat.Encoded encode(RunFormat format, String table, List<Cell> cells) {
     RunFormat.Writer writer = format.newWriter(RunFormat.Effort.LINK);
     cells.forEach(cell -> writer.append(table, CellResolver.clearPosition(cell)));
-    return writer.finish();
+    RunFormat.Encoded run = writer.finish();
+    ObjectRef object = run.object();
+    // An HDFS directory holds 2^20 files by default, and 10 TB are 600,000 chunks per snapshot.
+    String name = object.name().charAt(0) + "/" + object.name().substring(1);
+    return new RunFormat.Encoded(
+        new ObjectRef(name, object.size(), object.checksum(), object.rawBytes()), run.content());
   }
 
   List<Cell> getCells() {

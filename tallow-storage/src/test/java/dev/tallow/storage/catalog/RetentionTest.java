@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -202,5 +203,25 @@ class RetentionTest {
 
     assertThat(fixture.list("log")).hasSizeLessThan(20);
     assertComplete(fixture, Chains.planLatest(TENANT, fixture.catalog.refresh()));
+  }
+
+  @Test
+  void longLogContinuesInSubdirectoriesWhoseOrphansAreCollected(@TempDir Path directory)
+      throws IOException {
+    RepositoryFixture fixture = new RepositoryFixture(directory);
+    List<ObjectRef> parts = Collections.nCopies(20_000, fixture.storeRow(1));
+    fixture.catalog.appendSegments(List.of(new Segment(0, 1, parts, List.of(), null)), 0);
+    ObjectRef committed = fixture.storeRow(2);
+    ObjectRef orphan = fixture.storeRow(2);
+    fixture.catalog.appendSegments(
+        List.of(new Segment(1, 2, List.of(committed), List.of(), null)), 0);
+    fixture.time.addAndGet(Duration.ofDays(1).toMillis());
+
+    fixture.collect(Map.of());
+
+    Path tenant = directory.resolve(fixture.catalog.getDirectory());
+    assertThat(List.of(committed.name(), orphan.name())).allMatch(name -> name.matches("log/./.+"));
+    assertThat(tenant.resolve(committed.name())).exists();
+    assertThat(tenant.resolve(orphan.name())).doesNotExist();
   }
 }

@@ -15,13 +15,16 @@ import dev.tallow.core.spool.SpoolState;
 import dev.tallow.core.store.RunFormat;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +57,27 @@ class FullSimulationTest {
     simulation.step();
     assertThat(simulation.source.snapshots).isEmpty();
     assertThat(listEventTypes()).doesNotContain("chain_mismatch");
+  }
+
+  @Test
+  void noDirectoryHoldsMostOfAFullsChunks() throws Exception {
+    start(1, Map.of("full.chunk-size", "4KB"));
+    putRows(table, 1000, 3, 80);
+
+    String fullDirectory = catalog.getFullDirectory(simulation.runFull(catalog).id());
+
+    try (Stream<Path> files = Files.walk(directory)) {
+      List<Path> parents =
+          files
+              .filter(
+                  file ->
+                      file.toString().contains(fullDirectory) && file.toString().endsWith(".run"))
+              .map(Path::getParent)
+              .toList();
+      assertThat(parents)
+          .hasSizeGreaterThan(60)
+          .allMatch(parent -> Collections.frequency(parents, parent) < parents.size() / 2);
+    }
   }
 
   @Test
