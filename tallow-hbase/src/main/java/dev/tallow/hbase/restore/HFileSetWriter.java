@@ -17,6 +17,7 @@ import java.util.TreeSet;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.io.hfile.CacheConfig;
@@ -66,6 +67,8 @@ final class HFileSetWriter implements Closeable {
     clientConfiguration.setInt(HdfsClientConfigKeys.DFS_CLIENT_WRITE_PACKET_SIZE_KEY, PACKET_BYTES);
     clientConfiguration.setInt(
         HdfsClientConfigKeys.Write.MAX_PACKETS_IN_FLIGHT_KEY, MAX_PACKET_COUNT);
+    // By default, all users could read the files.
+    directory.getFileSystem(configuration).mkdirs(directory, FsPermission.valueOf("drwxrwx---"));
     FileSystem client =
         new SyncingFileSystem(FileSystem.newInstance(directory.toUri(), clientConfiguration));
     this.fileSystem = budget == null ? client : new PacedFileSystem(client, budget);

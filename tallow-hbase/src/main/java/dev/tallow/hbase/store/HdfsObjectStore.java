@@ -24,6 +24,9 @@ import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 final class HdfsObjectStore extends StagedObjectStore {
   private static final int BUFFER_BYTES = 64 << 10;
 
+  /** The spool holds every tenant's cells unencrypted, and by default all users may read a file. */
+  private static final FsPermission PERMISSION = FsPermission.valueOf("-rw-rw----");
+
   private final DistributedFileSystem fileSystem;
   private final Path root;
 
@@ -61,7 +64,7 @@ final class HdfsObjectStore extends StagedObjectStore {
     try (FSDataOutputStream output =
         fileSystem.create(
             staged,
-            FsPermission.getFileDefault(),
+            PERMISSION,
             flags,
             BUFFER_BYTES,
             fileSystem.getDefaultReplication(staged),

@@ -100,6 +100,7 @@ class KerberosIT {
       history.check("acme", remote, "acme", Cut.at(time)).requireValid();
       cli.runJson("restore", "acme", "--latest", "--to-namespace", "copy", "--site", "source");
       history.check("acme", source, "copy", Cut.at(time)).requireValid();
+      assertOtherUsersCannotReadTheSpool();
       cli.runJson("drill", "acme");
       cli.runJson("standby", "promote", "acme");
       long cut =
@@ -116,6 +117,16 @@ class KerberosIT {
             Installation.getCurrent().home().resolve("bin/tallow").toString(),
             "check",
             "--config=" + cluster.getConfigFile()));
+  }
+
+  private void assertOtherUsersCannotReadTheSpool() throws Exception {
+    UserGroupInformation other =
+        UserGroupInformation.loginUserFromKeytabAndReturnUGI("HTTP/localhost", getServiceKeytab());
+    assertThatThrownBy(
+            () ->
+                runShell(
+                    other, Site.SOURCE, "-checksum " + cluster.getSpoolUri() + "/capture/layout"))
+        .hasMessageContaining("Permission denied");
   }
 
   private void startKdc() throws Exception {
