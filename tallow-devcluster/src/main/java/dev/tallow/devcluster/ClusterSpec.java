@@ -15,11 +15,13 @@ import java.util.stream.Stream;
 public final class ClusterSpec {
   public static final int PORT_COUNT = 200;
   static final int DEFAULT_PORT_BASE = 17000;
+  private static final int SMALL_HOST_CORE_COUNT = 4;
 
   private int portBase = DEFAULT_PORT_BASE;
   private double linkMbps = 800;
   private boolean pluginEnabled = true;
   private boolean hbaseProxied;
+  private boolean c2Disabled;
   private final List<String> hbaseJars = new ArrayList<>();
   private final Map<Site, Map<Role, Integer>> nodeCounts = new TreeMap<>();
   private final Map<Site, Map<Role, List<String>>> hosts = new TreeMap<>();
@@ -117,6 +119,15 @@ public final class ClusterSpec {
     return withoutPlugin().withAgents(0).withServers(0);
   }
 
+  /**
+   * On a host with few cores, runs every node without the C2 compiler, which would otherwise take a
+   * third of the CPU for the first minutes. Not for benchmarks. See journal/tests-duration.md.
+   */
+  public ClusterSpec withoutC2OnSmallHost() {
+    c2Disabled = Runtime.getRuntime().availableProcessors() <= SMALL_HOST_CORE_COUNT;
+    return this;
+  }
+
   /** Adds a jar to the classpath of HBase at both sites. */
   public ClusterSpec withHBaseJar(Path jar) {
     hbaseJars.add(jar.toString());
@@ -207,6 +218,10 @@ public final class ClusterSpec {
 
   double getLinkMbps() {
     return linkMbps;
+  }
+
+  boolean isC2Disabled() {
+    return c2Disabled;
   }
 
   boolean isPluginEnabled() {

@@ -21,6 +21,7 @@ final class DemoCommand implements Callable<Integer> {
         new DemoDisplay(root.json ? System.err : System.out, System.console() != null, Demo.TARGET);
     ClusterSpec spec =
         new ClusterSpec()
+            .withoutC2OnSmallHost()
             .withRegionServers(2)
             .withAgents(2)
             .withServers(2)

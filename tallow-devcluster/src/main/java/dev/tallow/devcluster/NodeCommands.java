@@ -42,7 +42,8 @@ record NodeCommands(Installation installation, ClusterFiles files) {
       command.addAll(
           List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=9"));
     }
-    if (!hasOwnHost && (role == Role.ZOOKEEPER || role == Role.MASTER)) {
+    if (files.spec().isC2Disabled()
+        || (!hasOwnHost && (role == Role.ZOOKEEPER || role == Role.MASTER))) {
       command.add("-XX:TieredStopAtLevel=1");
     }
     command.add(

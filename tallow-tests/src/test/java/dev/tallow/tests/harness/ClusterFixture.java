@@ -126,11 +126,12 @@ public final class ClusterFixture implements BeforeAllCallback, AfterAllCallback
 
   @Override
   public void beforeAll(ExtensionContext context) throws IOException, InterruptedException {
+    String className = context.getRequiredTestClass().getSimpleName();
+    if (className.endsWith("IT")) {
+      spec.withoutC2OnSmallHost();
+    }
     Path directory =
-        Installation.getCurrent()
-            .home()
-            .resolve("tallow-tests/target/clusters")
-            .resolve(context.getRequiredTestClass().getSimpleName());
+        Installation.getCurrent().home().resolve("tallow-tests/target/clusters").resolve(className);
     deleteRecursively(directory);
     cluster = DevCluster.start(directory, spec.withPortBase(getPortBase()));
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::stopUnchecked));
