@@ -90,17 +90,17 @@ public final class TokenStore {
 
   private static final class Machine implements CommitLog.StateMachine<State, Token> {
     @Override
-    public Class<State> stateType() {
+    public Class<State> getStateType() {
       return State.class;
     }
 
     @Override
-    public Class<Token> changeType() {
+    public Class<Token> getChangeType() {
       return Token.class;
     }
 
     @Override
-    public State initialState() {
+    public State getInitialState() {
       return new State(Map.of());
     }
 

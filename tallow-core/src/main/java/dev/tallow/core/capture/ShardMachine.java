@@ -13,17 +13,17 @@ final class ShardMachine implements CommitLog.StateMachine<ShardState, ShardChan
   private static final long MARK_RETENTION_MILLIS = Duration.ofHours(1).toMillis();
 
   @Override
-  public Class<ShardState> stateType() {
+  public Class<ShardState> getStateType() {
     return ShardState.class;
   }
 
   @Override
-  public Class<ShardChange> changeType() {
+  public Class<ShardChange> getChangeType() {
     return ShardChange.class;
   }
 
   @Override
-  public ShardState initialState() {
+  public ShardState getInitialState() {
     return ShardState.EMPTY;
   }
 

@@ -21,17 +21,17 @@ public final class CatalogMachine implements CommitLog.StateMachine<CatalogState
   private CatalogMachine() {}
 
   @Override
-  public Class<CatalogState> stateType() {
+  public Class<CatalogState> getStateType() {
     return CatalogState.class;
   }
 
   @Override
-  public Class<CatalogChange> changeType() {
+  public Class<CatalogChange> getChangeType() {
     return CatalogChange.class;
   }
 
   @Override
-  public CatalogState initialState() {
+  public CatalogState getInitialState() {
     return CatalogState.EMPTY;
   }
 

@@ -29,17 +29,17 @@ final class FullMachine implements CommitLog.StateMachine<FullState, FullChange>
   }
 
   @Override
-  public Class<FullState> stateType() {
+  public Class<FullState> getStateType() {
     return FullState.class;
   }
 
   @Override
-  public Class<FullChange> changeType() {
+  public Class<FullChange> getChangeType() {
     return FullChange.class;
   }
 
   @Override
-  public FullState initialState() {
+  public FullState getInitialState() {
     return FullState.EMPTY;
   }
 

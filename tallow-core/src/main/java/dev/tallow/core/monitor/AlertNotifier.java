@@ -148,17 +148,17 @@ public final class AlertNotifier {
 
   private static final class Machine implements CommitLog.StateMachine<Delivered, Delivered> {
     @Override
-    public Class<Delivered> stateType() {
+    public Class<Delivered> getStateType() {
       return Delivered.class;
     }
 
     @Override
-    public Class<Delivered> changeType() {
+    public Class<Delivered> getChangeType() {
       return Delivered.class;
     }
 
     @Override
-    public Delivered initialState() {
+    public Delivered getInitialState() {
       return new Delivered(0, Set.of(), Map.of());
     }
 

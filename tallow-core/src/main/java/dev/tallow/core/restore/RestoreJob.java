@@ -134,17 +134,17 @@ public record RestoreJob(
 
   private static final class Machine implements CommitLog.StateMachine<RestoreJob, Change> {
     @Override
-    public Class<RestoreJob> stateType() {
+    public Class<RestoreJob> getStateType() {
       return RestoreJob.class;
     }
 
     @Override
-    public Class<Change> changeType() {
+    public Class<Change> getChangeType() {
       return Change.class;
     }
 
     @Override
-    public RestoreJob initialState() {
+    public RestoreJob getInitialState() {
       return new RestoreJob(RestoreStatus.State.RUNNING, Phase.PREPARING, 0, Set.of(), 0, 0, null);
     }
 

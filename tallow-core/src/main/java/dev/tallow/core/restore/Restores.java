@@ -57,7 +57,7 @@ public final class Restores {
       throw e;
     }
     context.store().create(spec, plan);
-    return RestoreJob.MACHINE.initialState().toStatus(spec, started);
+    return RestoreJob.MACHINE.getInitialState().toStatus(spec, started);
   }
 
   public RestoreStatus getJob(String id) throws IOException {

@@ -110,17 +110,17 @@ final class QuotaLedger {
 
   private static final class Machine implements CommitLog.StateMachine<Quotas, Change> {
     @Override
-    public Class<Quotas> stateType() {
+    public Class<Quotas> getStateType() {
       return Quotas.class;
     }
 
     @Override
-    public Class<Change> changeType() {
+    public Class<Change> getChangeType() {
       return Change.class;
     }
 
     @Override
-    public Quotas initialState() {
+    public Quotas getInitialState() {
       return new Quotas(Map.of(), null);
     }
 

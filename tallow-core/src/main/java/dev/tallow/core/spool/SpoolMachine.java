@@ -21,17 +21,17 @@ final class SpoolMachine implements CommitLog.StateMachine<SpoolState, SpoolChan
   private SpoolMachine() {}
 
   @Override
-  public Class<SpoolState> stateType() {
+  public Class<SpoolState> getStateType() {
     return SpoolState.class;
   }
 
   @Override
-  public Class<SpoolChange> changeType() {
+  public Class<SpoolChange> getChangeType() {
     return SpoolChange.class;
   }
 
   @Override
-  public SpoolState initialState() {
+  public SpoolState getInitialState() {
     return SpoolState.EMPTY;
   }
 

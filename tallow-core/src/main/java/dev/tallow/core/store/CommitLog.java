@@ -34,11 +34,11 @@ public interface CommitLog<S, C> {
 
   /** Defines one kind of log. States and changes are records that serialize with Jackson. */
   interface StateMachine<S, C> {
-    Class<S> stateType();
+    Class<S> getStateType();
 
-    Class<C> changeType();
+    Class<C> getChangeType();
 
-    S initialState();
+    S getInitialState();
 
     /** Applies a change without modifying {@code state}; throws on an illegal transition. */
     S apply(S state, C change);

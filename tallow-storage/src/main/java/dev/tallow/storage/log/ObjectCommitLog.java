@@ -69,8 +69,8 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     this.documents = documents;
     this.directory = directory;
     this.machine = machine;
-    this.commitType = documents.getGenericType(Commit.class, machine.changeType());
-    this.checkpointType = documents.getGenericType(Checkpoint.class, machine.stateType());
+    this.commitType = documents.getGenericType(Commit.class, machine.getChangeType());
+    this.checkpointType = documents.getGenericType(Checkpoint.class, machine.getStateType());
   }
 
   @Override
@@ -170,7 +170,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
 
   private Checkpoint<S> readCheckpoint(LogListing listing) throws IOException {
     if (listing.getFloor() == 0) {
-      return new Checkpoint<>(0, List.of(), machine.initialState());
+      return new Checkpoint<>(0, List.of(), machine.getInitialState());
     }
     String name = LogListing.formatName(directory, listing.getFloor(), LogListing.CHECKPOINT);
     Checkpoint<S> checkpoint = readDocument(name, checkpointType);

@@ -38,17 +38,17 @@ class CommitLogTest {
 
   private static final class Machine implements CommitLog.StateMachine<State, Operation> {
     @Override
-    public Class<State> stateType() {
+    public Class<State> getStateType() {
       return State.class;
     }
 
     @Override
-    public Class<Operation> changeType() {
+    public Class<Operation> getChangeType() {
       return Operation.class;
     }
 
     @Override
-    public State initialState() {
+    public State getInitialState() {
       return new State(List.of());
     }
 

@@ -42,21 +42,21 @@ public final class CommitLogFuzzTarget extends SelectingFuzzTarget {
         () ->
             encodeSeed(
                 new ObjectCommitLog.Commit<>(1, 1, 0, drawLegalChanges(machine)),
-                machine.changeType()));
+                machine.getChangeType()));
     addParser(
         input -> readLog(machine, LogListing.CHECKPOINT, input),
         () ->
             encodeSeed(
                 new ObjectCommitLog.Checkpoint<>(
-                    1, List.of(1L), records.create(machine.stateType())),
-                machine.stateType()));
+                    1, List.of(1L), records.create(machine.getStateType())),
+                machine.getStateType()));
   }
 
   private <S, C> List<C> drawLegalChanges(CommitLog.StateMachine<S, C> machine) {
     List<C> changes = new ArrayList<>();
-    S state = machine.initialState();
+    S state = machine.getInitialState();
     for (int attempt = 0; attempt < 8; attempt++) {
-      C change = records.create(machine.changeType());
+      C change = records.create(machine.getChangeType());
       try {
         state = machine.apply(state, change);
         changes.add(change);
