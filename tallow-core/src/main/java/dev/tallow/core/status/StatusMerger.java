@@ -1,5 +1,6 @@
 package dev.tallow.core.status;
 
+import com.google.common.collect.Sets;
 import dev.tallow.core.config.CaptureSettings;
 import dev.tallow.core.config.PolicySettings;
 import dev.tallow.core.config.Settings;
@@ -47,7 +48,7 @@ public final class StatusMerger {
       catalogs.putAll(remote.selectCurrentTenants());
     }
     List<Status.Tenant> tenants = new ArrayList<>();
-    for (String name : com.google.common.collect.Sets.union(queues.keySet(), catalogs.keySet())) {
+    for (String name : Sets.union(queues.keySet(), catalogs.keySet())) {
       SourceTenant queue = queues.get(name);
       RemoteTenant catalog = catalogs.get(name);
       if (queue != null

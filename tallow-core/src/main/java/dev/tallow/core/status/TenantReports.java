@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -166,7 +167,7 @@ public final class TenantReports<T extends TenantReport> {
     return events.stream().mapToLong(Event::time).max().orElse(0);
   }
 
-  private <V> Future<V> submit(java.util.concurrent.Callable<V> task) {
+  private <V> Future<V> submit(Callable<V> task) {
     FutureTask<V> future = new FutureTask<>(task);
     executor.execute(future);
     return future;

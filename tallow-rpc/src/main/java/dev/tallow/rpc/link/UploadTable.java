@@ -44,7 +44,7 @@ final class UploadTable {
    * Returns the upload that {@code open} resumes, or a new one, assigned to {@code session}.
    *
    * @param lane fulls may fill only half of the buffer, so they never keep log out
-   * @throws IOException if the buffer has no room
+   * @throws IOException if the buffer is full
    */
   synchronized Upload open(AgentSession session, String agent, Frame.Open open, Lane lane)
       throws IOException {
@@ -71,7 +71,7 @@ final class UploadTable {
     }
     if (usedBytes + byteCount > limitBytes) {
       throw new IOException(
-          "no room for a request of %d bytes beside %d in use; raise %s if this persists"
+          "no buffer space for a request of %d bytes beside %d in use; raise %s if this persists"
               .formatted(byteCount, usedBytes, LinkSettings.RECEIVE_BUFFER.key()));
     }
     usedBytes += byteCount;

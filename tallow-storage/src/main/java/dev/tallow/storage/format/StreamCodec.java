@@ -97,7 +97,7 @@ final class StreamCodec {
    * them costs time and the chance matches cost bytes.
    */
   private static int compress(byte[] stream, int length, int level, byte[] target) {
-    ZstdCompressCtx context = COMPRESSORS.take();
+    ZstdCompressCtx context = COMPRESSORS.acquire();
     try {
       boolean repetitive = true;
       if (level > PROBE_LEVEL && length >= 2 * PROBE_BYTES) {
@@ -114,7 +114,7 @@ final class StreamCodec {
       context.setWindowLog(repetitive ? 0 : 22).setHashLog(repetitive ? 0 : 16);
       return context.compressByteArray(target, 0, target.length, stream, 0, length);
     } finally {
-      COMPRESSORS.give(context);
+      COMPRESSORS.release(context);
     }
   }
 
@@ -154,7 +154,7 @@ final class StreamCodec {
       checkDecodedLength(input, offset, storedLength, length);
     }
     byte[] stream = new byte[length];
-    ZstdDecompressCtx context = DECOMPRESSORS.take();
+    ZstdDecompressCtx context = DECOMPRESSORS.acquire();
     try {
       int decodedLength =
           context.decompressByteArray(stream, 0, length, input.getBuffer(), offset, storedLength);
@@ -164,7 +164,7 @@ final class StreamCodec {
     } catch (ZstdException e) {
       throw input.newError("zstd cannot decode a stream: " + e.getMessage());
     } finally {
-      DECOMPRESSORS.give(context);
+      DECOMPRESSORS.release(context);
     }
     return new ByteInput(input.getObjectName(), stream, 0, length);
   }
@@ -196,12 +196,12 @@ final class StreamCodec {
       this.factory = factory;
     }
 
-    T take() {
+    T acquire() {
       T object = idle.poll();
       return object == null ? factory.get() : object;
     }
 
-    void give(T object) {
+    void release(T object) {
       idle.push(object);
     }
   }
