@@ -56,3 +56,9 @@ encrypted cells, whose first 15 bytes it decrypts twice.
 The first test of an encrypted WAL showed that the fix for an unknown codec class had been too broad. An
 agent that lacked the WAL's key or codec took every WAL for damaged, and so turned a configuration error
 into lost log. It now fails the read instead. The plugin holds the file, and the cap bounds that.
+
+Two longer runs then both exhausted the heap within 200 s: with Snappy values, Hadoop allocates each chunk
+by its declared length. The look-ahead now walks the chunks. Writing that test showed a larger fault:
+Tallow's class path had no LZ4 or ZSTD codec, and HBase ignores a codec choice outside the class path, so
+tables with those compressions could not be read at all. Every earlier test had used none or `GZ`.
+HBase's `lz4` and `aircompressor` modules could not be obtained, and are left to `TALLOW_CLASSPATH`.

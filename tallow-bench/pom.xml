@@ -21,13 +21,6 @@
     <dependency>
       <groupId>org.apache.hbase</groupId>
       <artifactId>hbase-compression-zstd</artifactId>
-      <version>${hbase.version}</version>
-      <exclusions>
-        <exclusion>
-          <groupId>*</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-      </exclusions>
     </dependency>
   </dependencies>
 

@@ -14,14 +14,19 @@ import dev.tallow.plugin.PluginSettings;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.Durability;
 import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.io.compress.Compression.Algorithm;
+import org.apache.hadoop.hbase.util.CompressionTest;
 
 /** Tests the source site. It needs no agent and no link. */
 public final class SourceCheck extends SiteCheck {
@@ -65,6 +70,7 @@ public final class SourceCheck extends SiteCheck {
                 "runs on the master and every RegionServer"));
     runTest("cleaner", output -> describeCleaner(output, configuration));
     runTest("durability", output -> checkDurability(output, site));
+    runTest("codecs", output -> checkCodecs(output, site));
     runTest("namespaces", output -> describeSelection(output, site));
     runTest(
         "spool",
@@ -106,6 +112,28 @@ public final class SourceCheck extends SiteCheck {
           "the plugin upgrades these tables to SYNC_WAL, which slows their writes: "
               + String.join(", ", upgraded));
     }
+  }
+
+  private static void checkCodecs(Findings output, HBaseSite site) throws IOException {
+    Map<Algorithm, TableName> examples = new EnumMap<>(Algorithm.class);
+    try (Admin admin = site.getConnection().getAdmin()) {
+      for (TableDescriptor table : admin.listTableDescriptors()) {
+        for (ColumnFamilyDescriptor family : table.getColumnFamilies()) {
+          examples.put(family.getCompressionType(), table.getTableName());
+          examples.put(family.getMajorCompactionCompressionType(), table.getTableName());
+          examples.put(family.getMinorCompactionCompressionType(), table.getTableName());
+        }
+      }
+    }
+    output.addFaults(
+        examples.entrySet().stream()
+            .filter(example -> !CompressionTest.testCompression(example.getKey().getName()))
+            .map(
+                example ->
+                    "this host has no %s codec, which table %s uses; see docs/install.md"
+                        .formatted(example.getKey(), example.getValue()))
+            .toList(),
+        "this host has the codec of every table");
   }
 
   private void describeSelection(Findings output, HBaseSite site) throws IOException {

@@ -94,7 +94,7 @@ final class BoundedWalParser extends ProtobufWALTailingReader {
     if (decryptor != null) {
       CellLengthChecks.checkEncryptedCell(input, decryptor);
     } else if (hasCompression) {
-      CellLengthChecks.checkCompressedCell(input, compressionCtx);
+      CellLengthChecks.checkCompressedCell(input, compressionCtx, valueCompressionType);
     } else {
       CellLengthChecks.checkPlainCell(input);
     }

@@ -4,12 +4,15 @@ import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Set;
 import org.apache.hadoop.hbase.KeyValue;
+import org.apache.hadoop.hbase.io.compress.Compression.Algorithm;
 import org.apache.hadoop.hbase.io.crypto.Decryptor;
 import org.apache.hadoop.hbase.io.util.Dictionary;
 import org.apache.hadoop.hbase.io.util.StreamUtils;
 import org.apache.hadoop.hbase.regionserver.wal.CompressionContext;
 import org.apache.hadoop.hbase.regionserver.wal.CompressionContext.DictionaryIndex;
+import org.apache.hadoop.io.compress.ZStandardCodec;
 
 /**
  * Validates the lengths that the next cell of a WAL declares, for each of HBase's cell encodings.
@@ -25,6 +28,12 @@ final class CellLengthChecks {
   private static final DictionaryIndex[] KEY_FIELDS = {
     DictionaryIndex.ROW, DictionaryIndex.FAMILY, DictionaryIndex.QUALIFIER
   };
+
+  private static final Set<Algorithm> UNFRAMED_ALGORITHMS =
+      Set.of(Algorithm.NONE, Algorithm.GZ, Algorithm.BZIP2);
+
+  /** Hadoop's native zstd codec has no block framing either, and starts with this number. */
+  private static final long ZSTD_MAGIC = 0x28B52FFD;
 
   private CellLengthChecks() {}
 
@@ -42,27 +51,29 @@ final class CellLengthChecks {
   }
 
   static void checkPlainCell(WalInputStream input) throws IOException {
-    int length = 0;
-    for (int index = 0; index < Integer.BYTES; index++) {
-      length = length << Byte.SIZE | Byte.toUnsignedInt(StreamUtils.readByte(input));
-    }
-    requireAvailable(input, length);
+    requireAvailable(input, readUnsignedInt(input));
   }
 
   /**
    * HBase adds the lengths of the key's fields to an offset at which it writes without a bounds
    * check, so a negative one would overwrite the heap.
    */
-  static void checkCompressedCell(WalInputStream input, CompressionContext compression)
+  static void checkCompressedCell(
+      WalInputStream input, CompressionContext compression, Algorithm valueAlgorithm)
       throws IOException {
     long keyLength = readLength(input);
-    requireAtMost(keyLength + readLength(input) + readLength(input), MAX_CELL_BYTES);
+    long valueLength = readLength(input);
+    requireAtMost(keyLength + valueLength + readLength(input), MAX_CELL_BYTES);
     long fieldBytes = KeyValue.KEY_INFRASTRUCTURE_SIZE;
     for (DictionaryIndex field : KEY_FIELDS) {
       fieldBytes += skipKeyField(input, compression.getDictionary(field));
     }
     if (fieldBytes != keyLength) {
       throw new IOException("a key declares " + keyLength + " bytes and has " + fieldBytes);
+    }
+    if (valueLength > 0 && compression.hasValueCompression()) {
+      input.seek(input.getPos() + KeyValue.TIMESTAMP_TYPE_SIZE);
+      checkCompressedValue(input, valueAlgorithm, valueLength);
     }
   }
 
@@ -80,6 +91,39 @@ final class CellLengthChecks {
         decryptor.createDecryptionStream(
             new ByteArrayInputStream(input.readNBytes(MAX_HEADER_BYTES)));
     requireAtMost(readLength(header) + readLength(header) + readLength(header), ciphertextLength);
+  }
+
+  /** Hadoop's block framing is the value's length, then chunks that start with their own. */
+  private static void checkCompressedValue(
+      WalInputStream input, Algorithm algorithm, long valueLength) throws IOException {
+    long compressedLength = readLength(input);
+    requireAvailable(input, compressedLength);
+    if (UNFRAMED_ALGORITHMS.contains(algorithm)) {
+      return;
+    }
+    long end = input.getPos() + compressedLength;
+    long header = readUnsignedInt(input);
+    if (algorithm == Algorithm.ZSTD
+        && header == ZSTD_MAGIC
+        && ZStandardCodec.isNativeCodeLoaded()) {
+      return;
+    }
+    if (header != valueLength) {
+      throw new IOException("a value of " + valueLength + " bytes declares " + header);
+    }
+    do {
+      long chunkLength = readUnsignedInt(input);
+      requireAtMost(chunkLength, end - input.getPos());
+      input.seek(input.getPos() + chunkLength);
+    } while (input.getPos() < end);
+  }
+
+  private static long readUnsignedInt(WalInputStream input) throws IOException {
+    long value = 0;
+    for (int index = 0; index < Integer.BYTES; index++) {
+      value = value << Byte.SIZE | Byte.toUnsignedInt(StreamUtils.readByte(input));
+    }
+    return value;
   }
 
   /** Returns the field's length. The decoder repeats the look-up, so the LRU order is the same. */

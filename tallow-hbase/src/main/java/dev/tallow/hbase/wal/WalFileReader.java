@@ -11,8 +11,11 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FilterFileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
+import org.apache.hadoop.hbase.io.compress.Compression.Algorithm;
 import org.apache.hadoop.hbase.regionserver.wal.WALHeaderEOFException;
 import org.apache.hadoop.hbase.shaded.protobuf.generated.WALProtos;
+import org.apache.hadoop.hbase.util.CompressionTest;
 import org.apache.hadoop.hbase.wal.WAL;
 import org.apache.hadoop.hbase.wal.WALTailingReader;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +38,7 @@ final class WalFileReader implements Closeable {
   static final class UnsupportedWalException extends IOException {
     UnsupportedWalException(WalFileName file, Throwable cause) {
       super(
-          "cannot open WAL %s; give the agents the RegionServers' key provider and WAL codec: %s"
+          "cannot open WAL %s; give the agents the RegionServers' key provider and codecs: %s"
               .formatted(file, cause),
           cause);
     }
@@ -122,7 +125,11 @@ final class WalFileReader implements Closeable {
       if (!BoundedWalParser.isMessageComplete(input)) {
         throw new WALHeaderEOFException("the header is incomplete");
       }
-      encrypted = WALProtos.WALHeader.parseDelimitedFrom(input).hasEncryptionKey();
+      WALProtos.WALHeader header = WALProtos.WALHeader.parseDelimitedFrom(input);
+      encrypted = header.hasEncryptionKey();
+      if (header.getHasValueCompression()) {
+        CompressionTest.testCompression(Algorithm.values()[header.getValueCompressionAlgorithm()]);
+      }
       input.seek(0);
       BoundedWalParser opened = new BoundedWalParser(input);
       opened.init(view, new Path("/wal/" + file), configuration, offset == 0 ? -1 : offset);
@@ -132,7 +139,9 @@ final class WalFileReader implements Closeable {
       if (e instanceof WALHeaderEOFException && offset == 0) {
         return null;
       }
-      if (encrypted || Throwables.getRootCause(e) instanceof ClassNotFoundException) {
+      if (encrypted
+          || e instanceof DoNotRetryIOException
+          || Throwables.getRootCause(e) instanceof ClassNotFoundException) {
         throw new UnsupportedWalException(file, e);
       }
       throw new DamagedWalException("WAL " + file + " cannot be parsed: " + e.getMessage(), e);

@@ -6,6 +6,7 @@ import java.security.Key;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import javax.crypto.spec.SecretKeySpec;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
@@ -14,7 +15,11 @@ import org.apache.hadoop.hbase.HBaseConfiguration;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.io.compress.Compression;
+import org.apache.hadoop.hbase.io.compress.Compression.Algorithm;
+import org.apache.hadoop.hbase.io.compress.zstd.ZstdCodec;
 import org.apache.hadoop.hbase.io.crypto.KeyProvider;
+import org.apache.hadoop.hbase.regionserver.wal.CompressionContext;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.wal.FSHLogProvider;
@@ -68,6 +73,13 @@ final class LocalWal {
     path = new Path(directory.resolve("oldWALs/" + FILE).toUri());
   }
 
+  void compressValues(Algorithm algorithm) {
+    configuration.setBoolean(CompressionContext.ENABLE_WAL_VALUE_COMPRESSION, true);
+    configuration.set(CompressionContext.WAL_VALUE_COMPRESSION_TYPE, algorithm.getName());
+    configuration.set(Compression.ZSTD_CODEC_CLASS_KEY, ZstdCodec.class.getName());
+    algorithm.reload(configuration);
+  }
+
   void setMasterKey(String passphrase) {
     configuration.set(HConstants.CRYPTO_KEYPROVIDER_PARAMETERS_KEY, passphrase);
   }
@@ -76,6 +88,8 @@ final class LocalWal {
   List<Long> writeEntries(int entryCount, int cellCount, int valueBytes) throws IOException {
     FileSystem fileSystem = path.getFileSystem(configuration);
     fileSystem.mkdirs(path.getParent());
+    byte[] value = new byte[valueBytes];
+    new Random(1).nextBytes(value);
     List<Long> ends = new ArrayList<>();
     try (WALProvider.Writer writer =
         FSHLogProvider.createWriter(configuration, fileSystem, path, false)) {
@@ -88,7 +102,7 @@ final class LocalWal {
                   Bytes.toBytes("f"),
                   Bytes.toBytes(column),
                   1,
-                  new byte[valueBytes]));
+                  value));
         }
         WALKeyImpl key =
             new WALKeyImpl(

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.io.compress.Compression.Algorithm;
 import org.apache.hadoop.hbase.io.util.Dictionary;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.wal.WAL;
@@ -53,14 +55,46 @@ class WalFileReaderTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"GZ", "SNAPPY", "LZ4", "ZSTD"})
+  void readsCompressedValuesOfOneAndSeveralChunks(Algorithm algorithm) throws IOException {
+    for (int valueBytes : List.of(0, 1, 5000, 250_000, 1_000_000)) {
+      LocalWal wal = new LocalWal(directory.resolve("" + valueBytes), LocalWal.Encoding.COMPRESSED);
+      wal.compressValues(algorithm);
+      List<Long> ends = wal.writeEntries(2, 2, valueBytes);
+      try (WalFileReader reader = wal.openReader(0)) {
+        for (long end : ends) {
+          assertThat(reader.readEntry(end).getEdit().getCells())
+              .extracting(Cell::getValueLength)
+              .containsExactly(valueBytes, valueBytes);
+        }
+      }
+    }
+  }
+
+  @Test
+  void refusesAnOversizedChunkOfACompressedValue() throws IOException {
+    LocalWal wal = new LocalWal(directory, LocalWal.Encoding.COMPRESSED);
+    wal.compressValues(Algorithm.SNAPPY);
+    wal.writeEntries(1, 1, 100);
+    assertDamagedByOverwrite(wal, Bytes.toBytes(100), Bytes.toBytes(Integer.MAX_VALUE));
+  }
+
   @Test
   void refusesANegativeQualifierLengthInACompressedCell() throws IOException {
     LocalWal wal = new LocalWal(directory, LocalWal.Encoding.COMPRESSED);
     wal.writeEntries(1, 1, 100);
-    byte[] bytes = Files.readAllBytes(wal.getFile());
     byte[] family = {Dictionary.NOT_IN_DICTIONARY, 1, 'f', Dictionary.NOT_IN_DICTIONARY};
     byte[] minInteger = HexFormat.of().parseHex("8080808008");
-    ByteBuffer.wrap(bytes).put(Bytes.indexOf(bytes, family) + family.length, minInteger);
+    assertDamagedByOverwrite(wal, family, minInteger);
+  }
+
+  /** Overwrites the bytes that follow {@code prefix}. */
+  private static void assertDamagedByOverwrite(LocalWal wal, byte[] prefix, byte[] replacement)
+      throws IOException {
+    byte[] bytes = Files.readAllBytes(wal.getFile());
+    assertThat(bytes).containsSequence(prefix);
+    ByteBuffer.wrap(bytes).put(Bytes.indexOf(bytes, prefix) + prefix.length, replacement);
     Files.write(wal.getFile(), bytes);
     try (WalFileReader reader = wal.openReader(0)) {
       assertThatThrownBy(() -> reader.readEntry(bytes.length))

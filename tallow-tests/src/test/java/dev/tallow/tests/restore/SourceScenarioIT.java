@@ -42,6 +42,9 @@ import org.apache.hadoop.hbase.client.ResultScanner;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.io.compress.Compression.Algorithm;
+import org.apache.hadoop.hbase.io.encoding.DataBlockEncoding;
 import org.apache.hadoop.hbase.security.access.AccessController;
 import org.apache.hadoop.hbase.security.access.GetUserPermissionsRequest;
 import org.apache.hadoop.hbase.security.access.Permission;
@@ -95,7 +98,7 @@ class SourceScenarioIT extends RestoreScenarioBase {
     openClients(FIXTURE);
     admin.balancerSwitch(false, true);
     TENANTS.put("ddl", new ComparedTenant(source, client, "ddl", "truncated", "dropped", "t"));
-    for (String name : List.of("window", "race", "secured", "reused", "moved")) {
+    for (String name : List.of("codecs", "window", "race", "secured", "reused", "moved")) {
       TENANTS.put(name, new ComparedTenant(source, client, name, "t"));
     }
     for (ComparedTenant tenant : TENANTS.values()) {
@@ -122,6 +125,34 @@ class SourceScenarioIT extends RestoreScenarioBase {
     tenant.assertCopiesEqualSource();
     tenant.assertRestores(loaded);
     tenant.assertNoRebaseline();
+  }
+
+  @Test
+  @Order(1)
+  void everyCodecAndBlockEncodingIsReadAndWritten() throws Exception {
+    ComparedTenant tenant = TENANTS.get("codecs");
+    List<Algorithm> algorithms =
+        List.of(Algorithm.GZ, Algorithm.SNAPPY, Algorithm.LZ4, Algorithm.ZSTD, Algorithm.NONE);
+    TableDescriptorBuilder table = TableDescriptorBuilder.newBuilder(tenant.getTable("compressed"));
+    for (int index = 0; index < algorithms.size(); index++) {
+      table.setColumnFamily(
+          RandomHistory.createFamily(algorithms.get(index).getName(), 1)
+              .setCompressionType(algorithms.get(index))
+              .setDataBlockEncoding(DataBlockEncoding.values()[index])
+              .build());
+    }
+    admin.createTable(table.build());
+    String[] families = algorithms.stream().map(Algorithm::getName).toArray(String[]::new);
+    tenant.loadRows("compressed", "loaded", 20, families);
+    for (String family : families) {
+      tenant.putCell("compressed", "flushed", family, 1);
+    }
+    tenant.assertCopiesEqualSource();
+
+    FIXTURE.runJson("backup", "start", "codecs", "--full", "--resend", "--wait");
+    tenant.assertCopiesEqualSource();
+    assertThat(tenant.listEventTypes())
+        .doesNotContain("capture_loss", "rebaseline", "chain_mismatch");
   }
 
   @Test
