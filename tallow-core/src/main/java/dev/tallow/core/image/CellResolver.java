@@ -116,7 +116,7 @@ public final class CellResolver implements CellCursor {
       return false;
     }
     return reset != null && cell.type() == CellType.PUT && Cell.compareCommitOrder(cell, reset) < 0
-        ? resolver.acceptBeforeReset(cell)
+        ? resolver.acceptBeforeReset(reset, cell)
         : resolver.accept(cell);
   }
 

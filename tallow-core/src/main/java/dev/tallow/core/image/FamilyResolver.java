@@ -20,9 +20,9 @@ interface FamilyResolver {
 
   /**
    * Whether a put that precedes a column reset is canonical. A reset lists only visible puts, so it
-   * says nothing about the deleted ones that a family keeps.
+   * says nothing about the deleted ones that a family keeps or a later purge unmasks.
    */
-  default boolean acceptBeforeReset(Cell put) {
+  default boolean acceptBeforeReset(Cell reset, Cell put) {
     return false;
   }
 }

@@ -48,7 +48,7 @@ final class KeptDeletesResolver implements FamilyResolver {
   }
 
   @Override
-  public boolean acceptBeforeReset(Cell put) {
+  public boolean acceptBeforeReset(Cell reset, Cell put) {
     return acceptDeleted(put);
   }
 

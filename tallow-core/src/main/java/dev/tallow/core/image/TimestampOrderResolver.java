@@ -81,8 +81,12 @@ final class TimestampOrderResolver implements FamilyResolver {
   }
 
   @Override
-  public boolean acceptBeforeReset(Cell put) {
-    return isMasked(put) && accept(put);
+  public boolean acceptBeforeReset(Cell reset, Cell put) {
+    long limit = Math.max(getRangeLimit(put), getVersionLimit(put));
+    boolean maskedAtReset =
+        isWithinLimit(put, limit)
+            || (limit != NO_TOMBSTONE && purges.get((int) limit).commitTime() > reset.commitTime());
+    return maskedAtReset && accept(put);
   }
 
   private boolean isMasked(Cell put) {

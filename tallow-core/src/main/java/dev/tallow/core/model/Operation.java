@@ -1,5 +1,6 @@
 package dev.tallow.core.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Optional;
@@ -58,16 +59,19 @@ public sealed interface Operation {
    * puts with greater sequence ids.
    *
    * @param retained the exceptions; null if there are none
+   * @param uncoveredAgeMillis bounds the time since the store's first write above {@code
+   *     maxSequenceId}; null if it is not known
    */
   record PurgeTombstones(
       String table,
       KeyRange range,
       byte[] family,
       long maxSequenceId,
-      @Nullable RetainedTombstones retained)
+      @Nullable RetainedTombstones retained,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long uncoveredAgeMillis)
       implements Operation {
     public PurgeTombstones(String table, KeyRange range, byte[] family, long maxSequenceId) {
-      this(table, range, family, maxSequenceId, null);
+      this(table, range, family, maxSequenceId, null, null);
     }
 
     /** Whether the compaction dropped {@code tombstone}, which belongs to its family. */

@@ -121,6 +121,11 @@ final class RowChange {
     return unordered;
   }
 
+  /** Returns every put, also those that a reset or an overwrite follows. */
+  List<Cell> listPuts() {
+    return cells.stream().filter(cell -> cell.type() == CellType.PUT).toList();
+  }
+
   List<Cell> getOrderedCells() {
     return ordered;
   }

@@ -2,6 +2,7 @@ package dev.tallow.core.standby;
 
 import dev.tallow.core.image.TenantImage;
 import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursors;
 import dev.tallow.core.model.CellType;
 import dev.tallow.core.model.KeyRange;
 import java.io.IOException;
@@ -11,7 +12,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
@@ -21,14 +24,34 @@ import java.util.function.Predicate;
 final class RowRepair {
   private RowRepair() {}
 
+  /** Reads each of the sorted rows from {@code image} separately. */
   static void repairRows(TableWriter writer, TenantImage.TableImage image, List<RowChange> changes)
       throws IOException {
     Map<RowChange, List<Cell>> expected = new HashMap<>();
     for (RowChange change : changes) {
-      byte[] row = change.getRow();
-      KeyRange range = new KeyRange(row, Arrays.copyOf(row, row.length + 1));
-      expected.putAll(RowChange.collectCells(List.of(change), image.read(range, 0)));
+      expected.putAll(readExpectedCells(image, List.of(change)));
     }
+    writeExpectedCells(writer, changes, expected);
+  }
+
+  /** As {@link #repairRows}, with one pass from the first row to the last. */
+  static void repairRange(TableWriter writer, TenantImage.TableImage image, List<RowChange> changes)
+      throws IOException {
+    writeExpectedCells(writer, changes, readExpectedCells(image, changes));
+  }
+
+  private static Map<RowChange, List<Cell>> readExpectedCells(
+      TenantImage.TableImage image, List<RowChange> changes) throws IOException {
+    NavigableSet<byte[]> rows = new TreeSet<>(Arrays::compareUnsigned);
+    changes.forEach(change -> rows.add(change.getRow()));
+    KeyRange range = new KeyRange(rows.first(), Arrays.copyOf(rows.last(), rows.last().length + 1));
+    return RowChange.collectCells(
+        changes, CellCursors.filter(image.read(range, 0), cell -> rows.contains(cell.row())));
+  }
+
+  private static void writeExpectedCells(
+      TableWriter writer, List<RowChange> changes, Map<RowChange, List<Cell>> expected)
+      throws IOException {
     purgeStaleTombstones(writer, changes, expected);
 
     Map<RowChange, List<Cell>> raw = writer.readRawCells(changes);

@@ -63,10 +63,15 @@ record Step(long from, long to, List<Operation> operations) {
   }
 
   boolean purgesTombstones(String table) {
+    return !listOperations(Operation.PurgeTombstones.class, table).isEmpty();
+  }
+
+  <T extends Operation> List<T> listOperations(Class<T> type, String table) {
     return operations.stream()
-        .anyMatch(
+        .filter(
             operation ->
-                operation instanceof Operation.PurgeTombstones purge
-                    && purge.table().equals(table));
+                type.isInstance(operation) && operation.findTable().equals(Optional.of(table)))
+        .map(type::cast)
+        .toList();
   }
 }

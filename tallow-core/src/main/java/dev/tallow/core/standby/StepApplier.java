@@ -80,8 +80,8 @@ final class StepApplier implements Closeable {
     try (LogRange log =
         new LogRange(context.storage(), context.catalog(), state, step.from(), step.to())) {
       for (String table : tables.keySet()) {
-        if (takesLog(table) && log.getRawBytes(table) > 0) {
-          applyCells(table, log);
+        if (takesLog(table) && (log.getRawBytes(table) > 0 || needsRepair(table))) {
+          updateTable(table, log);
         }
       }
     }
@@ -99,11 +99,10 @@ final class StepApplier implements Closeable {
   }
 
   /** Omits the rows that a later batch of the table's load will include. */
-  private CellCursor selectLoadedRows(String table, CellCursor cells) {
-    PartialTable partial = partialTable;
-    return partial != null && partial.name().equals(table)
-        ? CellCursors.filter(cells, cell -> partial.loadedRows().contains(cell.row()))
-        : cells;
+  private KeyRange getLoadedRows(String table) {
+    return partialTable != null && partialTable.name().equals(table)
+        ? partialTable.loadedRows()
+        : KeyRange.ALL;
   }
 
   private void applyOperation(Operation operation) throws IOException {
@@ -128,7 +127,11 @@ final class StepApplier implements Closeable {
     }
   }
 
-  private void applyCells(String table, LogRange log) throws IOException {
+  private boolean needsRepair(String table) {
+    return tombstones.maxTimestamp() >= 0 && step.purgesTombstones(table);
+  }
+
+  private void updateTable(String table, LogRange log) throws IOException {
     TableSchema schema =
         replica
             .findSchema(table)
@@ -138,6 +141,19 @@ final class StepApplier implements Closeable {
     if (disabled) {
       replica.setTableEnabled(table, true);
     }
+    if (log.getRawBytes(table) > 0) {
+      applyCells(schema, log);
+    }
+    if (needsRepair(table)) {
+      repairStores(schema);
+    }
+    if (disabled) {
+      replica.setTableEnabled(table, false);
+    }
+  }
+
+  private void applyCells(TableSchema schema, LogRange log) throws IOException {
+    String table = schema.name();
     Settings settings = context.settings().get();
     long rawBytes = log.getRawBytes(table);
     long thresholdBytes = settings.get(StandbySettings.BULK_LOAD_THRESHOLD);
@@ -159,9 +175,24 @@ final class StepApplier implements Closeable {
               Math.max(tombstones.maxTimestamp(), bounds.maxTimestamp()),
               Math.max(tombstones.maxStaleTimestamp(), bounds.maxStaleTimestamp()));
     }
-    if (disabled) {
-      replica.setTableEnabled(table, false);
+  }
+
+  /** Applies the step's operations that change cells of earlier steps. */
+  private void repairStores(TableSchema schema) throws IOException {
+    String table = schema.name();
+    KeyRange loadedRows = getLoadedRows(table);
+    TableWriter writer = new TableWriter(replica, schema, tombstones);
+    for (var purge : step.listOperations(Operation.PurgeTombstones.class, table)) {
+      if (purge.range().overlaps(loadedRows)) {
+        new UnmaskedPuts(context, state, step, purge)
+            .repairRows(
+                writer,
+                purge.range().intersect(loadedRows),
+                () -> openImage(table),
+                () -> image != null || state.standby().replica().repairing());
+      }
     }
+    tombstones = writer.getTombstones();
   }
 
   /** Ranges have no row in common, so they run in parallel. Closes {@code cells}. */
@@ -175,7 +206,10 @@ final class StepApplier implements Closeable {
             step.purgesTombstones(schema.name()),
             () -> openImage(schema.name()));
     try (cells) {
-      TableStep tableStep = new TableStep(writer, selectLoadedRows(schema.name(), cells), options);
+      KeyRange loadedRows = getLoadedRows(schema.name());
+      TableStep tableStep =
+          new TableStep(
+              writer, CellCursors.filter(cells, cell -> loadedRows.contains(cell.row())), options);
       if (asFiles) {
         tableStep.loadFiles(replica);
       } else {

@@ -5,18 +5,15 @@ import dev.tallow.core.image.CellResolver;
 import dev.tallow.core.image.TenantImage;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
-import dev.tallow.core.model.CellCursors;
 import dev.tallow.core.model.CellType;
 import dev.tallow.core.model.TableSchema;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns one table's log of a step into writes that give the standby the source's visible content.
@@ -27,15 +24,13 @@ import org.jspecify.annotations.Nullable;
  * and only those that remain undecided are read from the repository.
  */
 final class TableStep {
-  private static final int BATCH_BYTES = 4 << 20;
-  private static final int BATCH_ROW_COUNT = 4000;
 
   /** A repair may cost a major compaction, so its rows are collected across batches. */
   private static final int REPAIR_BYTES = 16 << 20;
 
   private final TableWriter writer;
   private final TableSchema schema;
-  private final CellCursor log;
+  private final RowBatches batches;
   private final Options options;
   private final long maxStaleTimestamp;
 
@@ -47,7 +42,6 @@ final class TableStep {
 
   private final List<RowChange> undecided = new ArrayList<>();
   private long undecidedBytes;
-  private @Nullable Cell nextCell;
 
   /** Opens the table's image at the end of the step. */
   @FunctionalInterface
@@ -67,19 +61,18 @@ final class TableStep {
   TableStep(TableWriter writer, CellCursor log, Options options) throws IOException {
     this.writer = writer;
     this.schema = writer.getSchema();
-    this.log = CellCursors.filter(log, cell -> schema.findFamily(cell.family()).isPresent());
+    this.batches = new RowBatches(log, schema);
     this.options = options;
     this.maxStaleTimestamp =
         options.purge() ? Long.MAX_VALUE : writer.getTombstones().maxStaleTimestamp();
     StandbyState.Tombstones stored = writer.getTombstones();
     this.maxStoredTimestamp = Math.max(stored.maxTimestamp(), stored.maxStaleTimestamp());
     this.maxRemovedTimestamp = options.repairing() ? maxStoredTimestamp : -1;
-    this.nextCell = this.log.next();
   }
 
   /** Applies the step as mutations. */
   void writeMutations(StandbyReplica replica) throws IOException {
-    while (nextCell != null) {
+    while (batches.hasNext()) {
       replica.writeCells(schema.name(), prepareBatch());
     }
     repairUndecidedRows();
@@ -91,7 +84,7 @@ final class TableStep {
     replica.loadCells(
         schema.name(),
         () -> {
-          while (batch.isEmpty() && nextCell != null) {
+          while (batch.isEmpty() && batches.hasNext()) {
             batch.addAll(prepareBatch());
           }
           return batch.poll();
@@ -104,7 +97,7 @@ final class TableStep {
     if (undecidedBytes >= REPAIR_BYTES) {
       repairUndecidedRows();
     }
-    List<RowChange> changes = readChanges();
+    List<RowChange> changes = batches.readBatch();
     Map<RowChange, List<Cell>> raw =
         writer.readRawCells(changes.stream().filter(this::needsRawCells).toList());
     Map<RowChange, List<Cell>> visible =
@@ -155,23 +148,6 @@ final class TableStep {
     writes.removeIf(cell -> isUnorderedPut(cell) && tombstones.hasVersionTombstone(cell));
     writes.addAll(writer.deleteExtraPuts(stored, change.getUnorderedCells(), change::resetsColumn));
     return writes;
-  }
-
-  private List<RowChange> readChanges() throws IOException {
-    List<RowChange> changes = new ArrayList<>();
-    long rawBytes = 0;
-    Cell cell = nextCell;
-    while (cell != null && rawBytes < BATCH_BYTES && changes.size() < BATCH_ROW_COUNT) {
-      byte[] row = cell.row();
-      List<Cell> cells = new ArrayList<>();
-      for (; cell != null && Arrays.equals(cell.row(), row); cell = log.next()) {
-        cells.add(cell);
-        rawBytes += cell.rawSize();
-      }
-      changes.add(new RowChange(cells, schema));
-    }
-    nextCell = cell;
-    return changes;
   }
 
   private boolean needsRawCells(RowChange change) {

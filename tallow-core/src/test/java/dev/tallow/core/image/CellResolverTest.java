@@ -75,7 +75,7 @@ class CellResolverTest {
     add(PUT, 10).add(PUT, 20).add(PUT, 30);
     var purge =
         new Operation.PurgeTombstones(
-            "t", KeyRange.ALL, NAME, 3, new Operation.RetainedTombstones(3, 30));
+            "t", KeyRange.ALL, NAME, 3, new Operation.RetainedTombstones(3, 30), null);
     assertThat(
             describe(
                 CellResolver.resolve(

@@ -238,7 +238,8 @@ final class StreamReader implements Closeable {
                       purge.get().family(),
                       purge.get().maxSequenceId(),
                       new Operation.RetainedTombstones(
-                          purge.get().retainedSequenceId(), purge.get().retainedTimestamp()))));
+                          purge.get().retainedSequenceId(), purge.get().retainedTimestamp()),
+                      purge.get().uncoveredAgeMillis())));
     }
   }
 

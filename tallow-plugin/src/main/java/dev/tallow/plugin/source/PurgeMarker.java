@@ -12,13 +12,21 @@ import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.wal.WALEdit;
 import org.apache.hadoop.hbase.wal.WALKeyImpl;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A WAL marker: a compaction dropped a store's tombstones up to {@code maxSequenceId}, except those
  * from {@code retainedSequenceId} or {@code retainedTimestamp} on.
+ *
+ * @param uncoveredAgeMillis bounds the time since the store's first write above {@code
+ *     maxSequenceId}; null if it is not known. Only the WAL stores it.
  */
 public record PurgeMarker(
-    byte[] family, long maxSequenceId, long retainedSequenceId, long retainedTimestamp) {
+    byte[] family,
+    long maxSequenceId,
+    long retainedSequenceId,
+    long retainedTimestamp,
+    @Nullable Long uncoveredAgeMillis) {
   private static final byte[] QUALIFIER = Bytes.toBytes("TALLOW::PURGE");
 
   /** Returns empty for any other cell of the WAL's marker family. */
@@ -26,12 +34,20 @@ public record PurgeMarker(
     if (!CellUtil.matchingQualifier(cell, QUALIFIER)) {
       return Optional.empty();
     }
-    return Optional.of(RecordCodec.decode(CellUtil.cloneValue(cell), PurgeMarker::read));
+    return Optional.of(
+        RecordCodec.decode(
+            CellUtil.cloneValue(cell),
+            input ->
+                read(input).withUncoveredAge(input.available() > 0 ? input.readLong() : null)));
   }
 
   static PurgeMarker read(DataInputStream input) throws IOException {
     return new PurgeMarker(
-        RecordCodec.readBytes(input), input.readLong(), input.readLong(), input.readLong());
+        RecordCodec.readBytes(input), input.readLong(), input.readLong(), input.readLong(), null);
+  }
+
+  PurgeMarker withUncoveredAge(@Nullable Long ageMillis) {
+    return new PurgeMarker(family, maxSequenceId, retainedSequenceId, retainedTimestamp, ageMillis);
   }
 
   void write(DataOutputStream output) throws IOException {
@@ -45,7 +61,14 @@ public record PurgeMarker(
   void appendTo(HRegion region) throws IOException {
     RegionInfo info = region.getRegionInfo();
     long now = System.currentTimeMillis();
-    byte[] value = RecordCodec.encode(this::write);
+    byte[] value =
+        RecordCodec.encode(
+            output -> {
+              write(output);
+              if (uncoveredAgeMillis != null) {
+                output.writeLong(uncoveredAgeMillis);
+              }
+            });
     WALEdit edit = new WALEdit();
     edit.add(
         new KeyValue(WALEdit.getRowForRegion(info), WALEdit.METAFAMILY, QUALIFIER, now, value),

@@ -34,6 +34,7 @@ final class PurgeRecorder extends ForwardingScanner {
   private final long purgeLimit;
   private final long smallestReadPoint;
   private final long youngTimestamp;
+  private final @Nullable Long firstUncoveredWriteTime;
   private long outputCellCount;
   private long retainedSequenceId = Long.MAX_VALUE;
   private long retainedTimestamp = Long.MAX_VALUE;
@@ -53,6 +54,18 @@ final class PurgeRecorder extends ForwardingScanner {
     this.smallestReadPoint = store.getSmallestReadPoint();
     long delayMs = store.getScanInfo().getTimeToPurgeDeletes();
     this.youngTimestamp = delayMs > 0 ? System.currentTimeMillis() - delayMs : Long.MAX_VALUE;
+    this.firstUncoveredWriteTime = findFirstUncoveredWriteTime(store, request);
+  }
+
+  /** Returns null if a flush has taken cells that the compaction does not read. */
+  private static @Nullable Long findFirstUncoveredWriteTime(
+      HStore store, CompactionRequest request) {
+    // Cells move from the active segment to the snapshot and then to a file.
+    long time = Math.min(System.currentTimeMillis(), store.timeOfOldestEdit());
+    return store.getSnapshotSize().getDataSize() == 0
+            && request.getFiles().containsAll(store.getStorefiles())
+        ? time
+        : null;
   }
 
   /** Whether the store purges by rules that no marker describes, so it must keep its tombstones. */
@@ -97,7 +110,7 @@ final class PurgeRecorder extends ForwardingScanner {
     byte[] family = store.getColumnFamilyDescriptor().getName();
     PurgeIntent begun =
         new PurgeIntent(
-            new PurgeMarker(family, purgeLimit, retainedSequenceId, retainedTimestamp),
+            new PurgeMarker(family, purgeLimit, retainedSequenceId, retainedTimestamp, null),
             request.getFiles().stream()
                 .map(file -> file.getPath().getName())
                 .collect(Collectors.toSet()));
@@ -123,7 +136,11 @@ final class PurgeRecorder extends ForwardingScanner {
       return;
     }
     try {
-      intent.marker().appendTo(store.getHRegion());
+      Long ageMillis =
+          firstUncoveredWriteTime == null
+              ? null
+              : System.currentTimeMillis() - firstUncoveredWriteTime;
+      intent.marker().withUncoveredAge(ageMillis).appendTo(store.getHRegion());
     } catch (IOException e) {
       // Without a WAL, the store keeps its input files until the next opening, which logs the
       // purge.

@@ -119,7 +119,8 @@ final class RegionRecovery {
     for (PurgeMarker purge : purges) {
       // The new epoch may reuse the sequence ids of the last markers.
       long limit = Math.min(purge.maxSequenceId(), region.getOpenSeqNum() - 1);
-      new PurgeMarker(purge.family(), limit, purge.retainedSequenceId(), purge.retainedTimestamp())
+      new PurgeMarker(
+              purge.family(), limit, purge.retainedSequenceId(), purge.retainedTimestamp(), null)
           .appendTo(region);
     }
     for (LoadIntent load : loads) {

@@ -15,6 +15,8 @@ import dev.tallow.core.config.SiteSettings;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
+import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.Operation;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.standby.StandbyReplica;
 import dev.tallow.devcluster.ClusterSpec;
@@ -43,6 +45,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster of {@link StandbyApplierIT}, and its tests of what rows show. */
 abstract class StandbyRowCases {
@@ -117,6 +120,34 @@ abstract class StandbyRowCases {
     tenant.logCell(PUT, "r1", "d:b", 60);
     tenant.applyAndCompare();
     assertThat(tenant.scanStandby()).containsExactly(formatCell(visible));
+  }
+
+  /** With {@code callCount} 1, the response to the removal of the tombstone is lost. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void h6PurgeUnmasksThePutsOfEarlierStepsThatItDidNotRead(int callCount) throws Exception {
+    ScriptedTenant tenant = createTenant("unmasked" + (callCount + 1));
+    tenant.logCell(DELETE_FAMILY, "r1", "d:", 100);
+    long limit = tenant.logCell(PUT, "r1", "d:compacted", 50).sequenceId();
+    Cell first = tenant.logCell(PUT, "r1", "d:a", 50);
+    tenant.applyAndCompare();
+    Cell second = tenant.logCell(PUT, "r1", "d:b", 50);
+    tenant.logCell(PUT, "r1", "d:b", 200);
+    tenant.logVersionDelete("r1", "d:b", 200);
+    tenant.applyAndCompare();
+    assertThat(tenant.scanStandby()).isEmpty();
+
+    tenant.logOperation(
+        new Operation.PurgeTombstones(
+            TABLE, KeyRange.ALL, Bytes.toBytes("d"), limit, null, 60_000L));
+    if (callCount >= 0) {
+      tenant.sealSegment();
+      cluster.failAfter(callCount);
+      assertThatThrownBy(tenant::runApplier).hasMessageContaining(FailingCluster.MESSAGE);
+      assertThat(tenant.scanStandby()).isEmpty();
+    }
+    tenant.applyAndCompare();
+    assertThat(tenant.scanStandby()).containsExactly(formatCell(first), formatCell(second));
   }
 
   @Test
