@@ -31,7 +31,7 @@ public final class SchemaConverter {
     }
   }
 
-  private static TableSchema.Family fromHBase(ColumnFamilyDescriptor family) {
+  public static TableSchema.Family fromHBase(ColumnFamilyDescriptor family) {
     return new TableSchema.Family(
         family.getName(),
         family.getMaxVersions(),

@@ -40,7 +40,7 @@ public record Slice(
   }
 
   /**
-   * An operation, a bulk load, or with neither, the opening of an epoch.
+   * An operation, a bulk load, with both a store's files, or with neither, the opening of an epoch.
    *
    * @param order increases along a stream
    */

@@ -113,6 +113,10 @@ final class StreamRead {
       target.cells.append(epochKey, time, entry.sequenceId(), cells.cells());
       target.spans.merge(
           epochKey, new Slice.Span(entry.table(), entry.epoch(), time, time), Slice.Span::extend);
+    } else if (entry.payload() instanceof WalEntry.StoreFiles files) {
+      target.markers.add(
+          new Slice.Marker(
+              entry.table(), entry.epoch(), time, order++, files.operation(), files.reference()));
     } else {
       target.markers.add(
           new Slice.Marker(
@@ -132,6 +136,9 @@ final class StreamRead {
   private boolean markRewritten(WalEntry entry, String epochKey) {
     if (entry.payload() instanceof WalEntry.BulkLoad load) {
       return !advanceMark(load.reference(), 0);
+    }
+    if (entry.payload() instanceof WalEntry.StoreFiles files) {
+      return !advanceMark(files.reference(), 0);
     }
     if (entry.epoch() == null || entry.payload() instanceof WalEntry.Change) {
       return false;

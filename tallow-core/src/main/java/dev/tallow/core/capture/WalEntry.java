@@ -35,6 +35,11 @@ public record WalEntry(
   /** A bulk load. {@link WalSource#readBulkLoad} resolves {@code reference}. */
   public record BulkLoad(String reference) implements Payload {}
 
+  /**
+   * A store's files as it opens. {@link WalSource#readUncoveredCells} resolves {@code reference}.
+   */
+  public record StoreFiles(String reference, Operation.UncoverCells operation) implements Payload {}
+
   /** The epoch began. It precedes every other entry of the epoch. */
   public record RegionOpen() implements Payload {}
 }

@@ -2,6 +2,7 @@ package dev.tallow.core.capture;
 
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.Gap;
+import dev.tallow.core.model.Operation;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +51,11 @@ public interface WalSource {
   /** Reads the cells of a bulk load in order, with the sequence id that HBase orders them by. */
   CellCursor readBulkLoad(String reference) throws IOException;
 
-  /** Ends the hold on a bulk load's files. */
+  /** Reads the cells of a store's files that {@code change} uncovers at {@code ttlTime}. */
+  CellCursor readUncoveredCells(String reference, Operation.UncoverCells change, long ttlTime)
+      throws IOException;
+
+  /** Ends the hold on the files of a bulk load or a store. */
   void releaseBulkLoad(String reference) throws IOException;
 
   /** Ends the hold on the server's WALs before these durably captured positions, by stream. */

@@ -42,9 +42,10 @@ final class SnapshotWindows {
 
   /**
    * Lists the tables that exist at the cut, but that neither a snapshot nor the log creates. A
-   * listing misses a table that is being truncated. Other DDL needs no new snapshot, because a
-   * restore rebuilds a created, truncated or altered table's new content from the log. A table full
-   * also lacks the tables that were invalidated after its request.
+   * listing misses a table that is being truncated, and a snapshot does not count if its table
+   * began to keep more cells in its window. Other DDL needs no new snapshot, because a restore
+   * rebuilds a created, truncated or altered table's new content from the log. A table full also
+   * lacks the tables that were invalidated after its request.
    */
   static Set<String> listUncoveredTables(
       Backup backup, FullState state, FullState.Plan plan, CatalogState log) {
@@ -65,6 +66,15 @@ final class SnapshotWindows {
       }
     }
     changed.removeAll(covered);
+    for (FullState.Table table : state.tables()) {
+      for (Operation operation : listOperations(log, table.logFrom(), table.cut())) {
+        // A restore would apply the earlier rules to a snapshot that may follow the change.
+        if (operation instanceof Operation.UncoverCells uncover
+            && uncover.table().equals(table.getName())) {
+          changed.add(uncover.table());
+        }
+      }
+    }
     if (plan.tables() != null) {
       changed.retainAll(plan.tables());
       changed.addAll(Sets.difference(listInvalidTables(backup, log, plan.cut()), plan.tables()));

@@ -2,13 +2,17 @@ package dev.tallow.core.image;
 
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.CellCursors;
 import dev.tallow.core.model.CellType;
+import dev.tallow.core.model.Operation;
 import dev.tallow.core.model.TableSchema;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class CellResolver implements CellCursor {
   private final CellCursor input;
   private final Rules rules;
+  private final @Nullable Predicate<Cell> scope;
   private final Map<byte[], FamilyResolver> resolvers = new TreeMap<>(Arrays::compareUnsigned);
   private @Nullable FamilyResolver resolver;
   private @Nullable Cell columnStart;
@@ -34,7 +39,9 @@ public final class CellResolver implements CellCursor {
    */
   record Rules(TableSchema schema, List<Purge> purges, long ttlTime, long endTime) {}
 
-  CellResolver(CellCursor input, Rules rules) {
+  /** Cells outside {@code scope} pass through; null includes every cell. */
+  CellResolver(CellCursor input, Rules rules, @Nullable Predicate<Cell> scope) {
+    this.scope = scope;
     this.input = input;
     this.rules = rules;
     for (TableSchema.Family family : rules.schema().families()) {
@@ -52,7 +59,7 @@ public final class CellResolver implements CellCursor {
   }
 
   private static CellCursor resolveAll(CellCursor raw, Rules rules) {
-    CellCursor cells = new CellResolver(raw, rules);
+    CellCursor cells = new CellResolver(raw, rules, null);
     return rules.schema().families().stream().anyMatch(LayeredHistory::hasLayers)
         ? new LayeredHistory(cells, rules.schema())
         : cells;
@@ -78,10 +85,30 @@ public final class CellResolver implements CellCursor {
     return resolveAll(raw, new Rules(schema, List.of(), ttlTime, Long.MAX_VALUE - 1));
   }
 
+  /** Returns the cells of {@code raw} that are canonical after {@code change} and not before it. */
+  public static CellCursor selectUncovered(
+      CellCursor raw, Operation.UncoverCells change, long ttlTime) {
+    Function<TableSchema.Family, CellResolver> factory =
+        family ->
+            new CellResolver(
+                raw,
+                new Rules(TableSchema.ofFamily(family), List.of(), ttlTime, Long.MAX_VALUE),
+                null);
+    CellResolver before = factory.apply(change.before());
+    CellResolver after = factory.apply(change.after());
+    return CellCursors.filter(
+        raw,
+        cell -> {
+          // Both resolvers must see every cell.
+          boolean wasCanonical = before.accept(cell);
+          return after.accept(cell) && !wasCanonical;
+        });
+  }
+
   @Override
   public @Nullable Cell next() throws IOException {
     for (Cell cell = input.next(); cell != null; cell = input.next()) {
-      if (cell.commitTime() >= rules.endTime()) {
+      if (cell.commitTime() >= rules.endTime() || (scope != null && !scope.test(cell))) {
         return cell;
       }
       if (accept(cell)) {

@@ -4,6 +4,7 @@ import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.FullManifest;
 import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.Operation;
 import dev.tallow.core.model.TableSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,8 +27,13 @@ final class TableHistory {
   private boolean enabled = true;
   private @Nullable String invalidation;
 
-  /** At {@code time}, a family's retention stopped following {@code schema}. */
-  private record RuleChange(long time, TableSchema schema, int purgeCount) {}
+  /**
+   * At {@code time}, retention stopped following {@code schema}.
+   *
+   * @param store limits the change to one store; null for the whole table
+   */
+  private record RuleChange(
+      long time, TableSchema schema, int purgeCount, Operation.@Nullable UncoverCells store) {}
 
   TableHistory(FullManifest.TableBaseline baseline, String fullDirectory) {
     this.fullDirectory = fullDirectory;
@@ -105,9 +111,14 @@ final class TableHistory {
       // The snapshot may follow this operation, and its cells must not meet earlier rules.
       ruleChanges.clear();
     } else if (rulesChanged) {
-      ruleChanges.add(new RuleChange(time, schema, purges.size()));
+      ruleChanges.add(new RuleChange(time, schema, purges.size(), null));
     }
     schema = newSchema;
+  }
+
+  void discardHiddenCells(long time, Operation.UncoverCells store) {
+    ruleChanges.add(
+        new RuleChange(time, TableSchema.ofFamily(store.before()), purges.size(), store));
   }
 
   private static boolean hasSameRules(TableSchema.Family left, TableSchema.Family right) {
@@ -133,14 +144,18 @@ final class TableHistory {
   CellCursor resolve(CellCursor raw, TableSchema finalSchema, KeyRange range, long ttlTime) {
     CellCursor cells = raw;
     for (RuleChange change : ruleChanges) {
-      cells =
-          new CellResolver(
-              cells,
-              new CellResolver.Rules(
-                  change.schema(),
-                  listPurges(change.purgeCount(), range),
-                  Math.min(ttlTime, change.time()),
-                  change.time()));
+      Operation.UncoverCells store = change.store();
+      if (store == null || store.range().overlaps(range)) {
+        // The log repeats exactly the cells that had expired at the store's own time.
+        long changeTtlTime = store == null ? Math.min(ttlTime, change.time()) : change.time();
+        var rules =
+            new CellResolver.Rules(
+                change.schema(),
+                listPurges(change.purgeCount(), range),
+                changeTtlTime,
+                change.time());
+        cells = new CellResolver(cells, rules, store == null ? null : store::contains);
+      }
     }
     return CellResolver.resolve(cells, finalSchema, listPurges(purges.size(), range), ttlTime);
   }

@@ -62,6 +62,8 @@ final class TenantHistory {
       update(drop.table(), time, table -> tables.remove(drop.table()));
     } else if (operation instanceof Operation.PurgeTombstones purge) {
       update(purge.table(), time, table -> table.addPurge(new Purge(time, purge)));
+    } else if (operation instanceof Operation.UncoverCells uncover) {
+      update(uncover.table(), time, table -> table.discardHiddenCells(time, uncover));
     } else if (operation instanceof Operation.InvalidateTable invalidate) {
       update(invalidate.table(), time, table -> table.invalidate(invalidate.cause()));
     } else {

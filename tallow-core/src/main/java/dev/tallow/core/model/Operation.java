@@ -2,6 +2,7 @@ package dev.tallow.core.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,8 @@ public sealed interface Operation {
       return Optional.of(drop.table());
     } else if (this instanceof PurgeTombstones purge) {
       return Optional.of(purge.table());
+    } else if (this instanceof UncoverCells uncover) {
+      return Optional.of(uncover.table());
     } else if (this instanceof InvalidateTable invalidation) {
       return Optional.of(invalidation.table());
     }
@@ -90,6 +93,20 @@ public sealed interface Operation {
     boolean contains(Cell tombstone) {
       return tombstone.sequenceId() >= minSequenceId
           || (minTimestamp != Long.MAX_VALUE && tombstone.timestamp() >= minTimestamp);
+    }
+  }
+
+  /**
+   * A store opened with the rules {@code after}, which keep more than {@code before}. Of the
+   * earlier cells that {@code before} hides at this commit time, only those exist that are logged
+   * again at this time: the source has discarded the others.
+   */
+  record UncoverCells(
+      String table, KeyRange range, TableSchema.Family before, TableSchema.Family after)
+      implements Operation {
+    /** Whether {@code cell} belongs to the store. */
+    public boolean contains(Cell cell) {
+      return Arrays.equals(cell.family(), before.name()) && range.contains(cell.row());
     }
   }
 

@@ -33,6 +33,13 @@ public record TableSchema(String name, byte[] descriptor, List<Family> families)
     TTL
   }
 
+  /**
+   * Returns a schema without a name or a descriptor, which serves to resolve one family's cells.
+   */
+  public static TableSchema ofFamily(Family family) {
+    return new TableSchema("", Cell.EMPTY, List.of(family));
+  }
+
   public Optional<Family> findFamily(byte[] familyName) {
     return families.stream().filter(family -> Arrays.equals(family.name(), familyName)).findAny();
   }

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Future;
@@ -67,6 +68,13 @@ final class SegmentBuilder {
       for (Slice.Marker marker : timeline.listMarkers(from, to)) {
         if (marker.operation() != null && !timeline.isRolledBack(marker)) {
           operations.add(new TimedOperation(timeline.getTime(marker), marker.operation()));
+          if (marker.operation() instanceof Operation.UncoverCells change) {
+            addUncoveredCells(
+                Objects.requireNonNull(marker.bulkLoad()),
+                change,
+                timeline.getTime(marker),
+                writer);
+          }
         } else if (marker.bulkLoad() != null) {
           writer.setTable(marker.table());
           long time = timeline.getTime(marker);
@@ -140,6 +148,19 @@ final class SegmentBuilder {
             writer.add(cell);
           }
         });
+  }
+
+  private void addUncoveredCells(
+      String reference, Operation.UncoverCells change, long time, PartWriter writer)
+      throws IOException {
+    writer.setTable(change.table());
+    try (CellCursor cells = source.readUncoveredCells(reference, change, time)) {
+      for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
+        writer.add(cell.withPosition(time, cell.sequenceId()));
+      }
+    } catch (IOException e) {
+      throw SliceReader.isPermanent(e) ? new LostInputException(e) : e;
+    }
   }
 
   /** Returns why the log cannot reproduce the load, or empty if it does. */

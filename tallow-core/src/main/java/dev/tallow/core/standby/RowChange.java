@@ -71,7 +71,7 @@ final class RowChange {
         .orElse(false);
   }
 
-  private static boolean keepsDeletedCells(TableSchema schema, Cell cell) {
+  static boolean keepsDeletedCells(TableSchema schema, Cell cell) {
     return schema
         .findFamily(cell.family())
         .map(family -> family.keepDeleted() != TableSchema.KeepDeleted.FALSE)

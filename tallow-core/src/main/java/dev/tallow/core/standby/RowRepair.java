@@ -69,7 +69,12 @@ final class RowRepair {
       unordered.stream()
           .filter(cell -> !present.contains(cell.withPosition(0, 0)))
           .forEach(writes::add);
-      writes.addAll(writer.deleteExtraPuts(stored, unordered, ordered.negate()));
+      writes.addAll(
+          writer.deleteExtraPuts(
+              stored,
+              unordered,
+              ordered.negate(),
+              put -> RowChange.keepsDeletedCells(writer.getSchema(), put)));
       OrderedWrites orderedWrites =
           OrderedWrites.compute(
               stored, visibleCells, expectedCells, ordered.and(change::concernsColumn));
@@ -90,13 +95,18 @@ final class RowRepair {
         .forEach(
             (change, stored) -> {
               List<Cell> expectedCells = expected.getOrDefault(change, List.of());
+              Set<Cell> expectedKeys = TableWriter.toKeySet(expectedCells);
               TombstoneIndex live = new TombstoneIndex(expectedCells);
               TombstoneIndex tombstones = new TombstoneIndex(stored);
               for (Cell cell : expectedCells) {
                 if (cell.type() == CellType.PUT
                     && !RowChange.hasNewVersionBehavior(writer.getSchema(), cell)
-                    && live.listMasking(cell).isEmpty()) {
-                  stale.addAll(tombstones.listMasking(cell));
+                    && (RowChange.keepsDeletedCells(writer.getSchema(), cell)
+                        ? !live.hasVersionTombstone(cell)
+                        : live.listMasking(cell).isEmpty())) {
+                  tombstones.listMasking(cell).stream()
+                      .filter(tombstone -> !expectedKeys.contains(tombstone))
+                      .forEach(stale::add);
                 }
               }
             });

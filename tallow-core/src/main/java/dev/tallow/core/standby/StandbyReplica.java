@@ -2,6 +2,7 @@ package dev.tallow.core.standby;
 
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.NamespaceSettings;
 import dev.tallow.core.model.TableSchema;
 import java.io.Closeable;
@@ -49,6 +50,9 @@ public interface StandbyReplica extends Closeable {
 
   /** Reads the stored puts and tombstones of the sorted {@code rows}, masked puts included. */
   CellCursor readRawCells(String table, List<byte[]> rows) throws IOException;
+
+  /** As {@link #readRawCells}, for one family in {@code range}. */
+  CellCursor scanRawCells(String table, byte[] family, KeyRange range) throws IOException;
 
   /** Reads every visible version in the sorted {@code rows}. */
   CellCursor readVisibleCells(String table, List<byte[]> rows) throws IOException;

@@ -46,7 +46,7 @@ record Step(long from, long to, List<Operation> operations) {
       }
     }
     return listOperations(state, from + 1, end)
-        .filter(timed -> !(timed.operation() instanceof Operation.PurgeTombstones))
+        .filter(timed -> !changesOneStore(timed.operation()))
         .mapToLong(timed -> timed.commitTime() - 1)
         .min()
         .orElse(end);
@@ -58,12 +58,19 @@ record Step(long from, long to, List<Operation> operations) {
         .filter(timed -> timed.commitTime() > from && timed.commitTime() <= to);
   }
 
+  /** Whether {@code operation} is applied by a repair at the end of the step. */
+  static boolean changesOneStore(Operation operation) {
+    return operation instanceof Operation.PurgeTombstones
+        || operation instanceof Operation.UncoverCells;
+  }
+
   boolean invalidatesTable() {
     return operations.stream().anyMatch(Operation.InvalidateTable.class::isInstance);
   }
 
+  /** Whether the standby may now have tombstones of {@code table} that the source lacks. */
   boolean purgesTombstones(String table) {
-    return !listOperations(Operation.PurgeTombstones.class, table).isEmpty();
+    return listOperations(Operation.class, table).stream().anyMatch(Step::changesOneStore);
   }
 
   <T extends Operation> List<T> listOperations(Class<T> type, String table) {

@@ -28,6 +28,7 @@ final class StepApplier implements Closeable {
   private static final int REGIONS_PER_THRESHOLD = 8;
 
   private static final long MIN_FILE_RANGE_BYTES = 16_000_000;
+  private static final long RECONCILED_RANGE_BYTES = 64L << 20;
 
   private final StandbyContext context;
   private final StandbyReplica replica;
@@ -122,13 +123,14 @@ final class StepApplier implements Closeable {
     } else if (operation instanceof Operation.DropTable drop) {
       replica.dropTable(drop.table());
       tables.remove(drop.table());
-    } else if (!(operation instanceof Operation.PurgeTombstones)) {
+    } else if (!Step.changesOneStore(operation)) {
       throw new IllegalArgumentException("operation " + operation + " cannot be part of a step");
     }
   }
 
   private boolean needsRepair(String table) {
-    return tombstones.maxTimestamp() >= 0 && step.purgesTombstones(table);
+    return (tombstones.maxTimestamp() >= 0 && step.purgesTombstones(table))
+        || !step.listOperations(Operation.UncoverCells.class, table).isEmpty();
   }
 
   private void updateTable(String table, LogRange log) throws IOException {
@@ -145,7 +147,8 @@ final class StepApplier implements Closeable {
       applyCells(schema, log);
     }
     if (needsRepair(table)) {
-      repairStores(schema);
+      repairUnmaskedPuts(schema);
+      reconcileStores(schema);
     }
     if (disabled) {
       replica.setTableEnabled(table, false);
@@ -169,6 +172,10 @@ final class StepApplier implements Closeable {
     for (KeyRange range : log.divideTable(table, rangeBytes)) {
       calls.add(() -> applyRange(schema, log.read(table, range), asFiles));
     }
+    runRanges(calls);
+  }
+
+  private void runRanges(List<Callable<StandbyState.Tombstones>> calls) throws IOException {
     for (StandbyState.Tombstones bounds : AsyncTasks.callAll(calls, context.loadExecutor())) {
       tombstones =
           new StandbyState.Tombstones(
@@ -177,8 +184,26 @@ final class StepApplier implements Closeable {
     }
   }
 
-  /** Applies the step's operations that change cells of earlier steps. */
-  private void repairStores(TableSchema schema) throws IOException {
+  private void reconcileStores(TableSchema schema) throws IOException {
+    List<Operation.UncoverCells> stores =
+        step.listOperations(Operation.UncoverCells.class, schema.name());
+    if (stores.isEmpty()) {
+      return;
+    }
+    List<Callable<StandbyState.Tombstones>> calls = new ArrayList<>();
+    for (KeyRange range : openImage(schema.name()).divide(RECONCILED_RANGE_BYTES)) {
+      calls.add(
+          () -> {
+            TableWriter writer = new TableWriter(replica, schema, tombstones);
+            new StoreReconciler(writer, () -> openImage(schema.name()), context.clock())
+                .reconcileRange(stores, range);
+            return writer.getTombstones();
+          });
+    }
+    runRanges(calls);
+  }
+
+  private void repairUnmaskedPuts(TableSchema schema) throws IOException {
     String table = schema.name();
     KeyRange loadedRows = getLoadedRows(table);
     TableWriter writer = new TableWriter(replica, schema, tombstones);

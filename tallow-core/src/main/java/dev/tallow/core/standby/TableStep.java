@@ -146,7 +146,9 @@ final class TableStep {
     List<Cell> writes = new ArrayList<>(change.getUnorderedCells());
     writes.addAll(change.listKeptDeletedPuts(stored));
     writes.removeIf(cell -> isUnorderedPut(cell) && tombstones.hasVersionTombstone(cell));
-    writes.addAll(writer.deleteExtraPuts(stored, change.getUnorderedCells(), change::resetsColumn));
+    writes.addAll(
+        writer.deleteExtraPuts(
+            stored, change.getUnorderedCells(), change::resetsColumn, put -> false));
     return writes;
   }
 

@@ -3,7 +3,9 @@ package dev.tallow.core.standby;
 import dev.tallow.core.catalog.StandbyState;
 import dev.tallow.core.image.LayeredHistory;
 import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
+import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.TableSchema;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -51,8 +53,15 @@ final class TableWriter {
    * Returns tombstones for the {@code stored} puts that {@code expected} lacks and that nothing
    * masks yet, under the default rules. The source has no such tombstones, so they count as stale;
    * so do stored version tombstones, which an interrupted attempt may have written.
+   *
+   * @param listedIfDeleted whether {@code expected} would have a put that only time-range scans
+   *     show
    */
-  List<Cell> deleteExtraPuts(List<Cell> stored, List<Cell> expected, Predicate<Cell> scope) {
+  List<Cell> deleteExtraPuts(
+      List<Cell> stored,
+      List<Cell> expected,
+      Predicate<Cell> scope,
+      Predicate<Cell> listedIfDeleted) {
     Set<Cell> expectedKeys = toKeySet(expected);
     TombstoneIndex tombstones =
         new TombstoneIndex(Stream.concat(stored.stream(), expected.stream()).toList());
@@ -61,7 +70,11 @@ final class TableWriter {
       if (!scope.test(cell) || expectedKeys.contains(cell)) {
         continue;
       }
-      boolean extra = cell.type() == CellType.PUT && tombstones.listMasking(cell).isEmpty();
+      boolean extra =
+          cell.type() == CellType.PUT
+              && (listedIfDeleted.test(cell)
+                  ? !tombstones.hasVersionTombstone(cell)
+                  : tombstones.listMasking(cell).isEmpty());
       if (extra) {
         deletes.add(
             TombstoneIndex.createTombstone(cell, cell.timestamp(), CellType.DELETE_VERSION));
@@ -83,6 +96,10 @@ final class TableWriter {
     return changes.isEmpty()
         ? Map.of()
         : RowChange.collectCells(changes, replica.readRawCells(schema.name(), listRows(changes)));
+  }
+
+  CellCursor scanRawCells(byte[] family, KeyRange range) throws IOException {
+    return replica.scanRawCells(schema.name(), family, range);
   }
 
   Map<RowChange, List<Cell>> readVisibleCells(List<RowChange> changes) throws IOException {

@@ -2,6 +2,7 @@ package dev.tallow.hbase.snapshot;
 
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.Operation;
 import dev.tallow.core.model.TableSchema;
 import dev.tallow.hbase.SchemaConverter;
 import java.io.FileNotFoundException;
@@ -34,7 +35,7 @@ import org.apache.hadoop.hbase.snapshot.SnapshotDescriptionUtils;
 import org.apache.hadoop.hbase.snapshot.SnapshotManifest;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 
-/** The store files of one snapshot, wherever compactions have moved them since. */
+/** The files of one snapshot or one store, wherever compactions have moved them since. */
 final class SnapshotFiles {
   private final Configuration configuration;
   private final FileSystem fileSystem;
@@ -83,6 +84,27 @@ final class SnapshotFiles {
     checkCoverage(snapshotName);
   }
 
+  /** The named files of the store that {@code change} concerns. */
+  SnapshotFiles(
+      Configuration configuration,
+      TableName table,
+      String encodedRegion,
+      List<String> fileNames,
+      Operation.UncoverCells change)
+      throws IOException {
+    this.configuration = configuration;
+    this.fileSystem = CommonFSUtils.getRootDirFileSystem(configuration);
+    this.table = table;
+    this.schema = TableSchema.ofFamily(change.after());
+    List<StoreFile> files = new ArrayList<>();
+    for (String name : fileNames) {
+      // The region's own range selects its half of a parent's file.
+      var file = SnapshotRegionManifest.StoreFile.newBuilder().setName(name).build();
+      files.add(resolveFile(encodedRegion, change.after().name(), file, change.range()));
+    }
+    regions.put(change.range().start(), new Region(change.range(), files));
+  }
+
   TableName getTable() {
     return table;
   }
@@ -125,7 +147,7 @@ final class SnapshotFiles {
       byte[] family = store.getFamilyName().toByteArray();
       if (schema.findFamily(family).isPresent()) {
         for (SnapshotRegionManifest.StoreFile file : store.getStoreFilesList()) {
-          files.add(resolveFile(region, family, file, keys));
+          files.add(resolveFile(region.getEncodedName(), family, file, keys));
         }
       }
     }
@@ -134,10 +156,10 @@ final class SnapshotFiles {
 
   /** Resolves a reference to half of a split or merged parent's file into a key range. */
   private StoreFile resolveFile(
-      RegionInfo region, byte[] family, SnapshotRegionManifest.StoreFile file, KeyRange keys)
+      String encodedRegion, byte[] family, SnapshotRegionManifest.StoreFile file, KeyRange keys)
       throws IOException {
     if (!StoreFileInfo.isReference(file.getName())) {
-      HFileLink link = createLink(table, region.getEncodedName(), family, file.getName());
+      HFileLink link = createLink(table, encodedRegion, family, file.getName());
       return new StoreFile(family, link, keys, file.getFileSize());
     }
     Path parentFile =

@@ -6,6 +6,7 @@ import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
 import dev.tallow.hbase.CellConverter;
 import dev.tallow.plugin.standby.Fence;
+import dev.tallow.plugin.standby.StandbyRegionObserver;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -125,18 +126,27 @@ final class CellClient {
                     || cause instanceof CallQueueTooBigException);
   }
 
+  static Scan createRawScan() {
+    return new Scan()
+        .setRaw(true)
+        .setAttribute(StandbyRegionObserver.EXPIRED_VERSIONS_ATTRIBUTE, Cell.EMPTY);
+  }
+
   /** Reads sorted rows with one scan, which seeks from each to the next. */
   CellCursor readRows(List<byte[]> rows, Scan scan) throws IOException {
     scan.withStartRow(rows.get(0))
         .withStopRow(rows.get(rows.size() - 1), true)
-        .readAllVersions()
         .setReadType(Scan.ReadType.PREAD)
-        .setAllowPartialResults(true)
         .setFilter(
             new MultiRowRangeFilter(
                 rows.stream()
                     .map(row -> new MultiRowRangeFilter.RowRange(row, true, row, true))
                     .collect(Collectors.toList())));
+    return readCells(scan);
+  }
+
+  CellCursor readCells(Scan scan) throws IOException {
+    scan.readAllVersions().setAllowPartialResults(true);
     ResultScanner scanner = session.getAsyncConnection().getTable(table).getScanner(scan);
     return new CellCursor() {
       private @Nullable Result result = Result.EMPTY_RESULT;
@@ -225,7 +235,7 @@ final class CellClient {
     Set<byte[]> rows = new TreeSet<>(Bytes.BYTES_COMPARATOR);
     cells.forEach(cell -> rows.add(cell.row()));
     List<Cell> marked = new ArrayList<>();
-    try (CellCursor stored = readRows(List.copyOf(rows), new Scan().setRaw(true))) {
+    try (CellCursor stored = readRows(List.copyOf(rows), createRawScan())) {
       for (Cell cell = stored.next(); cell != null; cell = stored.next()) {
         if (cell.type() != CellType.PUT && Arrays.equals(cell.value(), PURGE_VALUE)) {
           marked.add(cell);

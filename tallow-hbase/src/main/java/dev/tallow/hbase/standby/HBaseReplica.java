@@ -2,6 +2,7 @@ package dev.tallow.hbase.standby;
 
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.NamespaceSettings;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.TableSchema;
@@ -240,7 +241,18 @@ final class HBaseReplica implements StandbyReplica {
 
   @Override
   public CellCursor readRawCells(String table, List<byte[]> rows) throws IOException {
-    return new CellClient(session, qualify(table)).readRows(rows, new Scan().setRaw(true));
+    return new CellClient(session, qualify(table)).readRows(rows, CellClient.createRawScan());
+  }
+
+  @Override
+  public CellCursor scanRawCells(String table, byte[] family, KeyRange range) throws IOException {
+    return new CellClient(session, qualify(table))
+        .readCells(
+            CellClient.createRawScan()
+                .addFamily(family)
+                .withStartRow(range.start())
+                .withStopRow(range.end())
+                .setCacheBlocks(false));
   }
 
   @Override

@@ -4,7 +4,7 @@ import java.util.List;
 import org.apache.hadoop.hbase.TableName;
 
 /**
- * The files of one bulk load into one region.
+ * The files of one bulk load into one region, or of one store as it opens.
  *
  * @param sequenceId the id of the load's WAL marker. It exceeds the cutoff of every snapshot that
  *     lacks the files, which the id in their names does not.
@@ -24,7 +24,7 @@ record BulkLoadReference(
         TableName.valueOf(fields.get(1)),
         fields.get(2),
         Long.parseLong(fields.get(3)),
-        fields.subList(4, fields.size()));
+        fields.stream().skip(4).filter(file -> !file.isEmpty()).toList());
   }
 
   String format() {

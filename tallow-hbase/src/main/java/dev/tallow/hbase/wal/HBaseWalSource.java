@@ -7,11 +7,14 @@ import com.google.common.io.Closeables;
 import dev.tallow.core.capture.WalPosition;
 import dev.tallow.core.capture.WalSource;
 import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.CellCursors;
 import dev.tallow.core.model.Gap;
 import dev.tallow.core.model.NamespaceSettings;
+import dev.tallow.core.model.Operation;
 import dev.tallow.core.spool.CapBudget;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
+import dev.tallow.hbase.snapshot.UncoveredCells;
 import dev.tallow.plugin.source.LossRecord;
 import dev.tallow.plugin.source.ServerRecords;
 import dev.tallow.plugin.source.ServerRecords.LoadIntent;
@@ -138,6 +141,21 @@ public final class HBaseWalSource implements WalSource, Closeable {
   @Override
   public CellCursor readBulkLoad(String reference) throws IOException {
     return cluster.loads().openCursor(BulkLoadReference.parse(reference));
+  }
+
+  @Override
+  public CellCursor readUncoveredCells(
+      String reference, Operation.UncoverCells change, long ttlTime) throws IOException {
+    BulkLoadReference store = BulkLoadReference.parse(reference);
+    return CellCursors.map(
+        UncoveredCells.openCursor(
+            cluster.configuration(),
+            store.table(),
+            store.encodedRegion(),
+            store.listFileNames(),
+            change,
+            ttlTime),
+        cell -> cell.withPosition(0, store.sequenceId()));
   }
 
   @Override

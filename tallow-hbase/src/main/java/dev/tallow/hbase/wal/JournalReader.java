@@ -95,7 +95,9 @@ final class JournalReader {
   private static List<@Nullable RegionEpoch> listEpochs(String name, JournalRecord record) {
     List<@Nullable RegionEpoch> epochs = new ArrayList<>();
     List<byte[]> arguments = record.arguments();
-    boolean isAlter = record.kind() == JournalRecord.Kind.ALTER_TABLE;
+    boolean isAlter =
+        record.kind() == JournalRecord.Kind.ALTER_TABLE
+            || record.kind() == JournalRecord.Kind.RAISE_LIMITS;
     if (arguments.size() > 1 && (isAlter || record.kind() == JournalRecord.Kind.INVALIDATE_TABLE)) {
       KeyRange range = isAlter ? KeyRange.ALL : new KeyRange(arguments.get(2), arguments.get(3));
       epochs.add(
@@ -120,7 +122,7 @@ final class JournalReader {
       case DEFINE_NAMESPACE -> List.of(new Operation.DefineNamespace(readSettings(record)));
       case DROP_NAMESPACE -> List.of(new Operation.DropNamespace());
       case CREATE_TABLE -> List.of(convertCreation(record));
-      case ALTER_TABLE -> List.of(new Operation.AlterTable(parseSchema(record)));
+      case ALTER_TABLE, RAISE_LIMITS -> List.of(new Operation.AlterTable(parseSchema(record)));
       case ENABLE_TABLE -> List.of(new Operation.SetTableEnabled(table, true));
       case DISABLE_TABLE -> List.of(new Operation.SetTableEnabled(table, false));
       // A full that listed tables in mid-truncate lacks this one, so it is also defined again.

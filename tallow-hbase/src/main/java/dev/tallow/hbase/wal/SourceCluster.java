@@ -5,6 +5,7 @@ import dev.tallow.core.model.Gap;
 import dev.tallow.plugin.source.ClusterFlags;
 import dev.tallow.plugin.source.ControlDirectory;
 import dev.tallow.plugin.source.ServerRecords;
+import dev.tallow.plugin.source.StoreMarker;
 import java.io.IOException;
 import java.net.URI;
 import java.util.Set;
@@ -90,7 +91,7 @@ record SourceCluster(
 
   void releaseBulkLoad(BulkLoadReference load) throws IOException {
     for (String name : load.listFileNames()) {
-      control.releaseLoadedFile(name);
+      control.releaseLoadedFile(StoreMarker.resolveFileName(name));
     }
   }
 }

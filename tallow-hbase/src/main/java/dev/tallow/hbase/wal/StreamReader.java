@@ -7,7 +7,10 @@ import dev.tallow.core.capture.WalSource.Loss;
 import dev.tallow.core.capture.WalSource.Read;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.Operation;
+import dev.tallow.core.model.TableSchema;
+import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.plugin.source.PurgeMarker;
+import dev.tallow.plugin.source.StoreMarker;
 import dev.tallow.plugin.source.WalFileName;
 import dev.tallow.plugin.source.WalOffset;
 import java.io.Closeable;
@@ -224,6 +227,7 @@ final class StreamReader implements Closeable {
     if (load != null) {
       convertBulkLoad(batch, key, load);
     }
+    StoreMarker.tryParse(first).ifPresent(store -> convertStore(batch, key, store));
     Optional<PurgeMarker> purge = PurgeMarker.tryParse(first);
     if (purge.isPresent()) {
       String table = key.getTableName().getQualifierAsString();
@@ -243,12 +247,33 @@ final class StreamReader implements Closeable {
     }
   }
 
+  private void convertStore(Batch batch, WALKey key, StoreMarker store) {
+    TableName table = key.getTableName();
+    List<String> files =
+        store.fileNames().stream().map(name -> store.after().family() + "/" + name).toList();
+    String reference =
+        new BulkLoadReference(
+                table, Bytes.toString(key.getEncodedRegionName()), key.getSequenceId(), files)
+            .format();
+    TableSchema.Family before = SchemaConverter.fromHBase(store.before().toDescriptor());
+    TableSchema.Family after = SchemaConverter.fromHBase(store.after().toDescriptor());
+    addEntry(
+        batch,
+        key,
+        epoch ->
+            new WalEntry.StoreFiles(
+                reference,
+                new Operation.UncoverCells(
+                    table.getQualifierAsString(), epoch.range(), before, after)));
+  }
+
   /** A version 0.1.0 plugin ignores the changes that a newer one left pending. */
   private void checkRecovery(Batch batch, WALKey key) throws IOException {
     String region = Bytes.toString(key.getEncodedRegionName());
     recoversPendingChanges =
         recoversPendingChanges || cluster.control().getServer(server).recoversPendingChanges();
-    if (!recoversPendingChanges && cluster.control().hasPendingChanges(region)) {
+    if (!recoversPendingChanges
+        && cluster.control().hasPendingChanges(key.getTableName(), region)) {
       String message = "region " + region + " was recovered on " + server + " by an older plugin";
       batch.addLoss(
           SourceCluster.createTableLoss(

@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.TableName;
 
 /**
  * The spool's {@code control/} directory, which the plugin shares with the agents. The layout is in
@@ -41,9 +42,14 @@ public final class ControlDirectory {
     return new PendingChanges(records, encodedRegion);
   }
 
-  /** Whether a bulk load or a purge of the region may have committed without its marker. */
-  public boolean hasPendingChanges(String encodedRegion) throws IOException {
-    return !getPendingChanges(encodedRegion).read(this).isEmpty();
+  PendingRaises getPendingRaises(TableName table) {
+    return new PendingRaises(records, table);
+  }
+
+  /** Whether a bulk load, a purge or a raised limit of the region may lack its marker. */
+  public boolean hasPendingChanges(TableName table, String encodedRegion) throws IOException {
+    return !getPendingChanges(encodedRegion).read(this).isEmpty()
+        || !getPendingRaises(table).listRaises(encodedRegion).isEmpty();
   }
 
   public JournalFiles getJournal() {
@@ -114,9 +120,13 @@ public final class ControlDirectory {
     return needed;
   }
 
-  /** Asks the cleaner to keep a bulk-loaded file. */
+  /** Asks the cleaner to keep a bulk-loaded file, or one that a {@link StoreMarker} names. */
   void holdLoadedFile(String fileName, String tenant) throws IOException {
     records.createMarker("loads/" + fileName + "/" + tenant);
+  }
+
+  Set<String> listHeldStoreFiles() throws IOException {
+    return records.listNames("loads");
   }
 
   /** Returns the tenant of a held bulk-loaded file. */

@@ -6,14 +6,31 @@ import java.util.Optional;
 import java.util.Set;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.hbase.master.cleaner.BaseHFileCleanerDelegate;
+import org.slf4j.LoggerFactory;
 
-/** Holds archived bulk-loaded files until they are captured, within the budget. */
+/** Holds the archived files that a WAL marker names until they are captured, within the budget. */
 public final class HFileCleaner extends BaseHFileCleanerDelegate implements HoldingCleaner {
   /** HBase adds this to the name of a loaded file that has a sequence id. */
   private static final String LOADED_FILE_INFIX = "_SeqId_";
 
+  /** The holds as of the start of the pass, so that other files cost no call to the spool. */
+  private volatile Set<String> heldNames = Set.of();
+
   public HFileCleaner() {
     HeldFiles.markLoaded(HFileCleaner.class);
+  }
+
+  @Override
+  public void preClean() {
+    HoldingCleaner.super.preClean();
+    try {
+      if (!new ClusterFlags(getConf()).isDisabled()) {
+        heldNames = ControlDirectory.open(getConf()).listHeldStoreFiles();
+      }
+    } catch (IOException | RuntimeException e) {
+      LoggerFactory.getLogger(HFileCleaner.class)
+          .warn("Tallow cannot list the held store files: {}", e.toString());
+    }
   }
 
   @Override
@@ -28,7 +45,7 @@ public final class HFileCleaner extends BaseHFileCleanerDelegate implements Hold
 
   @Override
   public boolean isCandidate(String fileName) {
-    return fileName.contains(LOADED_FILE_INFIX);
+    return fileName.contains(LOADED_FILE_INFIX) || heldNames.contains(fileName);
   }
 
   @Override

@@ -94,10 +94,11 @@ public final class JournalFiles {
   void removeNamespace(String namespace) throws IOException {
     records.delete(GENERATIONS + namespace);
     records.delete(FAMILY_DROPS + namespace);
+    records.delete(PendingRaises.DIRECTORY + namespace);
     records.delete("namespaces/" + namespace);
   }
 
-  private static String getTableDirectory(String root, TableName table) {
+  static String getTableDirectory(String root, TableName table) {
     return root + table.getNamespaceAsString() + "/" + table.getQualifierAsString();
   }
 

@@ -15,6 +15,9 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.RegionInfo;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.client.TableState;
 import org.apache.hadoop.hbase.master.MasterServices;
 import org.apache.hadoop.hbase.master.procedure.RestoreSnapshotProcedure;
 import org.apache.hadoop.hbase.procedure2.Procedure;
@@ -27,10 +30,13 @@ final class MasterJournal {
   /** How long a snapshot restore may take from its RPC hook to its procedure's submission. */
   private static final long SUBMISSION_TIMEOUT_MILLIS = 60_000;
 
+  private static final long MARKER_TIMEOUT_MILLIS = 15_000;
+
   private final MasterServices master;
   private final RecordWriter writer;
   private final Set<DdlIntent> intents = new HashSet<>();
   private final Map<TableName, Long> submissionDeadlines = new ConcurrentHashMap<>();
+  private final Map<DdlIntent, Long> markerDeadlines = new HashMap<>();
 
   /** The generations of each intent that this master began; a recovered intent's are not known. */
   private final Map<DdlIntent, List<Long>> generations = new HashMap<>();
@@ -58,7 +64,7 @@ final class MasterJournal {
   }
 
   /** Records an operation under an intent, without replacing the table's regions. */
-  void begin(DdlIntent intent, Kind kind, byte[] argument) {
+  private void begin(DdlIntent intent, Kind kind, byte[] argument) {
     JournalRecord record = createRecord(kind, intent.table(), 0, List.of(argument));
     writer.write(
         control -> {
@@ -100,12 +106,32 @@ final class MasterJournal {
   }
 
   /**
-   * Records a change of the set of families. It precedes the regions that reopen, and an addition
-   * follows the regions that still had a dropped family, whose cells would otherwise return.
+   * Records a schema change. One that changes the set of families or raises their limits precedes
+   * the regions that reopen. An addition follows the regions that still had a dropped family, whose
+   * cells would otherwise return.
    */
-  void beginFamilyChange(
-      DdlIntent intent, byte[] descriptor, boolean addsFamily, boolean dropsFamily) {
+  void recordAlter(DdlIntent intent, TableDescriptor previous, TableDescriptor current)
+      throws IOException {
     TableName table = intent.table();
+    List<RegionInfo> regions =
+        master.getAssignmentManager().getRegionStates().getRegionsOfTableForEnabling(table).stream()
+            .filter(ServerRecorder::isProtected)
+            .toList();
+    RetentionChange change =
+        RetentionChange.classify(previous, current, regions.size(), master.getConfiguration());
+    if (change.invalidation() != null) {
+      begin(intent, Kind.INVALIDATE_TABLE, Bytes.toBytes(change.invalidation()));
+    }
+    byte[] descriptor = TableDescriptorBuilder.toByteArray(current);
+    boolean addsFamily =
+        !previous.getColumnFamilyNames().containsAll(current.getColumnFamilyNames());
+    boolean dropsFamily =
+        !current.getColumnFamilyNames().containsAll(previous.getColumnFamilyNames());
+    Kind kind = change.raisedFamilies().isEmpty() ? Kind.ALTER_TABLE : Kind.RAISE_LIMITS;
+    if (kind == Kind.ALTER_TABLE && !addsFamily && !dropsFamily) {
+      append(kind, table, descriptor);
+      return;
+    }
     beginGeneration(
         intent,
         (files, generation) -> {
@@ -115,8 +141,23 @@ final class MasterJournal {
           }
           List<byte[]> arguments =
               lastDrop == 0 ? List.of(descriptor) : List.of(descriptor, Bytes.toBytes(lastDrop));
-          return createRecord(Kind.ALTER_TABLE, table, generation, arguments);
+          return createRecord(kind, table, generation, arguments);
         });
+    long procedureId =
+        master.getTableStateManager().isTableState(table, TableState.State.DISABLED)
+            ? PendingRaises.NO_PROCEDURE
+            : intent.procedureId();
+    for (RegionInfo region : regions) {
+      for (FamilyLimits before : change.raisedFamilies()) {
+        var raise = new PendingRaises.Raise(region.getEncodedName(), procedureId, before);
+        writer.write(control -> control.getPendingRaises(table).addRaise(raise));
+      }
+    }
+  }
+
+  /** Deletes the pending raises of a table whose regions no longer exist. */
+  void clearRaises(TableName table) {
+    writer.write(control -> control.getPendingRaises(table).clear());
   }
 
   private interface RecordFactory {
@@ -208,11 +249,12 @@ final class MasterJournal {
   ServerSample takeSample() throws IOException {
     return writer.callAfterWrites(
         () -> {
-          JournalFiles files = ControlDirectory.open(master.getConfiguration()).getJournal();
+          ControlDirectory control = ControlDirectory.open(master.getConfiguration());
+          JournalFiles files = control.getJournal();
           Set<String> heldTenants = new TreeSet<>();
           for (DdlIntent intent : List.copyOf(intents)) {
             String tenant = intent.table().getNamespaceAsString();
-            if (isRunning(intent)) {
+            if (isRunning(intent) || awaitsStoreMarkers(control, intent)) {
               heldTenants.add(tenant);
             } else {
               if (intent.lossUnlessCompleted()) {
@@ -225,6 +267,25 @@ final class MasterJournal {
           return new ServerSample(
               server, List.of(), lastNumber, heldTenants, List.of(), HeldFiles.listFaults());
         });
+  }
+
+  /**
+   * A region logs its marker just after it reports its opening. One that does not in time has not
+   * reopened or lacks this plugin, which is a loss of its table.
+   */
+  private boolean awaitsStoreMarkers(ControlDirectory control, DdlIntent intent)
+      throws IOException {
+    if (!control.getPendingRaises(intent.table()).hasRaise(intent.procedureId())) {
+      return false;
+    }
+    long now = System.currentTimeMillis();
+    if (now < markerDeadlines.computeIfAbsent(intent, key -> now + MARKER_TIMEOUT_MILLIS)) {
+      return true;
+    }
+    byte[] cause = Bytes.toBytes("a region did not reopen after its family's limits were raised");
+    appendFile(
+        control.getJournal(), List.of(createRecord(Kind.LOSS, intent.table(), 0, List.of(cause))));
+    return false;
   }
 
   /**
@@ -279,6 +340,7 @@ final class MasterJournal {
     files.removeIntent(intent.formatName());
     intents.remove(intent);
     generations.remove(intent);
+    markerDeadlines.remove(intent);
   }
 
   private RecordWriter.Write createLossWrite(String tenant, String cause) {

@@ -6,12 +6,8 @@ import java.io.IOException;
 import java.util.Optional;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
-import org.apache.hadoop.hbase.KeyValue;
-import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.util.Bytes;
-import org.apache.hadoop.hbase.wal.WALEdit;
-import org.apache.hadoop.hbase.wal.WALKeyImpl;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,10 +53,7 @@ public record PurgeMarker(
     output.writeLong(retainedTimestamp);
   }
 
-  /** Appends the marker to the region's WAL and syncs it. HBase's recovery skips it. */
   void appendTo(HRegion region) throws IOException {
-    RegionInfo info = region.getRegionInfo();
-    long now = System.currentTimeMillis();
     byte[] value =
         RecordCodec.encode(
             output -> {
@@ -69,18 +62,6 @@ public record PurgeMarker(
                 output.writeLong(uncoveredAgeMillis);
               }
             });
-    WALEdit edit = new WALEdit();
-    edit.add(
-        new KeyValue(WALEdit.getRowForRegion(info), WALEdit.METAFAMILY, QUALIFIER, now, value),
-        WALEdit.METAFAMILY);
-    WALKeyImpl key =
-        new WALKeyImpl(info.getEncodedNameAsBytes(), info.getTable(), now, region.getMVCC());
-    try {
-      region.getWAL().sync(region.getWAL().appendMarker(info, key, edit));
-    } finally {
-      if (key.getWriteEntry() != null) {
-        region.getMVCC().complete(key.getWriteEntry());
-      }
-    }
+    WalMarkers.appendMarker(region, QUALIFIER, value);
   }
 }

@@ -18,10 +18,12 @@ import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Durability;
+import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Increment;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Result;
+import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.coprocessor.ObserverContext;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
@@ -67,9 +69,7 @@ final class RegionHooks extends VersionLimitObserver {
 
   @Override
   public void postOpen(ObserverContext<RegionCoprocessorEnvironment> context) {
-    Hook.runGuarded(
-        () -> getRecorder().recordOpening(region).ifPresent(fileChanges::beginRecovery),
-        this::recordLoss);
+    Hook.runGuarded(fileChanges::recordOpening, this::recordLoss);
     Hook.runGuarded(orderedColumns::trackStoreFiles, this::recordLoss);
   }
 
@@ -85,6 +85,18 @@ final class RegionHooks extends VersionLimitObserver {
     if (!abort) {
       Hook.runGuarded(fileChanges::endFailedPurges, this::recordLoss);
     }
+  }
+
+  /** A read may show what the opening has uncovered, so a cut after it must hold that too. */
+  @Override
+  public void preGetOp(
+      ObserverContext<RegionCoprocessorEnvironment> context, Get get, List<Cell> result) {
+    fileChanges.completeRecovery();
+  }
+
+  @Override
+  public void preScannerOpen(ObserverContext<RegionCoprocessorEnvironment> context, Scan scan) {
+    fileChanges.completeRecovery();
   }
 
   @Override

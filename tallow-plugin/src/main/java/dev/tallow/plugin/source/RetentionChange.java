@@ -1,35 +1,100 @@
 package dev.tallow.plugin.source;
 
-import java.util.Optional;
-import org.apache.hadoop.hbase.HConstants;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.apache.hadoop.hbase.util.FSUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Classifies schema changes. When a family starts to keep more, the cells that become visible are
- * those that no flush or compaction happened to discard, which the log does not determine.
+ * Classifies a schema change. When a family starts to keep more, the cells that become visible are
+ * those that no flush or compaction happened to discard, so an agent must read the family's files.
+ *
+ * @param raisedFamilies the former limits of each family that keeps more; empty with {@code
+ *     invalidation}
+ * @param invalidation why the log will not reproduce the change; null if it will
  */
-final class RetentionChange {
-  private RetentionChange() {}
+record RetentionChange(List<FamilyLimits> raisedFamilies, @Nullable String invalidation) {
+  /** The tenant's log waits while one agent reads the files. All agents share a table full. */
+  private static final String MAX_BYTES_KEY = "tallow.alter.max-read-bytes";
 
-  /** Returns why a replay cannot reproduce the change, or empty if it can. */
-  static Optional<String> findIrreproducible(TableDescriptor previous, TableDescriptor current) {
+  private static final long DEFAULT_MAX_BYTES = 16L << 30;
+
+  /** The schema change waits while the master creates a marker for each store. */
+  private static final int MAX_STORE_COUNT = 512;
+
+  static RetentionChange classify(
+      TableDescriptor previous,
+      TableDescriptor current,
+      int regionCount,
+      Configuration configuration)
+      throws IOException {
+    List<FamilyLimits> raised = new ArrayList<>();
     for (ColumnFamilyDescriptor after : current.getColumnFamilies()) {
       ColumnFamilyDescriptor before = previous.getColumnFamily(after.getName());
-      if (before != null && keepsMore(before, after)) {
-        return Optional.of(
+      if (before != null && !isReproducible(before, after)) {
+        return invalidateTable(
             "family " + after.getNameAsString() + " now keeps cells that HBase may have discarded");
+      } else if (before != null && FamilyLimits.of(after).exceeds(FamilyLimits.of(before))) {
+        raised.add(FamilyLimits.of(before));
       }
     }
-    return Optional.empty();
+    int storeCount = raised.size() * regionCount;
+    if (storeCount > MAX_STORE_COUNT) {
+      return invalidateTable(
+          "%d stores now keep more cells, and at most %d are logged"
+              .formatted(storeCount, MAX_STORE_COUNT));
+    }
+    long byteCount =
+        raised.isEmpty() ? 0 : measureFiles(current.getTableName(), raised, configuration);
+    long maxBytes = configuration.getLongBytes(MAX_BYTES_KEY, DEFAULT_MAX_BYTES);
+    return byteCount > maxBytes
+        ? invalidateTable(
+            "families of %d bytes now keep more cells, and %s is %d"
+                .formatted(byteCount, MAX_BYTES_KEY, maxBytes))
+        : new RetentionChange(raised, null);
   }
 
-  private static boolean keepsMore(ColumnFamilyDescriptor before, ColumnFamilyDescriptor after) {
-    boolean expired = before.getTimeToLive() != HConstants.FOREVER;
-    return after.getMaxVersions() > before.getMaxVersions()
-        || after.getTimeToLive() > before.getTimeToLive()
-        || (expired && after.getMinVersions() > before.getMinVersions())
-        || after.getKeepDeletedCells() != before.getKeepDeletedCells()
-        || after.isNewVersionBehavior() != before.isNewVersionBehavior();
+  private static RetentionChange invalidateTable(String cause) {
+    return new RetentionChange(List.of(), cause);
+  }
+
+  /**
+   * Under NEW_VERSION_BEHAVIOR, a cell's effect depends on its sequence id, which logging it again
+   * would change. HBase deletes expired MOB files and leaves the references to them.
+   */
+  private static boolean isReproducible(
+      ColumnFamilyDescriptor before, ColumnFamilyDescriptor after) {
+    FamilyLimits limits = FamilyLimits.of(after);
+    return after.isNewVersionBehavior() == before.isNewVersionBehavior()
+        && !(after.isNewVersionBehavior()
+            && (limits.exceeds(FamilyLimits.of(before))
+                || after.getKeepDeletedCells() != before.getKeepDeletedCells()))
+        && !(before.isMobEnabled() && limits.uncoversExpiredCells(FamilyLimits.of(before)));
+  }
+
+  private static long measureFiles(
+      TableName table, List<FamilyLimits> families, Configuration configuration)
+      throws IOException {
+    FileSystem fileSystem = CommonFSUtils.getRootDirFileSystem(configuration);
+    Path directory = CommonFSUtils.getTableDir(CommonFSUtils.getRootDir(configuration), table);
+    long byteCount = 0;
+    for (Path region : FSUtils.getRegionDirs(fileSystem, directory)) {
+      for (FamilyLimits family : families) {
+        FileStatus[] files =
+            CommonFSUtils.listStatus(fileSystem, new Path(region, family.family()));
+        byteCount += files == null ? 0 : Stream.of(files).mapToLong(FileStatus::getLen).sum();
+      }
+    }
+    return byteCount;
   }
 }

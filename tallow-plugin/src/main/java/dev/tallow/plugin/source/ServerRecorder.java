@@ -136,6 +136,35 @@ final class ServerRecorder {
     return Optional.of(reader.getResult().pending()).filter(content -> !content.isEmpty());
   }
 
+  /** If the spool does not answer, the result is empty and the tenant has a loss. */
+  List<PendingRaises.Raise> listRaises(RegionInfo region) {
+    List<PendingRaises.Raise> raises = new ArrayList<>();
+    TableName table = region.getTable();
+    if (writer.write(
+        control ->
+            raises.addAll(control.getPendingRaises(table).listRaises(region.getEncodedName())))) {
+      return raises;
+    }
+    recordLoss(
+        table.getNamespaceAsString(),
+        "region " + region.getEncodedName() + " opened before its records were read");
+    return List.of();
+  }
+
+  void removeRaise(RegionInfo region, PendingRaises.Raise raise) {
+    writer.write(control -> control.getPendingRaises(region.getTable()).removeRaise(raise));
+  }
+
+  void holdStoreFiles(RegionInfo region, StoreMarker marker) {
+    writer.write(
+        control -> {
+          for (String name : marker.fileNames()) {
+            control.holdLoadedFile(
+                StoreMarker.resolveFileName(name), region.getTable().getNamespaceAsString());
+          }
+        });
+  }
+
   void clearPendingChanges(RegionInfo region) {
     writer.write(control -> control.getPendingChanges(region.getEncodedName()).clear());
   }

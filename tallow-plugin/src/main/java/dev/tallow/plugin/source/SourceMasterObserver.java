@@ -245,6 +245,7 @@ public final class SourceMasterObserver implements MasterCoprocessor, MasterObse
   public void postCompletedDeleteTableAction(
       ObserverContext<MasterCoprocessorEnvironment> context, TableName table) {
     completeIntent(DeleteTableProcedure.class, table);
+    runHook(table, () -> getJournal().clearRaises(table));
     redefineGrants(table);
   }
 
@@ -269,6 +270,7 @@ public final class SourceMasterObserver implements MasterCoprocessor, MasterObse
       ObserverContext<MasterCoprocessorEnvironment> context, TableName table) {
     postCompletedEnableTableAction(context, table);
     completeIntent(TruncateTableProcedure.class, table);
+    runHook(table, () -> getJournal().clearRaises(table));
   }
 
   @Override
@@ -290,25 +292,7 @@ public final class SourceMasterObserver implements MasterCoprocessor, MasterObse
       TableName table,
       TableDescriptor previous,
       TableDescriptor current) {
-    runHook(
-        table,
-        () -> {
-          Optional<String> cause = RetentionChange.findIrreproducible(previous, current);
-          if (cause.isPresent()) {
-            getJournal()
-                .begin(getModifyIntent(table), Kind.INVALIDATE_TABLE, Bytes.toBytes(cause.get()));
-          }
-          byte[] descriptor = TableDescriptorBuilder.toByteArray(current);
-          boolean adds =
-              !previous.getColumnFamilyNames().containsAll(current.getColumnFamilyNames());
-          boolean drops =
-              !current.getColumnFamilyNames().containsAll(previous.getColumnFamilyNames());
-          if (!adds && !drops) {
-            getJournal().append(Kind.ALTER_TABLE, table, descriptor);
-          } else {
-            getJournal().beginFamilyChange(getModifyIntent(table), descriptor, adds, drops);
-          }
-        });
+    runHook(table, () -> getJournal().recordAlter(getModifyIntent(table), previous, current));
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +42,7 @@ final class StoreFileChanges {
   /** At least the sequence id of every finished load's marker in this epoch. */
   private volatile long loadSequenceId;
 
-  private volatile @Nullable RegionRecovery recovery;
+  private volatile @Nullable Hook recovery;
 
   StoreFileChanges(
       HRegion region, RegionServerServices services, Supplier<ServerRecorder> recorder) {
@@ -50,11 +51,22 @@ final class StoreFileChanges {
     this.recorder = recorder;
   }
 
-  /** Examines what earlier openings left pending, and logs it once the region is online. */
-  void beginRecovery(PendingChanges.Content pending) {
+  /** Examines what is pending for the region, and logs it once the region is online. */
+  void recordOpening() throws IOException {
+    // Raises are read first, so that the epoch follows the generations of their schema changes.
+    RaisedStores raised = new RaisedStores(region, recorder.get());
+    Optional<PendingChanges.Content> pending = recorder.get().recordOpening(region);
+    if (pending.isEmpty() && raised.isEmpty()) {
+      return;
+    }
     RegionRecovery begun = new RegionRecovery(region, recorder.get());
-    Hook.runGuarded(() -> begun.findCommitted(pending), this::recordLoss);
-    recovery = begun;
+    pending.ifPresent(
+        content -> Hook.runGuarded(() -> begun.findCommitted(content), this::recordLoss));
+    recovery =
+        () -> {
+          begun.logCommitted();
+          raised.logMarkers();
+        };
     completeRecoveryWhenOnline();
   }
 
@@ -74,9 +86,9 @@ final class StoreFileChanges {
       return;
     }
     synchronized (this) {
-      RegionRecovery current = recovery;
+      Hook current = recovery;
       if (current != null) {
-        Hook.runGuarded(current::logCommitted, this::recordLoss);
+        Hook.runGuarded(current, this::recordLoss);
         loadSequenceId = region.getMVCC().getWritePoint();
         recovery = null;
       }

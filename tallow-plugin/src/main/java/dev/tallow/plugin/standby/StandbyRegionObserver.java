@@ -32,6 +32,9 @@ import org.apache.hadoop.hbase.util.Pair;
  * keeps its tombstones: the source may still have them, and mask a later put with them.
  */
 public final class StandbyRegionObserver extends VersionLimitObserver implements RegionCoprocessor {
+  /** Makes a raw scan return every version. Under MIN_VERSIONS, HBase ends a column early. */
+  public static final String EXPIRED_VERSIONS_ATTRIBUTE = "tallow.expired-versions";
+
   private final RegionGate gate = new RegionGate();
   private final CutPin cut = new CutPin();
 
@@ -102,6 +105,15 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
           new KeyValue(
               get.getRow(), name, name, Bytes.toBytes(fence == null ? "" : fence.session())));
       context.bypass();
+    }
+  }
+
+  @Override
+  public void preStoreScannerOpen(
+      ObserverContext<RegionCoprocessorEnvironment> context, Store store, ScanOptions options) {
+    if (options.getMinVersions() > 0
+        && options.getScan().getAttribute(EXPIRED_VERSIONS_ATTRIBUTE) != null) {
+      options.setTTL(Long.MAX_VALUE);
     }
   }
 

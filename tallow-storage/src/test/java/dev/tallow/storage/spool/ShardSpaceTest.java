@@ -16,6 +16,7 @@ import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
 import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.Operation;
 import dev.tallow.core.store.ObjectStore;
 import dev.tallow.core.work.Ownership;
 import dev.tallow.storage.Storages;
@@ -169,6 +170,12 @@ class ShardSpaceTest {
     @Override
     public CellCursor readBulkLoad(String reference) {
       throw new UnsupportedOperationException("there is no bulk load " + reference);
+    }
+
+    @Override
+    public CellCursor readUncoveredCells(
+        String reference, Operation.UncoverCells change, long ttlTime) {
+      throw new UnsupportedOperationException("no family's limits are raised");
     }
 
     @Override

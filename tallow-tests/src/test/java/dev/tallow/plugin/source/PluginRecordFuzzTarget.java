@@ -29,6 +29,8 @@ public final class PluginRecordFuzzTarget extends SelectingFuzzTarget {
                 List.of(records.create(LossRecord.class)),
                 Set.of("b"))
             ::write);
+    FamilyLimits limits = FamilyLimits.parse("1,0,60,FALSE,f");
+    addRecord(StoreMarker::read, new StoreMarker(limits, limits, Set.of("a"))::write);
     addRecord(RegionPresence::read, new RegionPresence("r", NAME, NAME, 1, 2, offset)::write);
     addParser(
         input ->

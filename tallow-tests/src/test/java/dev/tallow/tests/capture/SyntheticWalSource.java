@@ -8,6 +8,7 @@ import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
 import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.Operation;
 import java.nio.charset.StandardCharsets;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -161,6 +162,12 @@ final class SyntheticWalSource implements WalSource {
   @Override
   public CellCursor readBulkLoad(String reference) {
     throw new UnsupportedOperationException("there is no bulk load " + reference);
+  }
+
+  @Override
+  public CellCursor readUncoveredCells(
+      String reference, Operation.UncoverCells change, long ttlTime) {
+    throw new UnsupportedOperationException("no family's limits are raised");
   }
 
   @Override

@@ -211,7 +211,11 @@ class WalSourceIT {
     assertThat(rig.probe.listOperations("epochs"))
         .filteredOn(Operation.InvalidateTable.class::isInstance)
         .extracting(operation -> ((Operation.InvalidateTable) operation).table())
-        .containsExactly("t", "t", "t", "t", "clone");
+        .containsExactly("t", "t", "t", "clone");
+    assertThat(rig.probe.listEntries("epochs", WalEntry.StoreFiles.class))
+        .singleElement()
+        .extracting(WalEntry::epoch)
+        .isEqualTo(puts.get(4).epoch());
     assertThat(rig.probe.listGaps("epochs")).isEmpty();
   }
 

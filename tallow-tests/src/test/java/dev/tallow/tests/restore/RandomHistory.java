@@ -192,6 +192,29 @@ final class RandomHistory {
     recordWrite();
   }
 
+  /** Makes every family without NEW_VERSION_BEHAVIOR keep more, or no longer keep deleted cells. */
+  void raiseLimits(Admin admin) throws IOException {
+    TableDescriptor table = admin.getDescriptor(name);
+    TableDescriptorBuilder raised = TableDescriptorBuilder.newBuilder(table);
+    for (ColumnFamilyDescriptor before : table.getColumnFamilies()) {
+      ColumnFamilyDescriptorBuilder family = ColumnFamilyDescriptorBuilder.newBuilder(before);
+      switch (before.getNameAsString()) {
+        case "one" ->
+            family.setMaxVersions(TIMESTAMP_COUNT).setKeepDeletedCells(KeepDeletedCells.TRUE);
+        case "keep" -> family.setKeepDeletedCells(KeepDeletedCells.FALSE);
+        case "ttl" -> family.setTimeToLive(3 * TTL_SECONDS);
+        case "minimum" -> family.setMinVersions(3);
+        default ->
+            family.setMaxVersions(
+                before.getMaxVersions() + (before.isNewVersionBehavior() ? 0 : 2));
+      }
+      raised.modifyColumnFamily(family.build());
+    }
+    admin.modifyTable(raised.build());
+    recordStep("RAISE");
+    recordWrite();
+  }
+
   /** Returns the answers besides the current one that are valid for each column. */
   SetMultimap<String, Set<String>> getEarlierAnswers() {
     return ImmutableSetMultimap.copyOf(earlierAnswers);
@@ -200,11 +223,12 @@ final class RandomHistory {
   /** Returns every visible version, and what a time-range scan sees behind later tombstones. */
   SetMultimap<String, String> scanColumns(Connection site, TableName table) throws IOException {
     List<String> cells = RestoreClient.scanCells(site, table, new Scan());
-    Scan past =
-        new Scan()
-            .addFamily(Bytes.toBytes("keep"))
-            .addFamily(Bytes.toBytes("layered"))
-            .setTimeRange(0, baseTimestamp + TIMESTAMP_COUNT / 2);
+    Scan past = new Scan().setTimeRange(0, baseTimestamp + TIMESTAMP_COUNT / 2);
+    try (Table client = site.getTable(table)) {
+      Stream.of(client.getDescriptor().getColumnFamilies())
+          .filter(family -> family.getMaxVersions() == TIMESTAMP_COUNT)
+          .forEach(family -> past.addFamily(family.getName()));
+    }
     RestoreClient.scanCells(site, table, past).forEach(cell -> cells.add(cell + " (past)"));
     SetMultimap<String, String> result = HashMultimap.create();
     cells.forEach(cell -> result.put(cell.substring(0, cell.lastIndexOf('/')), cell));

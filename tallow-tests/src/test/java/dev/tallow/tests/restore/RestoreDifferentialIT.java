@@ -85,6 +85,8 @@ class RestoreDifferentialIT {
       waitUntilRestorable(System.currentTimeMillis());
       runHistory(admin, sourceSite);
       compareRestores();
+      assertThat(catalog.refresh().events())
+          .noneMatch(event -> event.type().contains("rebaseline"));
     }
     softly.assertAll();
   }
@@ -119,6 +121,14 @@ class RestoreDifferentialIT {
     history.compact(admin);
     history.mutate(5);
     recordCut("second_full");
+    history.flush(admin);
+    history.mutate(5);
+    history.flush(admin);
+    history.raiseLimits(admin);
+    recordCut("raised");
+    history.mutate(3);
+    history.flush(admin);
+    history.compact(admin);
 
     history.alter(admin);
     history.mutate(2);

@@ -151,7 +151,7 @@ class TableChangeIT extends RestoreScenarioBase {
   }
 
   @Test
-  void raisedVersionsOrTtlAndATruncatedRegionRebaselineOnlyTheTable() throws Exception {
+  void raisedVersionsAndTtlAreLoggedAndATruncatedRegionRebaselinesItsTable() throws Exception {
     ComparedTenant tenant = TENANTS.get("altered");
     TableName table = tenant.getTable("t");
     for (int timestamp = 1; timestamp <= 3; timestamp++) {
@@ -167,7 +167,14 @@ class TableChangeIT extends RestoreScenarioBase {
     admin.modifyColumnFamily(table, RandomHistory.createFamily("a", 3).build());
     // The first flush discarded version 1, and nothing discarded the expired cell.
     assertThat(tenant.recordCut().tables().get("t")).hasSize(3);
+    tenant.assertRestores(tenant.recordSyncedCut());
     tenant.assertCopiesEqualSource();
+    admin.disableTable(table);
+    admin.modifyColumnFamily(table, RandomHistory.createFamily("a", 1).build());
+    admin.modifyColumnFamily(table, RandomHistory.createFamily("a", 3).build());
+    admin.enableTable(table);
+    tenant.assertCopiesEqualSource();
+    tenant.assertNoRebaseline();
 
     admin.truncateRegion(admin.getRegions(table).get(0).getRegionName());
     tenant.putCell("t", "later", "a", 1);

@@ -2,6 +2,7 @@ package dev.tallow.tests.simulation;
 
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.NamespaceSettings;
 import dev.tallow.core.model.TableSchema;
 import dev.tallow.core.model.TenantId;
@@ -170,6 +171,11 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
           copy.cells.values().stream()
               .filter(cell -> rows.stream().anyMatch(row -> row[0] == cell.row()[0]))
               .toList());
+    }
+
+    @Override
+    public CellCursor scanRawCells(String table, byte[] family, KeyRange range) {
+      throw new UnsupportedOperationException("no scenario raises a family's limits");
     }
 
     @Override

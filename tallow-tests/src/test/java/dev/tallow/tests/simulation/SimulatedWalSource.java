@@ -4,6 +4,7 @@ import dev.tallow.core.capture.WalPosition;
 import dev.tallow.core.capture.WalSource;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.Operation;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.List;
@@ -54,6 +55,12 @@ record SimulatedWalSource(SimulatedCluster cluster, SimulatedProcess process, Pl
       throw new FileNotFoundException(reference);
     }
     return CellCursor.of(cells);
+  }
+
+  @Override
+  public CellCursor readUncoveredCells(
+      String reference, Operation.UncoverCells change, long ttlTime) {
+    throw new UnsupportedOperationException("no family's limits are raised");
   }
 
   @Override

@@ -1,0 +1,28 @@
+package dev.tallow.hbase.snapshot;
+
+import dev.tallow.core.image.CellResolver;
+import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.Operation;
+import java.io.IOException;
+import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.TableName;
+
+/** Reads the cells that a store's files held beyond their family's former limits. */
+public final class UncoveredCells {
+  private UncoveredCells() {}
+
+  /** Throws {@link java.io.FileNotFoundException}, also from the cursor, if a file is missing. */
+  public static CellCursor openCursor(
+      Configuration configuration,
+      TableName table,
+      String encodedRegion,
+      List<String> fileNames,
+      Operation.UncoverCells change,
+      long ttlTime)
+      throws IOException {
+    SnapshotFiles files = new SnapshotFiles(configuration, table, encodedRegion, fileNames, change);
+    CellCursor raw = RegionCursor.open(files, change.range(), Long.MAX_VALUE);
+    return new MobCursor(CellResolver.selectUncovered(raw, change, ttlTime), files, Long.MAX_VALUE);
+  }
+}

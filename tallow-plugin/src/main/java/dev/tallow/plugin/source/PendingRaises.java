@@ -1,0 +1,66 @@
+package dev.tallow.plugin.source;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.hadoop.hbase.TableName;
+
+/**
+ * The stores of one table whose limits were raised, and that have not logged a {@link StoreMarker}
+ * since. The markers do not expire, because a table can stay disabled for any time.
+ */
+final class PendingRaises {
+  static final String DIRECTORY = "raises/";
+
+  /** The procedure id of a change to a disabled table, whose regions no procedure reopens. */
+  static final long NO_PROCEDURE = 0;
+
+  private final RecordDirectory records;
+  private final String directory;
+
+  /** The log may lack the store's cells that {@code before} hides. */
+  record Raise(String encodedRegion, long procedureId, FamilyLimits before) {}
+
+  PendingRaises(RecordDirectory records, TableName table) {
+    this.records = records;
+    this.directory = JournalFiles.getTableDirectory(DIRECTORY, table);
+  }
+
+  void addRaise(Raise raise) throws IOException {
+    records.createMarker(getName(raise));
+  }
+
+  void removeRaise(Raise raise) throws IOException {
+    records.delete(getName(raise));
+  }
+
+  void clear() throws IOException {
+    records.delete(directory);
+  }
+
+  List<Raise> listRaises(String encodedRegion) throws IOException {
+    return readRaises().filter(raise -> raise.encodedRegion().equals(encodedRegion)).toList();
+  }
+
+  boolean hasRaise(long procedureId) throws IOException {
+    return readRaises().anyMatch(raise -> raise.procedureId() == procedureId);
+  }
+
+  private Stream<Raise> readRaises() throws IOException {
+    return records.listNames(directory).stream()
+        .map(name -> name.split(",", 3))
+        .map(
+            fields ->
+                new Raise(fields[0], Long.parseLong(fields[1]), FamilyLimits.parse(fields[2])));
+  }
+
+  private String getName(Raise raise) {
+    return directory
+        + "/"
+        + raise.encodedRegion()
+        + ","
+        + raise.procedureId()
+        + ","
+        + raise.before().format();
+  }
+}

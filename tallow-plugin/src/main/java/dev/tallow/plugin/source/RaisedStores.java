@@ -1,0 +1,62 @@
+package dev.tallow.plugin.source;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.regionserver.HStore;
+import org.apache.hadoop.hbase.util.Bytes;
+
+/** The stores of an opening region that show more than they did at their last opening. */
+final class RaisedStores {
+  private final HRegion region;
+  private final ServerRecorder recorder;
+  private final List<PendingRaises.Raise> raises = new ArrayList<>();
+  private final Map<String, StoreMarker> markers = new TreeMap<>();
+
+  /** Holds the stores' files. The region must not have accepted a write yet. */
+  RaisedStores(HRegion region, ServerRecorder recorder) {
+    this.region = region;
+    this.recorder = recorder;
+    for (PendingRaises.Raise raise : recorder.listRaises(region.getRegionInfo())) {
+      HStore store = region.getStore(Bytes.toBytes(raise.before().family()));
+      if (store != null) {
+        addRaise(raise, store);
+      }
+    }
+    markers.values().forEach(marker -> recorder.holdStoreFiles(region.getRegionInfo(), marker));
+  }
+
+  /** A raise stays pending while the region's descriptor, which may be outdated, lacks it. */
+  private void addRaise(PendingRaises.Raise raise, HStore store) {
+    FamilyLimits after = FamilyLimits.of(store.getColumnFamilyDescriptor());
+    if (after.exceeds(raise.before())) {
+      StoreMarker other = markers.get(after.family());
+      Set<String> fileNames =
+          store.getStorefiles().stream()
+              .map(file -> file.getPath().getName())
+              .collect(Collectors.toSet());
+      markers.put(
+          after.family(),
+          new StoreMarker(
+              raise.before().intersect(other == null ? after : other.before()), after, fileNames));
+      raises.add(raise);
+    }
+  }
+
+  boolean isEmpty() {
+    return raises.isEmpty();
+  }
+
+  /** Must follow the region's open marker and precede its first write. */
+  void logMarkers() throws IOException {
+    for (StoreMarker marker : markers.values()) {
+      marker.appendTo(region);
+    }
+    raises.forEach(raise -> recorder.removeRaise(region.getRegionInfo(), raise));
+  }
+}
