@@ -13,6 +13,8 @@ import org.apache.hadoop.hbase.regionserver.InternalScanner;
 import org.apache.hadoop.hbase.regionserver.ScanOptions;
 import org.apache.hadoop.hbase.regionserver.ScanType;
 import org.apache.hadoop.hbase.regionserver.Store;
+import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes flushes and compactions discard excess versions, and nothing else.
@@ -52,7 +54,7 @@ public abstract class VersionLimitObserver implements RegionObserver {
       Store store,
       InternalScanner scanner,
       FlushLifeCycleTracker tracker) {
-    return applyLimits(store, scanner);
+    return applyLimits(store, scanner, null);
   }
 
   @Override
@@ -64,7 +66,7 @@ public abstract class VersionLimitObserver implements RegionObserver {
   @Override
   public InternalScanner preMemStoreCompactionCompact(
       ObserverContext<RegionCoprocessorEnvironment> context, Store store, InternalScanner scanner) {
-    return applyLimits(store, scanner);
+    return applyLimits(store, scanner, null);
   }
 
   /** Leaves {@code options} unchanged if another coprocessor has set its own limits. */
@@ -102,7 +104,8 @@ public abstract class VersionLimitObserver implements RegionObserver {
   }
 
   /** Applies the limits that were lifted, or those that a later coprocessor has set instead. */
-  protected final InternalScanner applyLimits(Store store, InternalScanner scanner) {
+  protected final InternalScanner applyLimits(
+      Store store, InternalScanner scanner, @Nullable CompactionRequest request) {
     LiftedLimits lifted = liftedLimits.remove(Thread.currentThread());
     if (lifted == null || lifted.store() != store) {
       return scanner;
@@ -117,6 +120,7 @@ public abstract class VersionLimitObserver implements RegionObserver {
         options.getMaxVersions() == lifted.maxVersions()
             ? family.getMaxVersions()
             : options.getMaxVersions(),
-        System.currentTimeMillis() - options.getTTL());
+        System.currentTimeMillis() - options.getTTL(),
+        new StoredVersionTombstones((HStore) store, request));
   }
 }

@@ -27,6 +27,7 @@ final class VersionLimitScanner extends ForwardingScanner {
   private final int maxVersions;
   private final long oldestTimestamp;
   private final long smallestReadPoint;
+  private final StoredVersionTombstones storedTombstones;
 
   /**
    * KEEP_DELETED_CELLS purges no tombstone, so a covered one ends with the versions that it masks.
@@ -54,8 +55,10 @@ final class VersionLimitScanner extends ForwardingScanner {
       ScanType type,
       int minVersions,
       int maxVersions,
-      long oldestTimestamp) {
+      long oldestTimestamp,
+      StoredVersionTombstones storedTombstones) {
     super(input);
+    this.storedTombstones = storedTombstones;
     this.minVersions = minVersions;
     this.maxVersions = maxVersions;
     this.oldestTimestamp = oldestTimestamp;
@@ -113,6 +116,7 @@ final class VersionLimitScanner extends ForwardingScanner {
     columnTombstoneTimestamp = NONE;
     storedCount = 0;
     visibleCount = 0;
+    storedTombstones.startColumn();
   }
 
   private void trackVersionTombstone(Cell cell) {
@@ -157,7 +161,12 @@ final class VersionLimitScanner extends ForwardingScanner {
     if (tracker != null && columnTombstoneTimestamp != NONE) {
       return isWithinLimits(storedCount + 1, timestamp);
     }
-    return isWithinLimits(++storedCount, timestamp);
+    storedCount++;
+    boolean accepted =
+        isWithinLimits(storedCount, timestamp)
+            || isWithinLimits(storedCount - storedTombstones.countMaskedPuts(put), timestamp);
+    storedTombstones.addPut(timestamp);
+    return accepted;
   }
 
   /** Keeps the visible puts, and the deleted ones that a time-range scan can return. */

@@ -215,7 +215,7 @@ final class RegionHooks extends VersionLimitObserver {
       ScanType type,
       CompactionLifeCycleTracker tracker,
       @Nullable CompactionRequest request) {
-    InternalScanner limited = applyLimits(store, scanner);
+    InternalScanner limited = applyLimits(store, scanner, request);
     AtomicReference<InternalScanner> result = new AtomicReference<>(limited);
     runIfEnabled(
         () -> {

@@ -180,7 +180,7 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
       CompactionLifeCycleTracker tracker,
       CompactionRequest request)
       throws IOException {
-    InternalScanner limited = applyLimits(store, scanner);
+    InternalScanner limited = applyLimits(store, scanner, request);
     return keepsTombstones(context, store, type) ? new PurgingScanner(limited) : limited;
   }
 

@@ -81,7 +81,7 @@ class VersionLimitTest {
         ScanType type,
         CompactionLifeCycleTracker tracker,
         CompactionRequest request) {
-      return applyLimits(store, scanner);
+      return applyLimits(store, scanner, request);
     }
   }
 
@@ -182,6 +182,24 @@ class VersionLimitTest {
     region.compact(true);
     assertThat(scanCells(region, new Scan())).isEmpty();
     assertThat(scanCells(region, new Scan().setTimeRange(0, 5))).containsExactly("k/k@1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void putUnderAVersionTombstoneOfAnotherFileDisplacesAVersionOnlyInStockHBase(
+      boolean plugin, boolean familyWide) throws IOException {
+    HRegion region = createRegion(createFamily(1), plugin);
+    region.delete(
+        familyWide
+            ? new Delete(KEY).addFamilyVersion(KEY, 5)
+            : new Delete(KEY).addColumn(KEY, KEY, 5));
+    region.flush(true);
+    putVersions(region, KEY, 5, 3, 2);
+    assertThat(scanCells(region, new Scan())).containsExactly("k/k@3");
+
+    region.flush(true);
+    assertThat(scanCells(region, new Scan())).isEqualTo(plugin ? List.of("k/k@3") : List.of());
+    assertThat(scanCells(region, new Scan().setRaw(true))).doesNotContain("k/k@2");
   }
 
   @Test

@@ -1,0 +1,124 @@
+package dev.tallow.plugin;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.KeyValueUtil;
+import org.apache.hadoop.hbase.PrivateCellUtil;
+import org.apache.hadoop.hbase.regionserver.HStore;
+import org.apache.hadoop.hbase.regionserver.HStoreFile;
+import org.apache.hadoop.hbase.regionserver.KeyValueScanner;
+import org.apache.hadoop.hbase.regionserver.StoreFile;
+import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequest;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the puts of a flush or minor compaction that a version tombstone outside its input masks.
+ * No read counts those puts, so they must not displace a visible version. A tombstone that follows
+ * its put needs no search, because its writer rewrites the version that it uncovers.
+ */
+final class StoredVersionTombstones {
+  /** Bounds the delay of one flush. Afterwards every backdated put is presumed to be masked. */
+  private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(1);
+
+  private final HStore store;
+  private final long maxTimestamp;
+  private final List<Long> unsearchedTimestamps = new ArrayList<>();
+  private long remainingNanos = SEARCH_TIMEOUT.toNanos();
+  private @Nullable Predicate<Long> isMasked;
+  private long maskedCount;
+
+  /** {@code request} is null if the input is in memory. */
+  StoredVersionTombstones(HStore store, @Nullable CompactionRequest request) {
+    this.store = store;
+    long inputSequenceId =
+        request == null
+            ? Long.MAX_VALUE
+            : request.getFiles().stream().mapToLong(StoreFile::getMaxSequenceId).max().orElse(0);
+    this.maxTimestamp =
+        store.getStorefiles().stream()
+            .filter(file -> request == null || !request.getFiles().contains(file))
+            .filter(file -> file.getMaxSequenceId() <= inputSequenceId)
+            .map(HStoreFile::getReader)
+            // A file that was just compacted away has no reader.
+            .mapToLong(reader -> reader == null ? Long.MAX_VALUE : reader.getMaxTimestamp())
+            .max()
+            .orElse(-1);
+  }
+
+  void startColumn() {
+    unsearchedTimestamps.clear();
+    isMasked = null;
+    maskedCount = 0;
+  }
+
+  void addPut(long timestamp) {
+    if (timestamp <= maxTimestamp) {
+      unsearchedTimestamps.add(timestamp);
+    }
+  }
+
+  /** Returns an upper bound on the added puts that are masked. {@code cell} is in their column. */
+  long countMaskedPuts(Cell cell) {
+    for (long timestamp : unsearchedTimestamps) {
+      if (isMasked == null) {
+        isMasked = searchColumn(cell);
+      }
+      maskedCount += isMasked.test(timestamp) ? 1 : 0;
+    }
+    unsearchedTimestamps.clear();
+    return maskedCount;
+  }
+
+  private Predicate<Long> searchColumn(Cell cell) {
+    if (remainingNanos > 0) {
+      long start = System.nanoTime();
+      try {
+        Set<Long> timestamps = readTombstones(cell);
+        remainingNanos -= System.nanoTime() - start;
+        return timestamps::contains;
+      } catch (IOException | RuntimeException e) {
+        // An exception would fail the flush, which aborts the server.
+        LoggerFactory.getLogger(StoredVersionTombstones.class)
+            .warn("Tallow cannot search {} and keeps its excess versions", store, e);
+        remainingNanos = 0;
+      }
+    }
+    return timestamp -> true;
+  }
+
+  private Set<Long> readTombstones(Cell cell) throws IOException {
+    byte[] row = CellUtil.cloneRow(cell);
+    Set<Long> timestamps = new HashSet<>();
+    List<KeyValueScanner> scanners =
+        store.getScanners(false, true, false, null, row, true, row, true, Long.MAX_VALUE, false);
+    try {
+      // Family tombstones have the empty qualifier.
+      for (byte[] qualifier : List.of(HConstants.EMPTY_BYTE_ARRAY, CellUtil.cloneQualifier(cell))) {
+        Cell first = KeyValueUtil.createFirstOnRow(row, CellUtil.cloneFamily(cell), qualifier);
+        for (KeyValueScanner scanner : scanners) {
+          scanner.seek(first);
+          for (Cell stored = scanner.next();
+              stored != null && CellUtil.matchingRowColumn(stored, first);
+              stored = scanner.next()) {
+            if (PrivateCellUtil.isDeleteType(stored)
+                || PrivateCellUtil.isDeleteFamilyVersion(stored)) {
+              timestamps.add(stored.getTimestamp());
+            }
+          }
+        }
+      }
+      return timestamps;
+    } finally {
+      scanners.forEach(KeyValueScanner::close);
+    }
+  }
+}
