@@ -87,6 +87,10 @@ final class OrderedColumns {
     }
   }
 
+  long getMaxTimestampAtDelete() {
+    return maxTimestampAtDelete;
+  }
+
   private boolean isOrdered(Cell cell) {
     for (byte[] family : families) {
       if (CellUtil.matchingFamily(cell, family)) {

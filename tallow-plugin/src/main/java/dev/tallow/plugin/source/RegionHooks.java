@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.Cell;
@@ -56,6 +57,9 @@ final class RegionHooks extends VersionLimitObserver {
    * reflects every write with a smaller sequence id. HBase's row locks are shared among writers.
    */
   private final ReentrantReadWriteLock batchLock = new ReentrantReadWriteLock();
+
+  /** Held from a bulk load's commit to its marker, so that both have the same order. */
+  private final ReentrantLock loadLock = new ReentrantLock();
 
   private final StoreFileChanges fileChanges;
   private final OrderedColumns orderedColumns;
@@ -262,7 +266,17 @@ final class RegionHooks extends VersionLimitObserver {
       ObserverContext<RegionCoprocessorEnvironment> context,
       byte[] family,
       List<Pair<Path, Path>> files) {
-    runIfEnabled(() -> fileChanges.addLoadedFiles(family, files));
+    runIfEnabled(
+        () -> {
+          if (!loadLock.isHeldByCurrentThread()) {
+            acquireLock(loadLock);
+          }
+          fileChanges.addLoadedFiles(family, files, orderedColumns.getMaxTimestampAtDelete());
+          // A reset that lacks the loaded cells must not follow their marker.
+          if (batchLock.getReadHoldCount() == 0) {
+            acquireLock(batchLock.readLock());
+          }
+        });
   }
 
   @Override
@@ -271,6 +285,10 @@ final class RegionHooks extends VersionLimitObserver {
       List<Pair<byte[], String>> stagedFiles,
       @Nullable Map<byte[], List<Path>> loadedFiles) {
     Hook.runGuarded(orderedColumns::trackStoreFiles, this::recordLoss);
+    releaseLock(batchLock);
+    if (loadLock.isHeldByCurrentThread()) {
+      loadLock.unlock();
+    }
     Hook.runGuarded(() -> fileChanges.endLoad(loadedFiles != null), this::recordLoss);
   }
 

@@ -2,9 +2,13 @@ package dev.tallow.plugin.source;
 
 import dev.tallow.plugin.source.ServerRecords.LoadIntent;
 import java.io.IOException;
+import java.lang.reflect.Field;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
@@ -19,12 +23,15 @@ import org.apache.hadoop.hbase.io.TimeRange;
 import org.apache.hadoop.hbase.io.hfile.CacheConfig;
 import org.apache.hadoop.hbase.io.hfile.HFile;
 import org.apache.hadoop.hbase.io.hfile.HFileScanner;
+import org.apache.hadoop.hbase.ipc.RpcCall;
+import org.apache.hadoop.hbase.ipc.RpcServer;
 import org.apache.hadoop.hbase.regionserver.BloomType;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.HStoreFile;
 import org.apache.hadoop.hbase.regionserver.StoreFileInfo;
 import org.apache.hadoop.hbase.regionserver.TimeRangeTracker;
+import org.apache.hadoop.hbase.shaded.protobuf.generated.ClientProtos.BulkLoadHFileRequest;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.Pair;
 import org.apache.hadoop.hbase.wal.WALEdit;
@@ -35,12 +42,19 @@ import org.apache.hadoop.hbase.wal.WALEdit;
  */
 final class RunningLoad {
   private static final int MAX_KEY_BYTES = 16 << 20;
+  private static final int MAX_FLUSH_ATTEMPTS = 20;
+
+  /** The scan delays the reply to the load. */
+  private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(10);
 
   private final HRegion region;
   private final List<LoadIntent> intents = new ArrayList<>();
   private final TreeSet<Cell> writtenKeys = new TreeSet<>(CellComparator.getInstance());
+  private final Set<String> familiesWithDeletes = new HashSet<>();
   private long keyBytes;
-  private boolean hasUnsequencedFile;
+  private long sequenceId = -1;
+  private long maxTimestampAtDelete = Long.MAX_VALUE;
+  private boolean outOfOrder;
   private boolean overlapsOtherLoad;
 
   /** The least timestamp of the written cells beyond {@link #MAX_KEY_BYTES}. */
@@ -65,17 +79,56 @@ final class RunningLoad {
   }
 
   /**
-   * Prepares a file that is about to be committed. HBase gives a load that meets a running flush no
-   * sequence id, so that every other cell with an equal key wins. If there is no such cell, the
-   * file is named after sequence id zero, which has the same effect and makes it an ordinary load.
+   * Fixes the load's order among the region's changes, before its first file is committed. HBase
+   * gives a load that meets a running flush no sequence id, and overlapping loads can commit
+   * against the order of theirs. Such a load takes one from another flush, as if it had arrived
+   * now.
+   *
+   * @param previousSequenceId the id of the load that committed last
+   * @return the id of this load; -1 if it has none
+   */
+  long assignSequenceId(Path firstFile, long previousSequenceId)
+      throws IOException, ReflectiveOperationException {
+    sequenceId = parseSequenceId(firstFile.getName());
+    for (int attempt = 0;
+        sequenceId < previousSequenceId && attempt < MAX_FLUSH_ATTEMPTS && requestsSequenceId();
+        attempt++) {
+      region.waitForFlushes();
+      // The id is -1 if the region cannot flush.
+      Field field = HRegion.FlushResultImpl.class.getDeclaredField("flushSequenceId");
+      field.setAccessible(true);
+      sequenceId = Math.max(sequenceId, field.getLong(region.flush(true)));
+    }
+    outOfOrder = sequenceId < previousSequenceId;
+    return sequenceId;
+  }
+
+  /** Only the request of an HBase 1 client can decline one. */
+  private static boolean requestsSequenceId() {
+    return !(RpcServer.getCurrentCall().map(RpcCall::getParam).orElse(null)
+            instanceof BulkLoadHFileRequest request)
+        || request.hasBulkToken()
+        || request.getAssignSeqNum();
+  }
+
+  /** Under NEW_VERSION_BEHAVIOR, no cell that precedes a delete is above {@code timestamp}. */
+  void setMaxTimestampAtDelete(long timestamp) {
+    maxTimestampAtDelete = timestamp;
+  }
+
+  /**
+   * Prepares a file that is about to be committed. Without a sequence id, every other cell with an
+   * equal key wins. If there is no such cell, the file is named after sequence id zero, which has
+   * the same effect and makes it an ordinary load.
    *
    * @param file the staged path and the path in the store, which this method may change
    */
   void addFile(byte[] family, Pair<Path, Path> file) throws IOException {
-    if (parseSequenceId(file.getSecond().getName()) < 0
-        && isOrderIrrelevant(region.getStore(family), file.getFirst())) {
-      file.setSecond(file.getSecond().suffix(StoreFileInfo.formatBulkloadSeqId(0)));
-      hasUnsequencedFile = true;
+    Path target = file.getSecond();
+    if (sequenceId >= 0 || isOrderIrrelevant(region.getStore(family), file.getFirst())) {
+      String suffix = StoreFileInfo.formatBulkloadSeqId(Math.max(0, sequenceId));
+      file.setSecond(
+          new Path(target.getParent(), target.getName().replaceFirst("_SeqId_\\d+_", "") + suffix));
     }
     RegionInfo info = region.getRegionInfo();
     intents.add(
@@ -110,6 +163,9 @@ final class RunningLoad {
 
   synchronized void trackEdit(WALEdit edit) {
     for (Cell cell : edit.getCells()) {
+      if (CellUtil.isDelete(cell)) {
+        familiesWithDeletes.add(Bytes.toString(CellUtil.cloneFamily(cell)));
+      }
       if (keyBytes < MAX_KEY_BYTES) {
         KeyValue key =
             new KeyValue(
@@ -127,14 +183,18 @@ final class RunningLoad {
 
   /** Returns why the log may not reproduce the finished load, or empty if it does. */
   synchronized Optional<String> findConflict() throws IOException {
-    if (hasUnsequencedFile && overlapsOtherLoad) {
-      return Optional.of("a bulk load without a sequence id overlapped another load of its region");
+    if (outOfOrder && overlapsOtherLoad) {
+      return Optional.of("a bulk load overlapped another load of a region that cannot flush");
     }
+    long deadline = System.nanoTime() + SCAN_TIMEOUT.toNanos();
     for (LoadIntent intent : intents) {
       HStore store = region.getStore(Bytes.toBytes(intent.family()));
-      if (store.getColumnFamilyDescriptor().isNewVersionBehavior() && hasOtherCells(store)) {
+      if (store.getColumnFamilyDescriptor().isNewVersionBehavior()
+          && hasOtherCells(store)
+          && (familiesWithDeletes.contains(intent.family())
+              || !hasOnlyNewPuts(intent, store, deadline))) {
         return Optional.of(
-            "a bulk load added to the versions of family %s, which has NEW_VERSION_BEHAVIOR"
+            "a bulk load may have met a delete in family %s, which has NEW_VERSION_BEHAVIOR"
                 .formatted(intent.family()));
       }
       if (!writtenKeys.isEmpty() && containsWrittenKey(intent, store)) {
@@ -153,7 +213,25 @@ final class RunningLoad {
             .anyMatch(name -> intents.stream().noneMatch(load -> load.fileName().equals(name)));
   }
 
-  private boolean containsWrittenKey(LoadIntent intent, HStore store) throws IOException {
+  /** Whether {@link OrderedColumns} would log each of the file's cells without a reset. */
+  private boolean hasOnlyNewPuts(LoadIntent intent, HStore store, long deadline)
+      throws IOException {
+    try (HFile.Reader reader = openFile(intent, store);
+        HFileScanner scanner = reader.getScanner(store.getReadOnlyConfiguration(), false, true)) {
+      for (boolean hasCell = scanner.seekTo(); hasCell; hasCell = scanner.next()) {
+        Cell cell = scanner.getCell();
+        if (CellUtil.isDelete(cell)
+            || cell.getTimestamp() <= maxTimestampAtDelete
+            || System.nanoTime() - deadline > 0) {
+          return false;
+        }
+        scanner.shipped();
+      }
+      return true;
+    }
+  }
+
+  private HFile.Reader openFile(LoadIntent intent, HStore store) throws IOException {
     Configuration configuration = store.getReadOnlyConfiguration();
     FileSystem fileSystem = region.getFilesystem();
     HFileLink link =
@@ -163,14 +241,13 @@ final class RunningLoad {
             intent.encodedRegion(),
             intent.family(),
             intent.fileName());
-    try (HFile.Reader reader =
-            HFile.createReader(
-                fileSystem,
-                link.getAvailablePath(fileSystem),
-                CacheConfig.DISABLED,
-                true,
-                configuration);
-        HFileScanner scanner = reader.getScanner(configuration, false, true)) {
+    return HFile.createReader(
+        fileSystem, link.getAvailablePath(fileSystem), CacheConfig.DISABLED, true, configuration);
+  }
+
+  private boolean containsWrittenKey(LoadIntent intent, HStore store) throws IOException {
+    try (HFile.Reader reader = openFile(intent, store);
+        HFileScanner scanner = reader.getScanner(store.getReadOnlyConfiguration(), false, true)) {
       byte[] timeRange = reader.getHFileInfo().get(HStoreFile.TIMERANGE_KEY);
       TimeRange range = timeRange == null ? TimeRange.allTime() : parseTimeRange(timeRange);
       if (minUntrackedTimestamp != Long.MAX_VALUE && minUntrackedTimestamp <= range.getMax()) {

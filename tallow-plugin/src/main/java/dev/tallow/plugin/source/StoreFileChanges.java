@@ -42,6 +42,9 @@ final class StoreFileChanges {
   /** At least the sequence id of every finished load's marker in this epoch. */
   private volatile long loadSequenceId;
 
+  /** The greatest id in the name of a file that this epoch loaded. */
+  private long loadedFileSequenceId;
+
   private volatile @Nullable Hook recovery;
 
   StoreFileChanges(
@@ -111,12 +114,23 @@ final class StoreFileChanges {
     loads.values().forEach(load -> load.trackEdit(edit));
   }
 
-  /** Records the files that the calling thread's load is about to commit. */
-  void addLoadedFiles(byte[] family, List<Pair<Path, Path>> files) throws IOException {
+  /**
+   * Records the files that the calling thread's load is about to commit. No other load may be
+   * committing.
+   */
+  void addLoadedFiles(byte[] family, List<Pair<Path, Path>> files, long maxTimestampAtDelete)
+      throws IOException, ReflectiveOperationException {
     RunningLoad load =
         loads.computeIfAbsent(Thread.currentThread(), thread -> new RunningLoad(region));
     List<LoadIntent> intents = load.getIntents();
     int start = intents.size();
+    if (start == 0) {
+      load.setMaxTimestampAtDelete(maxTimestampAtDelete);
+      loadedFileSequenceId =
+          Math.max(
+              loadedFileSequenceId,
+              load.assignSequenceId(files.get(0).getSecond(), loadedFileSequenceId));
+    }
     for (Pair<Path, Path> file : files) {
       load.addFile(family, file);
     }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Paths;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
@@ -30,6 +31,7 @@ import org.apache.hadoop.hbase.regionserver.compactions.CompactionLifeCycleTrack
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequest;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.apache.hadoop.hbase.util.Pair;
 
 /**
  * Another party's coprocessor. While a hook's file exists, it refuses that table procedure after
@@ -42,6 +44,7 @@ public final class InterferingObserver
     PROCEDURE,
     WRITE,
     FLUSH,
+    FIRST_LOAD,
     LOAD_COMMIT,
     COMPACTION_COMMIT;
 
@@ -122,6 +125,21 @@ public final class InterferingObserver
       throws IOException {
     blockHook(context, Hook.FLUSH);
     return scanner;
+  }
+
+  @Override
+  public void preCommitStoreFile(
+      ObserverContext<RegionCoprocessorEnvironment> context,
+      byte[] family,
+      List<Pair<Path, Path>> files)
+      throws IOException {
+    Configuration configuration = context.getEnvironment().getConfiguration();
+    Path blocked =
+        Hook.FIRST_LOAD.getBlockedFile(
+            configuration, context.getEnvironment().getRegionInfo().getTable());
+    if (!blocked.getFileSystem(configuration).exists(blocked)) {
+      blockHook(context, Hook.FIRST_LOAD);
+    }
   }
 
   @Override

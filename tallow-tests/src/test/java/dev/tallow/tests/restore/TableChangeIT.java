@@ -211,14 +211,35 @@ class TableChangeIT extends RestoreScenarioBase {
     tenant.putCell("t", "distinct0", "a", ComparedTenant.LOAD_TIMESTAMP - 1);
     tenant.putCell("t", "distinct9", "a", ComparedTenant.LOAD_TIMESTAMP);
     loadDuringFlush(tenant, "distinct");
+    // Stock HBase would prefer this put to the later load.
+    tenant.putCell("t", "equal0", "a", ComparedTenant.LOAD_TIMESTAMP);
+    loadDuringFlush(tenant, "equal");
+
+    // Both loads have the row "both10", and the one that flushed first commits last.
+    TableName table = tenant.getTable("t");
+    FutureTask<Void> load =
+        startBlocked(Hook.FIRST_LOAD, table, () -> tenant.loadRows("t", "both1", 1, "a"));
+    tenant.loadRows("t", "both", 11, "a");
+    endInterference(Hook.FIRST_LOAD, table);
+    load.get();
+
+    admin.addColumnFamily(
+        table, RandomHistory.createFamily("n", 1).setNewVersionBehavior(true).build());
+    tenant.putCell("t", "ordered0", "n", ComparedTenant.LOAD_TIMESTAMP - 1);
+    tenant.putCell("t", "ordered1", "n", ComparedTenant.LOAD_TIMESTAMP);
+    tenant.loadRows("t", "ordered", 3, "n");
+
+    // A read-only region cannot flush, so its loads have no sequence id.
+    tenant.putCell("t", "preferred0", "a", ComparedTenant.LOAD_TIMESTAMP);
+    admin.modifyTable(
+        TableDescriptorBuilder.newBuilder(admin.getDescriptor(table)).setReadOnly(true).build());
+    tenant.loadRows("t", "unsequenced", 3, "a");
     assertThat(fileSystem.globStatus(getRootPath("{archive/data,data}/loaded/t/*/a/*_SeqId_0_")))
         .hasSize(1);
     tenant.assertCopiesEqualSource();
     tenant.assertNoRebaseline();
 
-    // HBase prefers this put to the later load.
-    tenant.putCell("t", "equal0", "a", ComparedTenant.LOAD_TIMESTAMP);
-    loadDuringFlush(tenant, "equal");
+    tenant.loadRows("t", "preferred", 3, "a");
     tenant.assertCopiesEqualSource();
     tenant.assertRebaselinedTables("t");
   }
