@@ -10,7 +10,9 @@ import dev.tallow.core.image.CellResolver;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellType;
 import dev.tallow.core.model.Event;
+import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.Operation;
+import dev.tallow.core.model.TableSchema;
 import dev.tallow.core.spool.SpoolState;
 import dev.tallow.core.store.RunFormat;
 import java.io.IOException;
@@ -23,6 +25,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -175,6 +178,38 @@ class FullSimulationTest {
         };
 
     assertRestores(simulation.runFull(catalog));
+  }
+
+  @Test
+  void aTtlThatIsRaisedInsideTheWindowDoesNotApplyToTheSnapshot() throws Exception {
+    start(1, Map.of());
+    putRows(table, 100, 1, 50);
+    IntFunction<TableSchema.Family> withTtl =
+        seconds ->
+            new TableSchema.Family(
+                SimulatedSource.FAMILY, 1, 0, seconds, TableSchema.KeepDeleted.FALSE, false);
+    table.add(
+        new Cell(
+            new byte[] {1},
+            SimulatedSource.FAMILY,
+            Cell.EMPTY,
+            1,
+            CellType.PUT,
+            Cell.EMPTY,
+            Cell.EMPTY,
+            0,
+            0));
+    simulation.source.afterSnapshot =
+        () -> {
+          simulation.source.afterSnapshot = () -> {};
+          simulation.appendOperation(
+              catalog,
+              new Operation.UncoverCells(
+                  TABLE, KeyRange.ALL, withTtl.apply(1), withTtl.apply(Integer.MAX_VALUE)));
+        };
+
+    assertRestores(simulation.runFull(catalog));
+    assertThat(listEventTypes()).contains("snapshot_restart");
   }
 
   @ParameterizedTest
