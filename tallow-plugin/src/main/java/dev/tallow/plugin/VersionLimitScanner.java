@@ -144,7 +144,7 @@ final class VersionLimitScanner extends ForwardingScanner {
     if (PrivateCellUtil.isDeleteColumns(tombstone)) {
       columnTombstoneTimestamp = tombstone.getTimestamp();
     }
-    return !(dropsCoveredTombstones && tracker == null && covered && storedCount >= maxVersions);
+    return !(dropsCoveredTombstones && tracker == null && covered && storedCount > maxVersions);
   }
 
   private boolean acceptPut(Cell put) {

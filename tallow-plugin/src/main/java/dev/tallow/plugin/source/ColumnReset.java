@@ -30,6 +30,7 @@ import org.apache.hadoop.hbase.wal.WALKey;
 public record ColumnReset(byte[] row, byte[] family, byte[] qualifier, List<Cell> survivors) {
   private static final String ATTRIBUTE = "tallow.resets";
   static final int MAX_ATTRIBUTE_BYTES = 64 << 20;
+  private static final int MIN_PAGE_SIZE = 16;
 
   /** Returns the resets that belong to a WAL entry. */
   public static List<ColumnReset> readFrom(WALKey key) throws IOException {
@@ -127,11 +128,18 @@ public record ColumnReset(byte[] row, byte[] family, byte[] qualifier, List<Cell
     List<Cell> survivors = new ArrayList<>();
     // A read returns at most maxVersions cells, or minVersions expired ones, in its time range.
     long endTimestamp = Long.MAX_VALUE;
+    long byteCount = 0;
     while (survivors.size() < (long) maxVersions + deleteCount) {
       Get get = new Get(row).addColumn(family, qualifier).readAllVersions();
+      int pageSize = Math.max(MIN_PAGE_SIZE, survivors.size());
+      get.setMaxResultsPerColumnFamily(pageSize);
       List<Cell> versions = region.get(get.setTimeRange(0, endTimestamp), false);
       survivors.addAll(versions);
-      if (versions.size() < (minVersions > 0 ? minVersions : maxVersions)) {
+      byteCount += versions.stream().mapToLong(Cell::getSerializedSize).sum();
+      if (byteCount > MAX_ATTRIBUTE_BYTES) {
+        throw new IOException("one column's versions exceed " + MAX_ATTRIBUTE_BYTES + " bytes");
+      }
+      if (versions.size() < Math.min(pageSize, minVersions > 0 ? minVersions : maxVersions)) {
         break;
       }
       endTimestamp = versions.get(versions.size() - 1).getTimestamp();

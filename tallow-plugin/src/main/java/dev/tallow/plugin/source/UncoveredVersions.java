@@ -45,7 +45,9 @@ final class UncoveredVersions {
         Mutation mutation = batch.getOperation(index);
         for (List<Cell> cells : mutation.getFamilyCellMap().values()) {
           cellsByRow.computeIfAbsent(mutation.getRow(), row -> new ArrayList<>()).addAll(cells);
-          if (cells.stream().anyMatch(ColumnReset::isVersionDelete)) {
+          // HBase would give the rewrite this mutation's TTL.
+          if (mutation.getTTL() == Long.MAX_VALUE
+              && cells.stream().anyMatch(ColumnReset::isVersionDelete)) {
             deleteIndexes.putIfAbsent(mutation.getRow(), index);
           }
         }

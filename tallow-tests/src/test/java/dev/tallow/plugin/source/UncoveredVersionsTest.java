@@ -7,9 +7,13 @@ import com.google.common.io.Closer;
 import dev.tallow.tests.plugin.LocalRegions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Mutation;
@@ -39,11 +43,7 @@ class UncoveredVersionsTest {
             new Put(row).addColumn(KEY, KEY, 1, new byte[1 << 20]).addColumn(KEY, KEY, 2, KEY));
         deletes[index] = new Delete(row).addColumn(KEY, KEY, 2);
       }
-      OperationStatus[] statuses = new OperationStatus[ROW_COUNT];
-      Arrays.fill(statuses, OperationStatus.NOT_RUN);
-      MiniBatchOperationInProgress<Mutation> batch =
-          new MiniBatchOperationInProgress<>(
-              deletes, statuses, new WALEdit[ROW_COUNT], 0, ROW_COUNT, ROW_COUNT);
+      MiniBatchOperationInProgress<Mutation> batch = createBatch(deletes);
 
       assertThatThrownBy(() -> UncoveredVersions.addRewrites(batch, region))
           .isInstanceOf(IOException.class)
@@ -55,5 +55,50 @@ class UncoveredVersionsTest {
                   .count())
           .isEqualTo(63);
     }
+  }
+
+  @Test
+  void aColumnIsReadInPagesUpToTheSizeLimit(@TempDir Path directory) throws IOException {
+    try (Closer resources = Closer.create()) {
+      var family = ColumnFamilyDescriptorBuilder.newBuilder(KEY).setMaxVersions(1000);
+      HRegion region = LocalRegions.createRegion(directory, family, resources);
+      List<Cell> delete = List.of(new KeyValue(KEY, KEY, KEY, 1, KeyValue.Type.Delete));
+      List<ColumnReset> columns = new ArrayList<>();
+      for (int timestamp = 1; timestamp <= 65; timestamp++) {
+        region.put(new Put(KEY).addColumn(KEY, KEY, timestamp, new byte[1 << 20]));
+        if (timestamp == 40) {
+          ColumnReset.readColumns(delete, region, columns::add);
+        }
+      }
+
+      assertThat(columns.get(0).survivors()).hasSize(40);
+      assertThatThrownBy(() -> ColumnReset.readColumns(delete, region, columns::add))
+          .hasMessageContaining("one column's versions exceed");
+    }
+  }
+
+  @Test
+  void noRewriteJoinsAMutationThatHasATtl(@TempDir Path directory) throws IOException {
+    try (Closer resources = Closer.create()) {
+      HRegion region =
+          LocalRegions.createRegion(
+              directory, ColumnFamilyDescriptorBuilder.newBuilder(KEY), resources);
+      region.put(new Put(KEY).addColumn(KEY, KEY, 1, KEY).addColumn(KEY, KEY, 2, KEY));
+      Cell tombstone = new KeyValue(KEY, KEY, KEY, 2, KeyValue.Type.Delete);
+      var batch = createBatch(new Put(KEY).add(tombstone).setTTL(1), new Put(KEY).add(tombstone));
+
+      UncoveredVersions.addRewrites(batch, region);
+
+      assertThat(batch.getOperationsFromCoprocessors(0)).isNull();
+      assertThat(batch.getOperationsFromCoprocessors(1)).hasSize(1);
+    }
+  }
+
+  private static MiniBatchOperationInProgress<Mutation> createBatch(Mutation... mutations) {
+    int count = mutations.length;
+    OperationStatus[] statuses = new OperationStatus[count];
+    Arrays.fill(statuses, OperationStatus.NOT_RUN);
+    return new MiniBatchOperationInProgress<>(
+        mutations, statuses, new WALEdit[count], 0, count, count);
   }
 }
