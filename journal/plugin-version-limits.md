@@ -91,5 +91,7 @@ also add a put to a full column: HBase counts the new put and the deleted one to
 | A cell's own TTL ends, and uncovers a version that the source may have dropped. | Not counting such cells would make every overwritten value return at the source. |
 | A purge unmasks a put that the standby applied in an earlier step. | Finding the put needs the region's log since its last flush for every purge, or a list of masked puts that doubles their writes. |
 
+The first and the last were fixed later: see [standby-unmasked-puts.md](standby-unmasked-puts.md).
+
 With the fixes switched off, the four cluster tests of the uncovered version, the lost marker, the counted
 put and the synced files fail.

@@ -36,6 +36,7 @@ batches, each read at the time that the log has reached, with the log applied to
 
 Raising `VERSIONS` or `TTL` stays a table full. The exposed cells depend on every past flush and minor
 compaction, and finding them means reading the table, which is what a differential full does.
+That, and the load during a flush, changed later: see [tables-raised-limits.md](tables-raised-limits.md).
 
 ## Wrong results found by reading
 

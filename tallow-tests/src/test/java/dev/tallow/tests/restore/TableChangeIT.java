@@ -93,6 +93,7 @@ class TableChangeIT extends RestoreScenarioBase {
   static void createTenants() throws IOException {
     openClients(FIXTURE);
     TENANTS.put("snapshots", new ComparedTenant(source, client, "snapshots", "t", "other"));
+    TENANTS.put("unmasked", new ComparedTenant(source, client, "unmasked", "t"));
     for (String name :
         List.of("altered", "refused", "loaded", "crashed", "purged", "configured", "labelled")) {
       TENANTS.put(name, new ComparedTenant(source, client, name, "t"));
@@ -273,6 +274,26 @@ class TableChangeIT extends RestoreScenarioBase {
     load.get();
     tenant.assertCopiesEqualSource();
     tenant.assertRebaselinedTables("t");
+  }
+
+  @Test
+  void h6PurgeUnmasksAPutThatTheStandbyHasApplied() throws Exception {
+    ComparedTenant tenant = TENANTS.get("unmasked");
+    TableName table = tenant.getTable("t");
+    tenant.putCell("t", "kept", "a", 1);
+    deleteRow(table, "row");
+    admin.flush(table);
+    startBlocked(
+        Hook.COMPACTION_COMMIT, table, () -> admin.majorCompact(table, Bytes.toBytes("a")));
+    tenant.putCell("t", "row", "a", 1);
+    assertThat(tenant.recordSyncedCut().tables().get("t")).hasSize(1);
+
+    endInterference(Hook.COMPACTION_COMMIT, table);
+    await()
+        .atMost(RestoreClient.TIMEOUT)
+        .until(() -> tenant.recordCut().tables().get("t").size() == 2);
+    tenant.assertCopiesEqualSource();
+    tenant.assertNoRebaseline();
   }
 
   @Test
