@@ -12,6 +12,7 @@ import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.NamespaceSettings;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
+import dev.tallow.plugin.FlushProbe;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
@@ -35,8 +36,11 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.RegionLocator;
 import org.apache.hadoop.hbase.client.SnapshotDescription;
 import org.apache.hadoop.hbase.client.SnapshotType;
+import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.mob.MobUtils;
 import org.apache.hadoop.hbase.snapshot.SnapshotDoesNotExistException;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
@@ -119,12 +123,16 @@ public final class HBaseSnapshotSource implements SnapshotSource {
         return Optional.empty();
       }
       enabled = admin.isTableEnabled(name);
+      // HBase would retry the flush of a read-only region forever.
+      SnapshotType type =
+          enabled && admin.getDescriptor(name).isReadOnly() && isFlushed(name)
+              ? SnapshotType.SKIPFLUSH
+              : SnapshotType.FLUSH;
       // The cluster's default time to live could end during a long full.
       Map<String, Object> properties = Map.of("TTL", Duration.ofDays(365).toSeconds());
       admin
           .snapshotAsync(
-              new SnapshotDescription(
-                  snapshotName, name, SnapshotType.FLUSH, null, -1, -1, properties))
+              new SnapshotDescription(snapshotName, name, type, null, -1, -1, properties))
           .get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException e) {
       throw new IOException(
@@ -135,6 +143,15 @@ public final class HBaseSnapshotSource implements SnapshotSource {
     long chunkBytes = settings.get().get(FullSettings.CHUNK_SIZE);
     return Optional.of(
         SnapshotPlanner.plan(getFiles(snapshotName), snapshotName, enabled, chunkBytes));
+  }
+
+  /** A region takes writes until it reopens, whatever the table's descriptor says. */
+  private boolean isFlushed(TableName name) throws IOException {
+    try (RegionLocator locator = site.getConnection().getRegionLocator(name);
+        Table table = site.getConnection().getTable(name)) {
+      List<Get> probes = Stream.of(locator.getStartKeys()).map(FlushProbe::createRequest).toList();
+      return Stream.of(table.get(probes)).allMatch(FlushProbe::isFlushed);
+    }
   }
 
   @Override

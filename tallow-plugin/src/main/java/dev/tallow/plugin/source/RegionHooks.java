@@ -1,6 +1,7 @@
 package dev.tallow.plugin.source;
 
 import dev.tallow.plugin.CompactionOptions;
+import dev.tallow.plugin.FlushProbe;
 import dev.tallow.plugin.VersionLimitObserver;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +97,7 @@ final class RegionHooks extends VersionLimitObserver {
   public void preGetOp(
       ObserverContext<RegionCoprocessorEnvironment> context, Get get, List<Cell> result) {
     fileChanges.completeRecovery();
+    FlushProbe.answerRequest(context, get, result);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.tallow.plugin.standby;
 
 import dev.tallow.plugin.CompactionOptions;
+import dev.tallow.plugin.FlushProbe;
 import dev.tallow.plugin.VersionLimitObserver;
 import java.io.IOException;
 import java.util.List;
@@ -89,6 +90,7 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
   public void preGetOp(
       ObserverContext<RegionCoprocessorEnvironment> context, Get get, List<Cell> result)
       throws IOException {
+    FlushProbe.answerRequest(context, get, result);
     byte[] cutRequest = get.getAttribute(CutRequest.ATTRIBUTE);
     if (cutRequest != null) {
       long reply =
