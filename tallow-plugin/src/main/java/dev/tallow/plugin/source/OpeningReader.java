@@ -1,6 +1,7 @@
 package dev.tallow.plugin.source;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hadoop.conf.Configuration;
@@ -16,7 +17,9 @@ final class OpeningReader {
   private final Configuration configuration;
   private final AtomicReference<@Nullable Result> result = new AtomicReference<>();
 
-  record Result(long generation, PendingChanges.Content pending) {}
+  /** {@code raises} is read first, so {@code generation} follows their schema changes. */
+  record Result(
+      List<PendingRaises.Raise> raises, long generation, PendingChanges.Content pending) {}
 
   OpeningReader(RegionInfo region, Configuration configuration) {
     this.region = region;
@@ -33,6 +36,7 @@ final class OpeningReader {
       result.compareAndSet(
           null,
           new Result(
+              control.getPendingRaises(region.getTable()).listRaises(region.getEncodedName()),
               control.getJournal().readGeneration(region.getTable()),
               control.getPendingChanges(region.getEncodedName()).read(control)));
     }

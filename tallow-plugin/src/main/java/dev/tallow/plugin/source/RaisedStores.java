@@ -19,10 +19,10 @@ final class RaisedStores {
   private final Map<String, StoreMarker> markers = new TreeMap<>();
 
   /** Holds the stores' files. The region must not have accepted a write yet. */
-  RaisedStores(HRegion region, ServerRecorder recorder) {
+  RaisedStores(HRegion region, ServerRecorder recorder, List<PendingRaises.Raise> pending) {
     this.region = region;
     this.recorder = recorder;
-    for (PendingRaises.Raise raise : recorder.listRaises(region.getRegionInfo())) {
+    for (PendingRaises.Raise raise : pending) {
       HStore store = region.getStore(Bytes.toBytes(raise.before().family()));
       if (store != null) {
         addRaise(raise, store);
@@ -46,10 +46,6 @@ final class RaisedStores {
               raise.before().intersect(other == null ? after : other.before()), after, fileNames));
       raises.add(raise);
     }
-  }
-
-  boolean isEmpty() {
-    return raises.isEmpty();
   }
 
   /** Must follow the region's open marker and precede its first write. */

@@ -74,7 +74,9 @@ final class RegionHooks extends VersionLimitObserver {
 
   @Override
   public void postOpen(ObserverContext<RegionCoprocessorEnvironment> context) {
-    Hook.runGuarded(fileChanges::recordOpening, this::recordLoss);
+    Hook.runGuarded(
+        () -> getRecorder().recordOpening(region).ifPresent(fileChanges::beginRecovery),
+        this::recordLoss);
     Hook.runGuarded(orderedColumns::trackStoreFiles, this::recordLoss);
   }
 

@@ -91,7 +91,7 @@ final class ServerRecorder {
    * Records a region that has recovered its edits and has not yet written its open marker. Returns
    * the changes that its earlier openings left pending, if there are any.
    */
-  Optional<PendingChanges.Content> recordOpening(HRegion region) throws IOException {
+  Optional<OpeningReader.Result> recordOpening(HRegion region) throws IOException {
     RegionInfo info = region.getRegionInfo();
     String tenant = info.getTable().getNamespaceAsString();
     WalOffset start;
@@ -133,22 +133,8 @@ final class ServerRecorder {
       clearPendingChanges(info);
       return Optional.empty();
     }
-    return Optional.of(reader.getResult().pending()).filter(content -> !content.isEmpty());
-  }
-
-  /** If the spool does not answer, the result is empty and the tenant has a loss. */
-  List<PendingRaises.Raise> listRaises(RegionInfo region) {
-    List<PendingRaises.Raise> raises = new ArrayList<>();
-    TableName table = region.getTable();
-    if (writer.write(
-        control ->
-            raises.addAll(control.getPendingRaises(table).listRaises(region.getEncodedName())))) {
-      return raises;
-    }
-    recordLoss(
-        table.getNamespaceAsString(),
-        "region " + region.getEncodedName() + " opened before its records were read");
-    return List.of();
+    return Optional.of(reader.getResult())
+        .filter(result -> !result.pending().isEmpty() || !result.raises().isEmpty());
   }
 
   void removeRaise(RegionInfo region, PendingRaises.Raise raise) {

@@ -6,7 +6,6 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -55,16 +54,10 @@ final class StoreFileChanges {
   }
 
   /** Examines what is pending for the region, and logs it once the region is online. */
-  void recordOpening() throws IOException {
-    // Raises are read first, so that the epoch follows the generations of their schema changes.
-    RaisedStores raised = new RaisedStores(region, recorder.get());
-    Optional<PendingChanges.Content> pending = recorder.get().recordOpening(region);
-    if (pending.isEmpty() && raised.isEmpty()) {
-      return;
-    }
+  void beginRecovery(OpeningReader.Result opening) {
+    RaisedStores raised = new RaisedStores(region, recorder.get(), opening.raises());
     RegionRecovery begun = new RegionRecovery(region, recorder.get());
-    pending.ifPresent(
-        content -> Hook.runGuarded(() -> begun.findCommitted(content), this::recordLoss));
+    Hook.runGuarded(() -> begun.findCommitted(opening.pending()), this::recordLoss);
     recovery =
         () -> {
           begun.logCommitted();
