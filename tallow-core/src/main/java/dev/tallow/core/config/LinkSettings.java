@@ -26,7 +26,7 @@ public final class LinkSettings {
       Setting.ofDuration(
           "link.timeout", "5s", "time after which a silent server's tenants move to the others");
   public static final Setting<Long> SEND_BUFFER =
-      Setting.ofSize("link.send-buffer", "400MiB", "memory of an agent for log on its way out");
+      Setting.ofSize("link.send-buffer", "512MiB", "memory of an agent for log on its way out");
   public static final Setting<Long> RECEIVE_BUFFER =
       Setting.ofSize(
           "link.receive-buffer",

@@ -27,7 +27,7 @@ public final class Shipper {
   private static final Logger LOG = LoggerFactory.getLogger(Shipper.class);
 
   /** A part is held while it is read, sent and stored, each at the rate of one stream. */
-  private static final int LOOKAHEAD_SECONDS = 3;
+  private static final int LOOKAHEAD_SECONDS = 4;
 
   /** Keeps the link busy while a part that is larger than the lookahead is being stored. */
   private static final int MIN_SHIPMENT_COUNT = 3;
