@@ -49,8 +49,26 @@ and one stores it, about 4 s, so the rate is the memory divided by that time. Wi
 | 5 s of lookahead and `link.send-buffer=640MiB` | 88% |
 
 Smaller parts were rejected: a segment's parts overlap in keys, so restores and the standby would merge
-three times as many runs. Not built: reading a part by parallel ranges, and freeing it once it is sent.
-Both cut the time without more memory.
+three times as many runs.
+
+## Reading a part in ranges
+
+At 20 MB/s per stream and five connections, a part of 32 MiB is read for 1.7 s, sent for 1.1 to 1.7 s and stored
+for 1.7 s. Filling 100 MB/s therefore takes about 500 MB. Reading it in parallel ranges of 2 MiB cuts that to
+about 350 MB, and removes the transient copies of a whole part. Freeing a part once it is sent was rejected:
+the agent's limit is also what keeps it within `link.receive-buffer`.
+
+Steady goodput with 30 MB/s per connection, the versions side by side. The machine was far overloaded, so only the
+order means much. In the last three rounds, agent, server and emulator shared a heap of 2 GiB.
+
+| version | load average 90 | 160 | 185 | 310 |
+| --- | --- | --- | --- | --- |
+| whole reads, 3 s, 400 MiB | 65% | 59% | 58% | 55% |
+| + ranges | 89% | 78% | 69% | 62% |
+| + 4 s of lookahead and 512 MiB (chosen) | | 86% | 77% | 63% |
+
+Three earlier pairs of half the length gave 30 and 35%, 56 and 62%, 54 and 74% for the first two rows. Dividing all sizes and
+rates by eight did not escape the load: every version gave 43 to 51%.
 
 ## Fulls
 

@@ -46,6 +46,23 @@ When the link slows a hundredfold, the old window is already in the socket, and 
 100 s. The agent therefore resets a connection whose data is unacknowledged for `link.timeout`, the
 arbiter divides its estimate by 8, and transfers resume in priority order.
 
+## The ramp after an outage
+
+In docs/data/tamsin.csv the link needs 2.6 s to fill after it returns. An outage looks like a sharp slowdown: each
+silent agent divided the estimate by 8 again, and behind a queue the empty samples had already averaged it to zero.
+Now the estimate becomes an eighth of the last one that deliveries confirmed, however many agents fall silent.
+
+Seconds of link time lost, in `LinkArbiterTest`'s deterministic simulation with its agent count varied:
+
+| agents | budget | link | before | after |
+| --- | --- | --- | --- | --- |
+| 1 | 5 MB/s | 5 MB/s | 0.89 | 0.89 |
+| 3 | 5 MB/s | 4.5 MB/s | 1.75 | 0.96 |
+| 8 | 100 MB/s | 100 MB/s | 1.32 | 0.67 |
+| 8 | 100 MB/s | 90 MB/s | 2.84 | 0.77 |
+
+Keeping the whole estimate would flood a link that really did slow. A new arbiter still loses 1.8 s at 100 MB/s.
+
 ## Catch-up order
 
 `LinkBenchmark`, 80 Mbps, 80 ms, 100 Zipf tenants, 30 s of backlog, three parallel pairs of runs:

@@ -22,8 +22,8 @@ ranges alone gave 2.8 to 4.5 times the rate from 16 MB of puts or 64 MB of HFile
 The expectation was that HFiles win above the threshold of 32 MB. With 32 regions they do not: a step
 pays for one file per region, about 1 s in all, and puts are twice as fast at 64 MB. At 192 MB they are
 equal. The threshold stays, for a reason that this benchmark does not measure: its rows have one cell of
-1 kB, and puts cost the RegionServers a WAL write, a flush and memory for each cell. A threshold per
-region would be the next thing to try.
+1 kB, and puts cost the RegionServers a WAL write, a flush and memory for each cell. standby-lag.md adds a threshold per
+region.
 
 HFiles now close with the 5 ms backoff that commits use, instead of HDFS's 400 ms. The dev cluster
 already sets 20 ms, so that gain was not measured.

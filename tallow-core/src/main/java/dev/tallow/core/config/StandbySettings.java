@@ -34,8 +34,8 @@ public final class StandbySettings {
           "time between checks that the standby still has a tenant");
 
   /**
-   * Off by default: renewals add no safety, and each takes two procedures of the HBase master,
-   * which delays every tenant's log. Set it to test fencing. See journal/standby-lag.md.
+   * Off by default: renewals add no safety, and those of all tenants fall together and delay their
+   * log. Set it to test fencing. See journal/standby-lag.md.
    */
   public static final Setting<Duration> EPOCH_INTERVAL =
       Setting.ofDuration(
