@@ -124,7 +124,7 @@ public final class ClusterSpec {
    * third of the CPU for the first minutes. Not for benchmarks. See journal/tests-duration.md.
    */
   public ClusterSpec withoutC2OnSmallHost() {
-    c2Disabled = Runtime.getRuntime().availableProcessors() <= SMALL_HOST_CORE_COUNT;
+    c2Disabled = isSmallHost();
     return this;
   }
 
@@ -218,6 +218,10 @@ public final class ClusterSpec {
 
   double getLinkMbps() {
     return linkMbps;
+  }
+
+  static boolean isSmallHost() {
+    return Runtime.getRuntime().availableProcessors() <= SMALL_HOST_CORE_COUNT;
   }
 
   boolean isC2Disabled() {

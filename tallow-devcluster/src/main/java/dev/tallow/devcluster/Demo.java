@@ -19,10 +19,14 @@ import org.apache.hadoop.hbase.client.Connection;
 /** The steps of {@code tallow demo}. Each one fails unless the product did what the step says. */
 final class Demo {
   static final Duration TARGET = Duration.ofSeconds(20);
-  private static final int TENANT_COUNT = 24;
-  private static final long WAL_BYTES_PER_SECOND = 1_250_000;
-  private static final long TABLE_BYTES = 120_000_000;
-  private static final int LINK_MBPS = 16;
+
+  /** The data, the write rates and the link shrink together, so each step lasts as long. */
+  private static final int LOAD_DIVISOR = ClusterSpec.isSmallHost() ? 8 : 1;
+
+  private static final int TENANT_COUNT = ClusterSpec.isSmallHost() ? 4 : 24;
+  private static final long WAL_BYTES_PER_SECOND = 1_250_000 / LOAD_DIVISOR;
+  private static final long TABLE_BYTES = 120_000_000 / LOAD_DIVISOR;
+  private static final int LINK_MBPS = 16 / LOAD_DIVISOR;
   private static final Duration OUTAGE = Duration.ofSeconds(30);
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(10);
 
@@ -59,7 +63,7 @@ final class Demo {
         "Create " + TENANT_COUNT + " tenants and write uneven traffic with the stock HBase client");
     Connection source = sites.getConnection(Site.SOURCE);
     try (TrafficWorkload traffic = new TrafficWorkload(source, plan);
-        HistoryWorkload history = new HistoryWorkload(source, plan.seed(), 100)) {
+        HistoryWorkload history = new HistoryWorkload(source, plan.seed(), 100 / LOAD_DIVISOR)) {
       history.addTable(largeTenant, "orders");
       traffic.preload(largeTenant, TABLE_BYTES);
       display.printResult(

@@ -19,12 +19,13 @@ final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     DemoDisplay display =
         new DemoDisplay(root.json ? System.err : System.out, System.console() != null, Demo.TARGET);
+    int nodeCount = ClusterSpec.isSmallHost() ? 1 : 2;
     ClusterSpec spec =
         new ClusterSpec()
             .withoutC2OnSmallHost()
-            .withRegionServers(2)
-            .withAgents(2)
-            .withServers(2)
+            .withRegionServers(nodeCount)
+            .withAgents(nodeCount)
+            .withServers(nodeCount)
             .withSetting("policy.target", Demo.TARGET.toSeconds() + "s")
             .withSetting("policy.incremental-interval", "10s");
     display.printStep(

@@ -109,6 +109,10 @@ final class InstallGuide {
       assertThat(result.exitCode()).as("%s: %s", script, result).isEqualTo(expectedExitCode);
       return result;
     } finally {
+      // The demo stops its cluster on SIGTERM. After SIGKILL, the nodes would keep this fork's
+      // ports.
+      process.destroy();
+      process.waitFor(1, TimeUnit.MINUTES);
       process.destroyForcibly();
     }
   }
