@@ -42,6 +42,12 @@ DataNode, not one of the catalog. Several of each were not measured.
 | One object for the commits of many tenants | Tenants would wait for each other, and the format would change. |
 | A client that speaks the DataNode protocol without threads | HBase's asynchronous one cannot sync a block. |
 
+`CatalogBenchmark` now takes `-Dbenchmark.processes` and `-Dbenchmark.data-nodes`. Its one complete run
+had two of each, HDFS in memory and a load average that fell from 190 to 120: 128, 318 and 472 commits/s
+of one segment, 508 commits/s of four segments, and 749 bare objects/s. So a commit costs about the same
+with four changes as with one, but the run cannot show whether processes and DataNodes add up. Three runs
+on disk at higher loads did not finish in the 3 to 5 minutes that they were given.
+
 ## Thousands of tenants
 
 A profile of the server during the creation of 1,500 tenants had 29% of its samples in listings.
