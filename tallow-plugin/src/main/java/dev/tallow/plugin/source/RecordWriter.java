@@ -1,7 +1,6 @@
 package dev.tallow.plugin.source;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -110,8 +109,6 @@ final class RecordWriter {
     try {
       waitForResult(result, wait ? DEADLINE_MILLIS : 0, () -> spoolFull);
       return true;
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
     } catch (ExecutionException | TimeoutException e) {
       LOG.debug("A record of {} missed its deadline", process, e);
     }
@@ -136,8 +133,6 @@ final class RecordWriter {
     try {
       waitForResult(result, READ_DEADLINE_MILLIS, () -> false);
       return true;
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
     } catch (TimeoutException e) {
       readOverdue = true;
       readExecutor.execute(() -> readOverdue = false);
@@ -161,9 +156,6 @@ final class RecordWriter {
     writeExecutor.execute(task);
     try {
       return waitForResult(task, DEADLINE_MILLIS, () -> spoolFull);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while sampling " + process);
     } catch (ExecutionException | TimeoutException e) {
       task.cancel(false);
       markBacklogged();
@@ -171,17 +163,30 @@ final class RecordWriter {
     }
   }
 
-  /** Waits in steps, so that a pause of this process uses up one step and not the whole timeout. */
+  /**
+   * Waits in steps, so that a pause of this process uses up one step and not the whole timeout. An
+   * interrupt is deferred: HBase interrupts hooks when it stops, and that is no missed deadline.
+   */
   private static <T> T waitForResult(
       Future<T> result, long timeoutMillis, BooleanSupplier abortCondition)
-      throws InterruptedException, ExecutionException, TimeoutException {
-    for (long remaining = timeoutMillis; ; remaining -= WAIT_STEP_MILLIS) {
-      try {
-        return result.get(Math.min(remaining, WAIT_STEP_MILLIS), TimeUnit.MILLISECONDS);
-      } catch (TimeoutException e) {
-        if (remaining <= WAIT_STEP_MILLIS || abortCondition.getAsBoolean()) {
-          throw e;
+      throws ExecutionException, TimeoutException {
+    boolean interrupted = false;
+    try {
+      for (long remaining = timeoutMillis; ; ) {
+        try {
+          return result.get(Math.min(remaining, WAIT_STEP_MILLIS), TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+          interrupted = true;
+        } catch (TimeoutException e) {
+          remaining -= WAIT_STEP_MILLIS;
+          if (remaining <= 0 || abortCondition.getAsBoolean()) {
+            throw e;
+          }
         }
+      }
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
       }
     }
   }
