@@ -73,7 +73,8 @@ refused with their cause. The other defaults and the warnings in `docs/` gave no
 
 - Recorded damage is final. An object that an operator removes and puts back, or a repository that is
   verified while it is being copied, loses that segment or full, with its intact objects.
-- Expiry trusts the server's clock. One that is a retention ahead expires all but the newest chain.
+- Expiry trusted the server's clock. It is now bounded by the newest log of any tenant plus a day. A promoted
+  tenant's times come from the remote site, so with one the bound is no longer independent.
 - A misspelled `tenants.NAME.retention` leaves the default. A tenant may not exist yet, so `tallow check` only warns.
 - A manifest takes 182 bytes per chunk with keys of 32 bytes. With 600,000 chunks it stores 34 MB, and
   encodes and decodes in 2.5 CPU seconds in a 2 GB heap. With 1.8 million, which is a 10 TB table that HBase compresses

@@ -4,8 +4,10 @@ import dev.tallow.core.config.CatalogSettings;
 import dev.tallow.core.config.PolicySettings;
 import dev.tallow.core.config.Settings;
 import dev.tallow.core.model.TenantId;
+import dev.tallow.core.store.CorruptObjectException;
 import dev.tallow.core.store.ObjectStore;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Supplier;
 
 /**
@@ -20,9 +23,12 @@ import java.util.function.Supplier;
  * condemned it, and no commit refers to a condemned name, so a paused collector can do no harm.
  */
 public final class Collector {
+  private static final Duration MAX_CLOCK_LEAD = Duration.ofDays(1);
+
   private final Repository repository;
   private final Supplier<Settings> settings;
   private final InstantSource clock;
+  private final LongAccumulator newestLogEnd = new LongAccumulator(Math::max, 0);
   private final Map<TenantId, Long> orphanScanTimes = new ConcurrentHashMap<>();
 
   public Collector(Repository repository, Supplier<Settings> settings, InstantSource clock) {
@@ -42,6 +48,7 @@ public final class Collector {
       condemnOrphans(catalog, clock.millis() - orphanAgeMillis);
       orphanScanTimes.put(tenant, clock.millis());
     }
+    long expiryTime = findExpiryTime(catalog);
     CatalogState state =
         catalog.commit(
             update -> {
@@ -50,9 +57,9 @@ public final class Collector {
                 return;
               }
               if (controls.failover() != null) {
-                Branches.thinFulls(update, update.getTime() - minimumMillis);
+                Branches.thinFulls(update, expiryTime - minimumMillis);
               }
-              Retention.expireBefore(update, update.getTime() - retentionMillis);
+              Retention.expireBefore(update, expiryTime - retentionMillis);
               Retention.condemnUnneeded(update);
               Retention.forgetEndedBackups(update);
               update
@@ -132,5 +139,21 @@ public final class Collector {
     return catalog.getStorage().objects().list(catalog.getDirectory() + "/" + directory).stream()
         .map(entry -> directory + "/" + entry.name())
         .toList();
+  }
+
+  /** Bounds this server's clock by the source's, so that one wrong clock expires little. */
+  private long findExpiryTime(TenantRepository catalog) throws IOException {
+    long now = clock.millis();
+    newestLogEnd.accumulate(catalog.getState().logEnd());
+    if (now - newestLogEnd.get() > MAX_CLOCK_LEAD.toMillis()) {
+      for (TenantId other : repository.listOpenTenants()) {
+        try {
+          newestLogEnd.accumulate(repository.open(other).getState().logEnd());
+        } catch (CorruptObjectException e) {
+          // That tenant's own collection reports it.
+        }
+      }
+    }
+    return Math.min(now, newestLogEnd.get() + MAX_CLOCK_LEAD.toMillis());
   }
 }

@@ -17,6 +17,7 @@ import dev.tallow.core.config.Settings;
 import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.Segment;
+import dev.tallow.core.model.TenantId;
 import dev.tallow.core.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -126,6 +127,23 @@ class RetentionTest {
         .extracting(ObjectStore.Entry::name)
         .containsExactly(current.id());
     assertThat(fixture.list("log")).hasSize(1);
+  }
+
+  @Test
+  void backupsExpireOnlyAsTheLogAdvances(@TempDir Path directory) throws IOException {
+    RepositoryFixture fixture = new RepositoryFixture(directory);
+    Backup old = fixture.completeFull();
+    fixture.completeFull();
+    long later = fixture.time.addAndGet(Duration.ofDays(365).toMillis());
+    fixture.collect(Map.of());
+    assertThat(fixture.getBackup(old.id()).state()).isEqualTo(Backup.State.COMPLETE);
+
+    fixture
+        .repository
+        .open(new TenantId("other", 1))
+        .appendSegments(List.of(Segment.ofIdle(0, later)), 0);
+    fixture.collect(Map.of());
+    assertThat(fixture.getBackup(old.id()).state()).isEqualTo(Backup.State.EXPIRED);
   }
 
   @Test
