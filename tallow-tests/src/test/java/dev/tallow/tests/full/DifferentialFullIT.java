@@ -134,6 +134,22 @@ class DifferentialFullIT {
     assertThat(admin.listSnapshots(Pattern.compile("own"))).hasSize(1);
   }
 
+  @Test
+  void cellsThatExpireDuringTheSnapshotAreNoMismatch() throws Exception {
+    FullTestTenant tenant = new FullTestTenant(FIXTURE, "expiring");
+    TableName table = tenant.createTable("t", ColumnFamilyDescriptorBuilder.of(FAMILY));
+    tenant.runFull();
+    tenant.write(
+        table,
+        IntStream.range(1, 12_000)
+            .mapToObj(i -> tenant.createPut(i, FAMILY, 10).setTTL(10L * i))
+            .toList());
+
+    assertThat(tenant.runFull().get("state").asText()).isEqualTo("complete");
+
+    assertThat(tenant.listEventTypes()).doesNotContain("chain_mismatch");
+  }
+
   private static List<Delete> createDeletes(int firstIndex, int count) {
     return IntStream.range(firstIndex, firstIndex + count)
         .mapToObj(i -> new Delete(getRow(i)))
