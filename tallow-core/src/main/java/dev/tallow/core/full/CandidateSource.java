@@ -124,7 +124,7 @@ final class CandidateSource implements Closeable {
         image == null ? Optional.empty() : image.findTable(table.getName());
     return found.isEmpty()
         ? new Rows(List.of())
-        : Rows.read(found.get().read(keys, table.toBaseline(List.of()).cut()), maxRawBytes);
+        : Rows.read(found.get().read(keys, table.cut()), maxRawBytes);
   }
 
   private static boolean covers(List<Chunk> chunks, KeyRange keys) {

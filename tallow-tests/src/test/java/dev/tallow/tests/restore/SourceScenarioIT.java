@@ -18,8 +18,13 @@ import dev.tallow.hbase.wal.PluginMonitor;
 import dev.tallow.plugin.PluginSettings;
 import dev.tallow.plugin.standby.StandbyPluginSettings;
 import dev.tallow.tests.harness.ClusterFixture;
+import java.io.File;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,7 +36,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.crypto.KeyGenerator;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
@@ -79,18 +86,40 @@ class SourceScenarioIT extends RestoreScenarioBase {
             .withSetting("log.seal-interval", "1s")
             .withSetting("capture.interval", "500ms")
             .withSetting("full.snapshot-pause", "1s");
+    String keyStore = writeKeyStore();
+    spec.withSiteProperty(Site.SOURCE, HConstants.ENABLE_WAL_ENCRYPTION, "true");
     for (Site site : Site.values()) {
       Map<String, String> plugin =
           site == Site.SOURCE
               ? PluginSettings.getSourceProperties("")
               : StandbyPluginSettings.getProperties();
       spec.withSiteProperty(site, "hbase.security.authorization", "true");
+      spec.withSiteProperty(site, HConstants.CRYPTO_KEYPROVIDER_PARAMETERS_KEY, keyStore);
+      spec.withSiteProperty(site, HConstants.CRYPTO_MASTERKEY_NAME_CONF_KEY, "master");
       for (String host : List.of("master", "region")) {
         String key = "hbase.coprocessor." + host + ".classes";
         spec.withSiteProperty(site, key, AccessController.class.getName() + "," + plugin.get(key));
       }
     }
     return spec;
+  }
+
+  /** Returns the URI of a new key store with HBase's master key. */
+  private static String writeKeyStore() {
+    try {
+      File file = File.createTempFile("hbase", ".jceks");
+      file.deleteOnExit();
+      char[] password = "secret".toCharArray();
+      KeyStore store = KeyStore.getInstance("JCEKS");
+      store.load(null, password);
+      store.setKeyEntry("master", KeyGenerator.getInstance("AES").generateKey(), password, null);
+      try (OutputStream output = new FileOutputStream(file)) {
+        store.store(output, password);
+      }
+      return "jceks://" + file + "?password=secret";
+    } catch (IOException | GeneralSecurityException e) {
+      throw new IllegalStateException("cannot write the key store", e);
+    }
   }
 
   @BeforeAll
@@ -129,7 +158,7 @@ class SourceScenarioIT extends RestoreScenarioBase {
 
   @Test
   @Order(1)
-  void everyCodecAndBlockEncodingIsReadAndWritten() throws Exception {
+  void compressedAndEncryptedFamiliesWithRegionReplicasAreCopied() throws Exception {
     ComparedTenant tenant = TENANTS.get("codecs");
     List<Algorithm> algorithms =
         List.of(Algorithm.GZ, Algorithm.SNAPPY, Algorithm.LZ4, Algorithm.ZSTD, Algorithm.NONE);
@@ -138,10 +167,11 @@ class SourceScenarioIT extends RestoreScenarioBase {
       table.setColumnFamily(
           RandomHistory.createFamily(algorithms.get(index).getName(), 1)
               .setCompressionType(algorithms.get(index))
+              .setEncryptionType(index % 2 == 0 ? "AES" : null)
               .setDataBlockEncoding(DataBlockEncoding.values()[index])
               .build());
     }
-    admin.createTable(table.build());
+    admin.createTable(table.setRegionReplication(2).build());
     String[] families = algorithms.stream().map(Algorithm::getName).toArray(String[]::new);
     tenant.loadRows("compressed", "loaded", 20, families);
     for (String family : families) {
