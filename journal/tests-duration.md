@@ -26,7 +26,8 @@ that is one run each, under different load.
 
 The demo's largest tenant had no standby after 10 minutes, even without C2: 16 processes and 1.3 MB/s
 of writes saturated both cores. On such a host it now runs 13 processes, 4 tenants and an eighth of
-the load. The timeout also showed that the test killed the demo with SIGKILL, whose cluster then kept
+the load, and completed in 11 minutes, so its test now allows 20.
+The first timeout also showed that the test killed the demo with SIGKILL, whose cluster then kept
 the ports of the next class.
 
 Most cluster classes have not run on two cores. The whole suite would take hours there.

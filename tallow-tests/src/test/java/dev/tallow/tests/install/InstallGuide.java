@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
  * replaced.
  */
 final class InstallGuide {
-  private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(20);
   private static final Pattern SCRIPT = Pattern.compile("(?s)```sh\n(.*?)```");
 
   private final Path checkout;
