@@ -1,10 +1,7 @@
 package dev.tallow.bench;
 
-import com.github.luben.zstd.Zstd;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
-import java.net.URI;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -44,7 +41,6 @@ enum Peer {
     if (this == TUNED) {
       properties.put("hbase.io.compress.zstd.level", "" + ZSTD_LEVEL);
       properties.put("hbase.io.compress.zstd.buffersize", "" + BATCH_BYTES);
-      spec.withHBaseJar(findJar(ZstdCodec.class)).withHBaseJar(findJar(Zstd.class));
     }
     for (Site site : Site.values()) {
       properties.forEach((key, value) -> spec.withSiteProperty(site, key, value));
@@ -63,10 +59,6 @@ enum Peer {
       properties.put("hbase.client.rpc.compressor", ZstdCodec.class.getName());
     }
     return properties;
-  }
-
-  private static Path findJar(Class<?> type) {
-    return Path.of(URI.create(type.getProtectionDomain().getCodeSource().getLocation().toString()));
   }
 
   @Override
