@@ -68,3 +68,10 @@ failing: it rejects a copy in which a later backdated put meets the vanished ver
 - A grant that was revoked at the source stayed on the standby, because settings were only added.
 - The first version of the standby's mark was written through the applier's session, which the fence
   confines to standby namespaces. It now uses the server's ordinary connection.
+
+## Snapshots have no resets
+
+The final audit found the same disagreement in fulls. With two versions: put 1, 2 and 3, delete 2, and put 3
+again. HBase then shows 3 and 1, the log's reset says so, and a full had only 3. Changing our resolver would
+have changed how stored logs replay, so a snapshot's cells now go through HBase's own tracker instead. The empty
+qualifier, and the deleted puts that `KEEP_DELETED_CELLS` retains, still use our rules.

@@ -282,7 +282,7 @@ final class ChunkReceiver {
           request.range(),
           new FullManifest.Chunk(request.keys(), runs),
           session.linkBytes.get() + storage.documents().encode(reply).length,
-          comparison != null && comparison.contradictsChain(rows));
+          comparison != null && comparison.contradictsChain(rows, table.snapshot().schema()));
       sessions.remove(request.range(), session);
       return reply;
     }

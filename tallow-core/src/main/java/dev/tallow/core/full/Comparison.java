@@ -1,5 +1,6 @@
 package dev.tallow.core.full;
 
+import com.google.common.collect.Sets;
 import dev.tallow.core.full.ChunkReply.Hole;
 import dev.tallow.core.full.ChunkReply.Outcome;
 import dev.tallow.core.image.CellResolver;
@@ -44,13 +45,18 @@ final class Comparison {
   /**
    * Whether an unbroken chain would restore other puts than {@code snapshotRows} has. Cutoffs do
    * not say whether the snapshot holds a bulk load, so rows that the rest of its window changes are
-   * not checked.
+   * not checked. Nor are rows with kept deleted cells, which the source discards at any time.
    */
-  boolean contradictsChain(Rows snapshotRows) throws IOException {
+  boolean contradictsChain(Rows snapshotRows, TableSchema schema) throws IOException {
     if (!candidate.exact() || snapshotRows == candidate.rows()) {
       return false;
     }
-    Set<ByteBuffer> differing = candidate.rows().listRowsWithOtherPuts(snapshotRows);
+    Set<ByteBuffer> differing =
+        Sets.difference(
+            candidate.rows().listRowsWithOtherPuts(snapshotRows),
+            Sets.union(
+                candidate.rows().listRowsWithKeptDeletes(schema),
+                snapshotRows.listRowsWithKeptDeletes(schema)));
     return !differing.isEmpty()
         && !candidate.rows().listRowsWithOtherPuts(rowsAtCut.read()).containsAll(differing);
   }

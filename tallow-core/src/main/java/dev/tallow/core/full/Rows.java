@@ -10,6 +10,7 @@ import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
 import dev.tallow.core.model.ObjectRef;
+import dev.tallow.core.model.TableSchema;
 import dev.tallow.core.store.RunFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -115,6 +116,14 @@ final class Rows {
   Set<ByteBuffer> listRowsWithOtherPuts(Rows other) {
     return Sets.symmetricDifference(hashPuts().entrySet(), other.hashPuts().entrySet()).stream()
         .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  /** Lists the rows that have a tombstone in a family with KEEP_DELETED_CELLS. */
+  Set<ByteBuffer> listRowsWithKeptDeletes(TableSchema schema) {
+    return cells.stream()
+        .filter(cell -> cell.type() != CellType.PUT && schema.keepsDeletedCells(cell.family()))
+        .map(cell -> ByteBuffer.wrap(cell.row()))
         .collect(Collectors.toSet());
   }
 

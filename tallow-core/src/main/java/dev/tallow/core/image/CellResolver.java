@@ -37,7 +37,16 @@ public final class CellResolver implements CellCursor {
    * The rules for the cells committed before {@code endTime}; later cells pass through. Positions
    * are kept unless {@code endTime} is {@link Long#MAX_VALUE}.
    */
-  record Rules(TableSchema schema, List<Purge> purges, long ttlTime, long endTime) {}
+  record Rules(
+      TableSchema schema,
+      List<Purge> purges,
+      long ttlTime,
+      long endTime,
+      VersionTracker.@Nullable Factory trackers) {
+    Rules(TableSchema schema, List<Purge> purges, long ttlTime, long endTime) {
+      this(schema, purges, ttlTime, endTime, null);
+    }
+  }
 
   /** Cells outside {@code scope} pass through; null includes every cell. */
   CellResolver(CellCursor input, Rules rules, @Nullable Predicate<Cell> scope) {
@@ -50,12 +59,16 @@ public final class CellResolver implements CellCursor {
   }
 
   private static FamilyResolver createResolver(TableSchema.Family family, Rules rules) {
-    if (LayeredHistory.hasLayers(family)) {
-      return new KeptDeletesResolver(family, rules.ttlTime());
+    if (!family.newVersionBehavior()) {
+      return new TimestampOrderResolver(family, rules.purges(), rules.ttlTime());
     }
-    return family.newVersionBehavior()
-        ? new CommitOrderResolver(family, rules.ttlTime())
-        : new TimestampOrderResolver(family, rules.purges(), rules.ttlTime());
+    FamilyResolver visible =
+        rules.trackers() == null
+            ? new CommitOrderResolver(family, rules.ttlTime())
+            : new TrackedResolver(family, rules.ttlTime(), rules.trackers().createTracker(family));
+    return LayeredHistory.hasLayers(family)
+        ? new KeptDeletesResolver(family, rules.ttlTime(), visible)
+        : visible;
   }
 
   private static CellCursor resolveAll(CellCursor raw, Rules rules) {
@@ -79,10 +92,13 @@ public final class CellResolver implements CellCursor {
     return resolveAll(raw, new Rules(schema, purges, ttlTime, Long.MAX_VALUE));
   }
 
-  /** As {@link #resolve(CellCursor, TableSchema, long)}, but puts keep their sequence ids. */
+  /**
+   * As {@link #resolve(CellCursor, TableSchema, long)}, but for a snapshot: puts keep their
+   * sequence ids, and {@code trackers} replace the rules of NEW_VERSION_BEHAVIOR.
+   */
   public static CellCursor resolveKeepingPositions(
-      CellCursor raw, TableSchema schema, long ttlTime) {
-    return resolveAll(raw, new Rules(schema, List.of(), ttlTime, Long.MAX_VALUE - 1));
+      CellCursor raw, TableSchema schema, long ttlTime, VersionTracker.@Nullable Factory trackers) {
+    return resolveAll(raw, new Rules(schema, List.of(), ttlTime, Long.MAX_VALUE - 1, trackers));
   }
 
   /** Returns the cells of {@code raw} that are canonical after {@code change} and not before it. */

@@ -10,13 +10,13 @@ import org.jspecify.annotations.Nullable;
  * Those tombstones survive too, until {@link LayeredHistory} replaces them.
  */
 final class KeptDeletesResolver implements FamilyResolver {
-  private final CommitOrderResolver visible;
+  private final FamilyResolver visible;
   private final CommitOrderResolver stored;
   private final OrderedTombstones tombstones = new OrderedTombstones();
   private final @Nullable VersionCounter tombstoneTtl;
 
-  KeptDeletesResolver(TableSchema.Family family, long ttlTime) {
-    this.visible = new CommitOrderResolver(family, ttlTime);
+  KeptDeletesResolver(TableSchema.Family family, long ttlTime, FamilyResolver visible) {
+    this.visible = visible;
     this.stored = new CommitOrderResolver(family, ttlTime);
     this.tombstoneTtl =
         family.keepDeleted() == TableSchema.KeepDeleted.TTL

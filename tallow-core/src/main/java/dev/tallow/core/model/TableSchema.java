@@ -43,4 +43,10 @@ public record TableSchema(String name, byte[] descriptor, List<Family> families)
   public Optional<Family> findFamily(byte[] familyName) {
     return families.stream().filter(family -> Arrays.equals(family.name(), familyName)).findAny();
   }
+
+  public boolean keepsDeletedCells(byte[] familyName) {
+    return findFamily(familyName)
+        .map(family -> family.keepDeleted() != KeepDeleted.FALSE)
+        .orElse(false);
+  }
 }

@@ -55,7 +55,7 @@ final class RowChange {
         if (previous == null || Cell.compareKeys(previous, cell) != 0) {
           if (!isDiscarded(cell)) {
             unordered.add(cell);
-          } else if (keepsDeletedCells(schema, cell)) {
+          } else if (schema.keepsDeletedCells(cell.family())) {
             unlisted.add(cell);
           }
         }
@@ -68,13 +68,6 @@ final class RowChange {
     return schema
         .findFamily(cell.family())
         .map(TableSchema.Family::newVersionBehavior)
-        .orElse(false);
-  }
-
-  static boolean keepsDeletedCells(TableSchema schema, Cell cell) {
-    return schema
-        .findFamily(cell.family())
-        .map(family -> family.keepDeleted() != TableSchema.KeepDeleted.FALSE)
         .orElse(false);
   }
 

@@ -74,7 +74,7 @@ final class RowRepair {
               stored,
               unordered,
               ordered.negate(),
-              put -> RowChange.keepsDeletedCells(writer.getSchema(), put)));
+              put -> writer.getSchema().keepsDeletedCells(put.family())));
       OrderedWrites orderedWrites =
           OrderedWrites.compute(
               stored, visibleCells, expectedCells, ordered.and(change::concernsColumn));
@@ -101,7 +101,7 @@ final class RowRepair {
               for (Cell cell : expectedCells) {
                 if (cell.type() == CellType.PUT
                     && !RowChange.hasNewVersionBehavior(writer.getSchema(), cell)
-                    && (RowChange.keepsDeletedCells(writer.getSchema(), cell)
+                    && (writer.getSchema().keepsDeletedCells(cell.family())
                         ? !live.hasVersionTombstone(cell)
                         : live.listMasking(cell).isEmpty())) {
                   tombstones.listMasking(cell).stream()

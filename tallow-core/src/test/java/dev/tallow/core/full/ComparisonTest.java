@@ -4,29 +4,52 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellType;
+import dev.tallow.core.model.TableSchema;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ComparisonTest {
+  private static final byte[] NAME = {'f'};
+  private static final TableSchema PLAIN = createSchema(TableSchema.KeepDeleted.FALSE);
+
+  @Test
+  void keptDeletedPutThatTheSourceDiscardedIsNoMismatch() throws IOException {
+    Rows chain =
+        new Rows(
+            List.of(
+                new Cell(NAME, NAME, NAME, 2, CellType.DELETE_COLUMN, Cell.EMPTY, Cell.EMPTY, 0, 0),
+                new Cell(NAME, NAME, NAME, 1, CellType.PUT, NAME, Cell.EMPTY, 0, 0)));
+    Comparison comparison =
+        new Comparison(new CandidateSource.Candidate(chain, false, true, List.of()), () -> chain);
+    TableSchema keeping = createSchema(TableSchema.KeepDeleted.TRUE);
+
+    assertThat(comparison.contradictsChain(createRows(""), keeping)).isFalse();
+    assertThat(comparison.contradictsChain(createRows("a"), keeping)).isTrue();
+  }
+
   @Test
   void onlyARowThatTheWindowDoesNotChangeIsAMismatch() throws IOException {
     CandidateSource.Candidate beforeLoad =
         new CandidateSource.Candidate(createRows("a"), false, true, List.of());
     Comparison comparison = new Comparison(beforeLoad, () -> createRows("ab"));
 
-    assertThat(comparison.contradictsChain(createRows("ab"))).isFalse();
-    assertThat(comparison.contradictsChain(createRows("abc"))).isTrue();
-    assertThat(comparison.contradictsChain(createRows("b"))).isTrue();
+    assertThat(comparison.contradictsChain(createRows("ab"), PLAIN)).isFalse();
+    assertThat(comparison.contradictsChain(createRows("abc"), PLAIN)).isTrue();
+    assertThat(comparison.contradictsChain(createRows("b"), PLAIN)).isTrue();
+  }
+
+  private static TableSchema createSchema(TableSchema.KeepDeleted keepDeleted) {
+    return TableSchema.ofFamily(
+        new TableSchema.Family(NAME, 1, 0, Integer.MAX_VALUE, keepDeleted, false));
   }
 
   /** Each character of {@code keys} is a row with one put. */
   private static Rows createRows(String keys) {
-    byte[] name = {'f'};
     return new Rows(
         keys.chars()
             .mapToObj(key -> new byte[] {(byte) key})
-            .map(row -> new Cell(row, name, name, 1, CellType.PUT, name, Cell.EMPTY, 0, 0))
+            .map(row -> new Cell(row, NAME, NAME, 1, CellType.PUT, NAME, Cell.EMPTY, 0, 0))
             .toList());
   }
 }

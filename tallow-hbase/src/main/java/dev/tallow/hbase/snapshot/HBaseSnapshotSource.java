@@ -167,7 +167,10 @@ public final class HBaseSnapshotSource implements SnapshotSource {
     // MOB values are read last, because the files of superseded and expired ones may be gone.
     return new MobCursor(
         CellResolver.resolveKeepingPositions(
-            RegionCursor.open(files, keys, readPoint), files.getSchema(), ttlTime),
+            RegionCursor.open(files, keys, readPoint),
+            files.getSchema(),
+            ttlTime,
+            HBaseVersionTracker::new),
         files,
         readPoint);
   }

@@ -12,6 +12,7 @@ import dev.tallow.tests.harness.ClusterFixture;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.apache.hadoop.hbase.KeepDeletedCells;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
@@ -146,6 +147,31 @@ class DifferentialFullIT {
             .toList());
 
     assertThat(tenant.runFull().get("state").asText()).isEqualTo("complete");
+
+    assertThat(tenant.listEventTypes()).doesNotContain("chain_mismatch");
+  }
+
+  @Test
+  void fullHasTheVersionThatAnOverwriteBringsBack() throws Exception {
+    FullTestTenant tenant = new FullTestTenant(FIXTURE, "overwritten");
+    for (KeepDeletedCells keep : List.of(KeepDeletedCells.FALSE, KeepDeletedCells.TRUE)) {
+      TableName table =
+          tenant.createTable(
+              keep.name(),
+              ColumnFamilyDescriptorBuilder.newBuilder(FAMILY)
+                  .setMaxVersions(2)
+                  .setNewVersionBehavior(true)
+                  .setKeepDeletedCells(keep)
+                  .build());
+      for (long timestamp : List.of(1L, 2L, 3L)) {
+        tenant.write(
+            table, List.of(new Put(getRow(0)).addColumn(FAMILY, FAMILY, timestamp, FAMILY)));
+      }
+      tenant.write(table, List.of(new Delete(getRow(0)).addColumn(FAMILY, FAMILY, 2)));
+      tenant.write(table, List.of(new Put(getRow(0)).addColumn(FAMILY, FAMILY, 3, FAMILY)));
+    }
+
+    tenant.assertRestores(tenant.runFull());
 
     assertThat(tenant.listEventTypes()).doesNotContain("chain_mismatch");
   }

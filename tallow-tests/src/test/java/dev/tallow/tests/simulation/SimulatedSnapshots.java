@@ -84,7 +84,8 @@ record SimulatedSnapshots(SimulatedCluster cluster, Scheduler scheduler, Simulat
     return CellResolver.resolveKeepingPositions(
         CellCursors.filter(CellCursor.of(content.cells()), cell -> keys.contains(cell.row())),
         NamespaceHistory.SCHEMA,
-        ttlTime);
+        ttlTime,
+        null);
   }
 
   @Override
