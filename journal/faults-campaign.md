@@ -17,6 +17,9 @@ One machine of 32 cores that other work kept at a load of 40 to 200, unless stat
 | 25 and 26, the runs on separate machines again, on the build of seed 14 | 310 and 10 power losses; 197 and 50 steps | none |
 | 31, on 446037d | 815 | six `cap_breach` events from one released WAL; a standby stalled behind a stuck HBase procedure |
 | 32, on 446037d, at the same time | 1,078 | none |
+| 41, on 35310bf, at a load near 250 | 216 | none |
+| 42, on 1bbec3a, one round of pauses and region faults | 189 | a `capture_loss` with a writable spool |
+| 31, on d2a184f | 1,038 | none |
 
 | finding | cause | fix |
 | --- | --- | --- |
@@ -24,21 +27,25 @@ One machine of 32 cores that other work kept at a load of 40 to 200, unless stat
 | gap at a compaction's commit | The purge marker could not be appended to a closed WAL. | The region's next opening logs it. The campaign no longer accepts such a gap. |
 | agent exited | It started while the NameNode was down, and start-up read the spool once. | Start-up is retried. |
 | 5 s without a write | With the spool's quota exhausted, a moved region stayed offline for the hook's whole 10 s deadline. | A quota error ends the wait. The price is that a short exhaustion now costs a gap at once. |
+| `cap_breach` without an outage | Held WALs could not use the cap's free space. | [A loan](cap-held-file-loan.md). |
+| stalled standby | The fence needed the namespace's exclusive lock. A test that holds a region's lock reproduces it. | [A master RPC](standby-fencing.md#a-fence-without-a-procedure). |
+| gap with a writable spool | A stopping RegionServer interrupted a region's opening, which counted as a missed deadline. | The wait defers interrupts. |
 
 Wrong guess: that process faults find the most. The runs on separate machines have few of them, so
 regions moved and compacted two to three times as often, and they found the wrong rows within minutes.
 
-## Open
+## The first run of seed 31
 
-- Seed 31 spent five fault-free minutes waiting for one restore, whose staging region HBase had left
-  on a dead server. No WAL rolled meanwhile, so they grew to 12 MB, and the next stall of capture
-  overran the 15 MB for held files. The chains continued, presumably because capture read the file
-  before the cleaner deleted it; a missing file always becomes a gap. Whether a restore across that
-  time was judged is not known. Charging only a WAL's uncaptured bytes would understate the disk that
-  it holds, so the rule was left as it is.
-- The stalled standby's thread was in `modifyNamespace`, and an assignment in that tenant's namespace
-  never finished after the RegionServer answered "already online". That the one waits for the other's
-  namespace lock is inferred, not shown. A fence outside the namespace descriptor would avoid it.
+- It spent five fault-free minutes waiting for one restore, whose staging region HBase had left on a
+  dead server. No WAL rolled meanwhile, so they grew to 12 MB, and the next stall of capture overran
+  the 15 MB for held files. No gap followed, presumably because capture read the file before its deletion.
+- A failed load now schedules HBase's crash recovery for a server that the master lists as unknown.
+  Whether it listed that one so is not known. Forcing an assignment would cover more, but a paused
+  caller could assign a region that is open again.
+- It checked 173 of 319 backups, 55 sampled times and 72 standby scans. Seed 32, beside it, checked 248 of
+  318, 81 and 127, with a peak of 67.6 MB and a longest recovery of 87 s.
+- A seed does not fix the timing, so the second run need not have met the same states. The regression
+  tests are the evidence for each fix.
 
 ## The harness
 
