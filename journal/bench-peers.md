@@ -100,4 +100,7 @@ without its peers and faults.
 
 Catch-up ends at the worst age seen with log alone. For the snapshot peer that is under a second, and depends on the phase
 between its copy loop and the sampler: one run never ended, and another reported 58 s although every tenant was in
-target after 40 s. A tolerance of one sample interval would fix that, and is not built.
+target after 40 s. A tolerance of one sample interval fixes that, and was added afterward.
+
+An alternating rerun was attempted on a shared machine, starting each run only under a load average of 70. The load
+rose to 218 during the first (Tallow: full 65 s, median tenant 6.9 s, no violation), so its times are not published.

@@ -76,7 +76,7 @@ RegionServers came first; neither was left to finish its checks.
 | standby lag up to 37 s in a 4-minute window, mostly for the largest tenants | their segments took longest to ship and apply | a tenant with 4 MiB waiting is sealed four times per interval | at most 30 s for the first 9 minutes, then 35 s; the cluster changed too, so this is not its gain alone |
 | the last tenant of a catch-up gained 20 to 30 MB/s on an idle link, as in the second run | first guess: one TCP connection, which was one limit. The next was 32 MiB parts waiting in the send buffer | `link.send-buffer` from 256 to 400 MiB | goodput in that tail from 55–60% to 71–95%; catch-up from 1.9 to about 1.3 times its bound |
 
-Still open:
+Open after that run; standby-lag.md, status-paused-process.md and scale-one-machine.md follow them up, and correct the first and third:
 
 - The largest tenant's standby exceeded 30 s in a quarter of the samples late in the run, with no fault. The
   cause was not traced. In a rehearsal, a bulk load failed and was retried while a standby region split.
