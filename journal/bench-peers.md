@@ -104,3 +104,4 @@ target after 40 s. A tolerance of one sample interval fixes that, and was added 
 
 An alternating rerun was attempted on a shared machine, starting each run only under a load average of 70. The load
 rose to 218 during the first (Tallow: full 65 s, median tenant 6.9 s, no violation), so its times are not published.
+Tuned replication ran once more, at under 70: median tenant 43 s, all in 44 s, no violation. The snapshot peer did not run.
