@@ -35,3 +35,10 @@ gets its sequence id. The snapshot is then read up to that scanner's read point.
   cut if a pin is gone. A tenant whose DDL never pauses for the length of its snapshots gets no full.
 
 Fulls of release 0.1.0 are told apart by the manifest's name, so no format changed.
+
+## Open: a cell that expires just after the cut
+
+The [final audit](audit-final.md) found a full without a cell whose TTL ended 392 ms after the cut. The first guess
+was the snapshot's flush. A test with a cell expiring every 20 ms did not reproduce it, with a family TTL or with
+cell TTLs, so the fix for that guess, an unfiltered flush, was dropped. A compaction between the cut and the snapshot
+is the next candidate, and is untested.
