@@ -32,6 +32,8 @@ import org.awaitility.Awaitility;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.LifecycleMethodExecutionExceptionHandler;
+import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
 import org.junit.jupiter.api.extension.TestWatcher;
 
 /**
@@ -43,7 +45,12 @@ import org.junit.jupiter.api.extension.TestWatcher;
  * static final ClusterFixture FIXTURE = new ClusterFixture(new ClusterSpec().withRegionServers(2));
  * }</pre>
  */
-public final class ClusterFixture implements BeforeAllCallback, AfterAllCallback, TestWatcher {
+public final class ClusterFixture
+    implements BeforeAllCallback,
+        AfterAllCallback,
+        TestWatcher,
+        TestExecutionExceptionHandler,
+        LifecycleMethodExecutionExceptionHandler {
   private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(10);
 
   private final ClusterSpec spec;
@@ -135,6 +142,18 @@ public final class ClusterFixture implements BeforeAllCallback, AfterAllCallback
     deleteRecursively(directory);
     cluster = DevCluster.start(directory, spec.withPortBase(getPortBase()));
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::stopUnchecked));
+  }
+
+  @Override
+  public void handleBeforeAllMethodExecutionException(ExtensionContext context, Throwable cause)
+      throws Throwable {
+    throw NodeFailures.annotateFailure(cluster, cause);
+  }
+
+  @Override
+  public void handleTestExecutionException(ExtensionContext context, Throwable cause)
+      throws Throwable {
+    throw NodeFailures.annotateFailure(cluster, cause);
   }
 
   @Override
