@@ -15,6 +15,11 @@ public final class Compactions {
   /** Runs a major compaction of a table, and waits for its end. */
   public static void compactTable(Admin admin, TableName table) throws IOException {
     admin.majorCompact(table);
+    waitUntilIdle(admin, table);
+  }
+
+  /** Waits until no compaction of {@code table} has run for 500 ms. */
+  public static void waitUntilIdle(Admin admin, TableName table) {
     await()
         .atMost(Duration.ofMinutes(3))
         .during(Duration.ofMillis(500))

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.tests.Compactions;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -56,6 +57,8 @@ class DifferentialFullIT {
     tenant.putRows(table, IntStream.range(ROW_COUNT / 2, ROW_COUNT / 2 + 3000), VALUE_LENGTH);
     tenant.write(table, createDeletes(ROW_COUNT / 5, 600));
     tenant.admin.flush(table);
+    // HBase drops a request while the compaction that the flush may have started holds the files.
+    Compactions.waitUntilIdle(tenant.admin, table);
     long flushTime = System.currentTimeMillis();
     tenant.admin.majorCompact(table);
     await()

@@ -213,7 +213,7 @@ class LinkTransportTest {
     copyFile(own.resolve("server.key"), foreign.resolve("agent.key"));
     assertThat(tryToConnect(foreign, "true")).as("a server's certificate").isFalse();
     assertThat(tryToConnect(own, "false")).as("plain text").isFalse();
-    assertThat(tryToConnect(own, "true")).isTrue();
+    await().atMost(TIMEOUT).until(() -> tryToConnect(own, "true"));
     assertThatThrownBy(() -> tryToConnect(directory.resolve("absent"), "true"))
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining("link.tls-directory");

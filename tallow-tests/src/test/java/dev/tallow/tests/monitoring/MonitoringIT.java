@@ -62,6 +62,8 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class MonitoringIT {
+  private static final int TARGET_SECONDS = 8;
+
   @RegisterExtension
   static final ClusterFixture FIXTURE =
       new ClusterFixture(
@@ -70,7 +72,7 @@ class MonitoringIT {
               .withSetting("alerts.delay", "3s")
               .withSetting("alerts.time-to-cap", "3650d")
               .withSetting("link.timeout", "3s")
-              .withSetting("tenants.acme.target", "8s"));
+              .withSetting("tenants.acme.target", TARGET_SECONDS + "s"));
 
   private static final String AGENT = "source-agent-1";
   private static final String SERVER = "remote-server-1";
@@ -187,6 +189,7 @@ class MonitoringIT {
     DevCluster cluster = FIXTURE.getCluster();
     try {
       cluster.setLinkUp(false);
+      Instant outageTime = Instant.now();
       cluster.updateSetting(
           "alerts.webhook", "http://127.0.0.1:" + receiver.getAddress().getPort() + "/");
       waitUntil(
@@ -201,6 +204,7 @@ class MonitoringIT {
       assertThat(readMetrics(AGENT))
           .contains("tallow_tenant_needs_rebaseline{site=\"source\",tenant=\"globex\"} 1");
 
+      waitUntil(() -> Instant.now().isAfter(outageTime.plusSeconds(TARGET_SECONDS)));
       cluster.killNode(SERVER);
       Instant killTime = Instant.now();
       cluster.updateSetting("tenants.globex.log-cap", "1GB");
@@ -216,12 +220,7 @@ class MonitoringIT {
               "link_down FIRING []", "cap_breach FIRING [globex]", "source_silent FIRING []");
       JsonNode tenants =
           FIXTURE
-              .runJson(
-                  "report",
-                  "--from",
-                  killTime.plusSeconds(2).toString(),
-                  "--to",
-                  healTime.toString())
+              .runJson("report", "--from", killTime.toString(), "--to", healTime.toString())
               .get("tenants");
       assertThat(tenants.get(0).get("name").asText()).isEqualTo("acme");
       assertThat(tenants.findValues("compliance_percent"))

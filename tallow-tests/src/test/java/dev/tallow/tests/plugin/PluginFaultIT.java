@@ -12,6 +12,7 @@ import dev.tallow.core.model.Gap;
 import dev.tallow.core.model.Operation;
 import dev.tallow.core.spool.CapBudget;
 import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.wal.HBaseWalSource;
 import dev.tallow.plugin.source.LossRecord;
@@ -248,7 +249,9 @@ class PluginFaultIT {
   void continuesTheJournalAfterAMasterCrash() throws Exception {
     TableName table = rig.createTenant("failover", 1);
     rig.probe.catchUp();
-    restartNode("source-master-1");
+    FIXTURE.getCluster().killNode("source-master-1");
+    FIXTURE.waitUntilMasterSessionExpires(Site.SOURCE);
+    FIXTURE.getCluster().startNode("source-master-1");
     rig.probe.catchUp();
     rig.admin.disableTable(table);
     rig.probe.catchUp();

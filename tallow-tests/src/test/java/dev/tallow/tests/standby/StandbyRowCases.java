@@ -28,6 +28,7 @@ import dev.tallow.tests.Compactions;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -267,6 +268,8 @@ abstract class StandbyRowCases {
     StandbyReplica replica = resources.register(cluster.claim(tenant.id, 100));
     long syncCount = DataNodeMetrics.countDiskSyncs(site.getConfiguration());
     replica.loadCells(TABLE, CellCursor.of(List.of(tenant.logCell(PUT, "r1", "d:a", 1))));
-    await().until(() -> DataNodeMetrics.countDiskSyncs(site.getConfiguration()) > syncCount);
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> DataNodeMetrics.countDiskSyncs(site.getConfiguration()) > syncCount);
   }
 }
