@@ -19,7 +19,6 @@ import dev.tallow.core.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.store.ObjectStores;
 import dev.tallow.hbase.wal.HBaseWalSource;
-import dev.tallow.hbase.wal.PluginBorrower;
 import dev.tallow.rpc.Daemon;
 import dev.tallow.rpc.membership.MemberGroup;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
@@ -61,11 +60,11 @@ public final class Agent {
             ObjectStores.open(spoolUri, site.getConfiguration()), ownership::getLowestVersion);
     TaskRunner tasks = daemon.startTasks(file);
     CappedSpool spool = new CappedSpool(storage, file, clock);
-    spool.setBorrower(new PluginBorrower(site.getConfiguration(), spoolUri));
+    HBaseWalSource walSource = daemon.register(new HBaseWalSource(site, spoolUri));
+    spool.setBorrower(walSource.createBorrower());
     AgentContext context = new AgentContext(file, clock, ownership, tasks, site, storage, spool);
 
     SpoolService.start(context, spool);
-    HBaseWalSource walSource = daemon.register(new HBaseWalSource(site, spoolUri));
     tasks.repeat(
         "held-file-budget",
         () -> BUDGET_INTERVAL,

@@ -134,12 +134,14 @@ final class CapturePass {
   }
 
   /** Stores the last batch and returns the change that commits the pass. */
-  ShardChange.Capture finish(List<String> servers) throws IOException, InterruptedException {
+  ShardChange.Capture finish(List<String> servers, PendingSamples pending)
+      throws IOException, InterruptedException {
     Map<String, ServerCursor> cursors = new TreeMap<>(base.servers());
     cursors.entrySet().removeIf(entry -> entry.getValue().finished());
     for (String server : servers) {
       WalSource.Sample sample = samples.get(server);
-      cursors.put(server, sample == null ? base.getServer(server) : advanceServer(server, sample));
+      cursors.put(
+          server, sample == null ? base.getServer(server) : advanceServer(server, sample, pending));
     }
     Map<String, Map<String, ShardState.Mark>> marks = new TreeMap<>();
     long walBytes = 0;
@@ -155,7 +157,8 @@ final class CapturePass {
     return new ShardChange.Capture(sampleTime, progress, delays, cursors, marks, slices, walBytes);
   }
 
-  private ServerCursor advanceServer(String server, WalSource.Sample sample) {
+  private ServerCursor advanceServer(
+      String server, WalSource.Sample sample, PendingSamples pending) {
     ServerCursor previous = base.getServer(server);
     Map<String, ServerCursor.StreamCursor> streams = new TreeMap<>(previous.streams());
     List<WalSource.Loss> losses = new ArrayList<>();
@@ -188,12 +191,27 @@ final class CapturePass {
     boolean finished =
         sample.finished() && progress.blockingServer() == null && sample.heldTenants().isEmpty();
     Set<String> heldTenants = new TreeSet<>(sample.heldTenants());
+    PendingSamples.Captured captured =
+        pending
+            .advanceServer(server, base.pass() + 1, sample, ends -> hasReached(streams, ends))
+            .orElse(new PendingSamples.Captured(0, previous.heldTenants()));
     if (progress.blockingServer() != null) {
       // The entry that ends a hold may still be unread.
-      heldTenants.addAll(previous.heldTenants());
+      heldTenants.addAll(captured.heldTenants());
+      progress = progress.raiseTo(new Progress(0, captured.pass(), 0, null));
     }
     return new ServerCursor(
         streams, progress.raiseTo(previous.progress()), heldTenants, lossIds, finished);
+  }
+
+  private boolean hasReached(
+      Map<String, ServerCursor.StreamCursor> streams, Map<String, WalPosition> ends) {
+    return ends.entrySet().stream()
+        .allMatch(
+            end ->
+                source.hasReached(
+                    streams.getOrDefault(end.getKey(), ServerCursor.StreamCursor.NEW).position(),
+                    end.getValue()));
   }
 
   /** Fills {@code delays} and returns the progress of all other tenants. */

@@ -25,6 +25,7 @@ public final class ShardCapture {
   private final ServerCalls calls;
   private final Executor executor;
   private final PassReader.Window window = new PassReader.Window();
+  private final PendingSamples pendingSamples = new PendingSamples();
   private final Map<String, Map<String, WalPosition>> released = new ConcurrentHashMap<>();
 
   /** How a pass ended. */
@@ -66,6 +67,7 @@ public final class ShardCapture {
             .sorted()
             .toList();
     ShardBudget budget = shards.getBudget().shareHeap(shards.listOwnedShards(ownership).size());
+    pendingSamples.startPass(base.pass(), servers);
     CapturePass pass;
     ShardChange.Capture change;
     try (BatchBuilder batches =
@@ -75,9 +77,12 @@ public final class ShardCapture {
       if (shards.getView().needsLookahead(budget)) {
         pass.scanBacklog(clock);
       }
-      change = pass.finish(servers);
+      change = pass.finish(servers, pendingSamples);
     }
     ShardState committed = shard.commit(base, change);
+    if (committed.sampleTime() == sampleTime && committed.servers().equals(change.servers())) {
+      pendingSamples.recordCommit(base.pass() + 1);
+    }
     released.keySet().retainAll(servers);
     calls.callEach(
         "release",

@@ -48,6 +48,11 @@ public interface WalSource {
   Read read(String server, String stream, WalPosition from, WalPosition end, long maxBytes)
       throws IOException;
 
+  /** Whether a stream that is read up to {@code position} is known to be read up to {@code end}. */
+  default boolean hasReached(WalPosition position, WalPosition end) {
+    return position.file().equals(end.file()) && position.offset() >= end.offset();
+  }
+
   /** Reads the cells of a bulk load in order, with the sequence id that HBase orders them by. */
   CellCursor readBulkLoad(String reference) throws IOException;
 

@@ -11,6 +11,7 @@ import dev.tallow.core.model.CellCursors;
 import dev.tallow.core.model.Gap;
 import dev.tallow.core.model.NamespaceSettings;
 import dev.tallow.core.model.Operation;
+import dev.tallow.core.spool.Borrower;
 import dev.tallow.core.spool.CapBudget;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
@@ -68,6 +69,10 @@ public final class HBaseWalSource implements WalSource, Closeable {
             .expireAfterAccess(Duration.ofMinutes(10))
             .<WalFileName, StreamReader>removalListener(removal -> closeReader(removal.getValue()))
             .build(CacheLoader.from(stream -> new StreamReader(cluster, stream.server())));
+  }
+
+  public Borrower createBorrower() {
+    return new PluginBorrower(cluster);
   }
 
   /** Tells the plugin's cleaners how much they may hold, and deletes expired loss records. */
@@ -136,6 +141,13 @@ public final class HBaseWalSource implements WalSource, Closeable {
     return server.equals(JOURNAL_SERVER)
         ? journal.read(from, end, maxBytes)
         : readers.getUnchecked(new WalFileName(server, stream, 0)).read(from, end, maxBytes);
+  }
+
+  @Override
+  public boolean hasReached(WalPosition position, WalPosition end) {
+    return position.equals(WalPosition.START) || position.file().equals(end.file())
+        ? WalSource.super.hasReached(position, end)
+        : WalFileName.parse(position.file()).compareTo(WalFileName.parse(end.file())) > 0;
   }
 
   @Override

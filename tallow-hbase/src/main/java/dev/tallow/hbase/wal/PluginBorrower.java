@@ -2,15 +2,13 @@ package dev.tallow.hbase.wal;
 
 import dev.tallow.core.spool.Borrower;
 import java.io.IOException;
-import java.net.URI;
-import org.apache.hadoop.conf.Configuration;
 
 /** Exchanges offers and borrowed bytes with the cleaners through marker files. */
-public final class PluginBorrower implements Borrower {
+final class PluginBorrower implements Borrower {
   private final SourceCluster cluster;
 
-  public PluginBorrower(Configuration configuration, URI spool) throws IOException {
-    this.cluster = SourceCluster.open(configuration, spool);
+  PluginBorrower(SourceCluster cluster) {
+    this.cluster = cluster;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.tallow.tests.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallow.core.capture.CaptureClock;
 import dev.tallow.core.capture.Shard;
 import dev.tallow.core.capture.ShardCapture;
 import dev.tallow.core.capture.Shards;
@@ -27,6 +28,8 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -96,6 +99,35 @@ class BacklogWorkTest {
     assertThat(run.shards.getView().getProgress("tenant0").time()).isGreaterThan(START_TIME);
   }
 
+  @Test
+  void aBarrierEndsWhenATrailingStreamPassesIt() throws Exception {
+    Run run = Run.startTrailing(directory);
+    long barrierTime = run.time;
+    CaptureClock.Barrier barrier = run.sequencer.startBarrier("tenant0");
+
+    run.trailUntil(() -> barrier.poll().isPresent());
+
+    assertThat(run.getCapturedTime("tenant0")).isGreaterThan(barrierTime);
+  }
+
+  @Test
+  void aHoldEndsWhenATrailingStreamPassesItsEnd() throws Exception {
+    Run run = Run.startTrailing(directory);
+    long heldSampleTime = run.time;
+    run.source.setHeldTenants(Set.of("tenant0"));
+    run.runStep();
+    run.source.setHeldTenants(Set.of());
+    long heldTime =
+        run.shards.listShards().stream()
+            .mapToLong(shard -> run.shards.getView().getState(shard).getProgress("tenant0").time())
+            .max()
+            .orElseThrow();
+
+    run.trailUntil(() -> run.getCapturedTime("tenant0") > heldTime);
+
+    assertThat(run.getCapturedTime("tenant0")).isGreaterThan(heldSampleTime);
+  }
+
   /** One agent. In a step, each shard makes at most one pass, and then the sequencer runs. */
   private static final class Run {
     private final List<ShardSteps> shardSteps = new ArrayList<>();
@@ -136,6 +168,27 @@ class BacklogWorkTest {
                 new BatchCollector(
                     shards, shard, store, spool, source, () -> SETTINGS, clock, Runnable::run)));
       }
+    }
+
+    /** Returns a run whose reads are slower than its busiest servers' writes. */
+    static Run startTrailing(Path directory) throws Exception {
+      Run run = new Run(directory, START_TIME + 30_000);
+      run.source.stopWriting(Long.MAX_VALUE);
+      run.source.setReadListener(server -> run.time += 400);
+      run.runStep();
+      return run;
+    }
+
+    void trailUntil(Callable<Boolean> condition) throws Exception {
+      for (int step = 0; !condition.call(); step++) {
+        assertThat(step).as("steps").isLessThan(40);
+        runStep();
+        assertThat(shards.getView().getProgress("tenant0").blockingServer()).isNotNull();
+      }
+    }
+
+    long getCapturedTime(String tenant) {
+      return shards.getView().getProgress(tenant).time();
     }
 
     Work captureAll() throws Exception {

@@ -42,6 +42,7 @@ final class SyntheticWalSource implements WalSource {
   private final NetworkModel network;
   private volatile long endTime = Long.MAX_VALUE;
   private volatile Consumer<String> readListener = server -> {};
+  private volatile Set<String> heldTenants = Set.of();
 
   private record Region(String tenant, RegionEpoch epoch) {}
 
@@ -92,6 +93,10 @@ final class SyntheticWalSource implements WalSource {
     readListener = listener;
   }
 
+  void setHeldTenants(Set<String> tenants) {
+    heldTenants = tenants;
+  }
+
   long countEntries() {
     return servers.values().stream().mapToLong(this::countEntries).sum();
   }
@@ -123,7 +128,7 @@ final class SyntheticWalSource implements WalSource {
   public Sample sample(String server) {
     network.awaitRoundTrips(2);
     WalPosition end = new WalPosition(server, countEntries(servers.get(server)) * ENTRY_BYTES);
-    return new Sample(Map.of(STREAM, end), false, Set.of(), List.of());
+    return new Sample(Map.of(STREAM, end), false, heldTenants, List.of());
   }
 
   @Override
