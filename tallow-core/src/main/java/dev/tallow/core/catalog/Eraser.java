@@ -4,8 +4,6 @@ import dev.tallow.core.config.Settings;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.TenantId;
-import dev.tallow.core.standby.StandbyCluster;
-import dev.tallow.core.standby.StandbyReplica;
 import dev.tallow.core.store.Storage;
 import java.io.IOException;
 import java.time.Instant;
@@ -17,8 +15,14 @@ import java.time.Instant;
 public final class Eraser {
   private final Repository repository;
   private final Storage storage;
-  private final StandbyCluster standby;
+  private final StandbyEraser standby;
   private final KeyEraser keys;
+
+  /** Drops a tenant's standby. */
+  @FunctionalInterface
+  public interface StandbyEraser {
+    void eraseStandby(TenantId tenant) throws IOException, InterruptedException;
+  }
 
   /** Deletes a tenant's data key. */
   @FunctionalInterface
@@ -26,7 +30,7 @@ public final class Eraser {
     void eraseKey(TenantId tenant) throws IOException;
   }
 
-  public Eraser(Repository repository, Storage storage, StandbyCluster standby, KeyEraser keys) {
+  public Eraser(Repository repository, Storage storage, StandbyEraser standby, KeyEraser keys) {
     this.repository = repository;
     this.storage = storage;
     this.standby = standby;
@@ -61,12 +65,7 @@ public final class Eraser {
   }
 
   public void eraseTenant(TenantId tenant) throws IOException, InterruptedException {
-    StandbyCluster.Holder holder = standby.inspect(tenant.name()).orElse(null);
-    if (holder != null && holder.incarnation() == tenant.incarnation() && !holder.promoted()) {
-      try (StandbyReplica replica = standby.claim(tenant, holder.epoch() + 1)) {
-        replica.dropNamespace();
-      }
-    }
+    standby.eraseStandby(tenant);
     storage.objects().create(RepositoryLayout.getTombstone(tenant), Cell.EMPTY);
     repository.refreshTenants();
     deleteObjects(tenant);

@@ -2,11 +2,11 @@ package dev.tallow.core.catalog;
 
 import dev.tallow.core.config.CatalogSettings;
 import dev.tallow.core.config.Settings;
-import dev.tallow.core.image.SegmentMerger;
 import dev.tallow.core.model.Segment;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.store.CorruptObjectException;
 import dev.tallow.core.store.RunFormat;
+import dev.tallow.core.store.SegmentMerger;
 import dev.tallow.core.store.Storage;
 import java.io.EOFException;
 import java.io.FileNotFoundException;

@@ -1,11 +1,10 @@
 package dev.tallow.core.image;
 
 import com.google.common.util.concurrent.Futures;
-import dev.tallow.core.model.CellCursors;
 import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.model.Segment;
 import dev.tallow.core.store.IoFutures;
-import dev.tallow.core.store.RunFormat;
+import dev.tallow.core.store.LogPart;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The block indexes of a log's parts, read once on first use and shared by all tables. */
@@ -27,19 +25,7 @@ final class LogIndex {
   private final List<Segment> log;
   private final long cut;
   private final Executor executor;
-  private @Nullable Map<String, List<Part>> partsByTable;
-
-  /** One table's blocks in a part whose valid commit times are {@code (from, to]}. */
-  record Part(RunFormat.Reader reader, List<RunFormat.Block> blocks, long from, long to) {
-    SortedRun.Piece toPiece() {
-      return SortedRun.Piece.of(
-          blocks,
-          range ->
-              CellCursors.filter(
-                  reader.read(blocks.get(0).table(), range),
-                  cell -> cell.commitTime() > from && cell.commitTime() <= to));
-    }
-  }
+  private @Nullable Map<String, List<LogPart>> partsByTable;
 
   LogIndex(RunOpener opener, String directory, List<Segment> log, long cut, Executor executor) {
     this.executor = executor;
@@ -50,7 +36,7 @@ final class LogIndex {
   }
 
   /** Lists the parts that may hold cells of {@code table} committed at or after {@code time}. */
-  synchronized List<Part> listParts(String table, long time) throws IOException {
+  synchronized List<LogPart> listParts(String table, long time) throws IOException {
     if (partsByTable == null) {
       partsByTable = readIndexes();
     }
@@ -59,9 +45,9 @@ final class LogIndex {
         .toList();
   }
 
-  private Map<String, List<Part>> readIndexes() throws IOException {
-    Map<String, List<Part>> partsOfTables = new HashMap<>();
-    Deque<Future<List<Part>>> reads = new ArrayDeque<>();
+  private Map<String, List<LogPart>> readIndexes() throws IOException {
+    Map<String, List<LogPart>> partsOfTables = new HashMap<>();
+    Deque<Future<List<LogPart>>> reads = new ArrayDeque<>();
     for (Segment segment : log) {
       long to = Math.min(segment.to(), cut);
       for (ObjectRef object : segment.from() < to ? segment.parts() : List.<ObjectRef>of()) {
@@ -71,28 +57,20 @@ final class LogIndex {
         }
       }
     }
-    for (Future<List<Part>> read : reads) {
+    for (Future<List<LogPart>> read : reads) {
       addParts(read, partsOfTables);
     }
     return partsOfTables;
   }
 
-  private List<Part> readIndex(ObjectRef object, long from, long to) throws IOException {
-    RunFormat.Reader reader = opener.open(directory, object);
-    return reader.getBlocks().stream()
-        .collect(Collectors.groupingBy(RunFormat.Block::table))
-        .values()
-        .stream()
-        .map(blocks -> new Part(reader, blocks, from, to))
-        .toList();
+  private List<LogPart> readIndex(ObjectRef object, long from, long to) throws IOException {
+    return LogPart.splitByTable(opener.open(directory, object), from, to);
   }
 
-  private static void addParts(Future<List<Part>> read, Map<String, List<Part>> partsOfTables)
+  private static void addParts(Future<List<LogPart>> read, Map<String, List<LogPart>> partsOfTables)
       throws IOException {
-    for (Part part : IoFutures.getResult(read)) {
-      partsOfTables
-          .computeIfAbsent(part.blocks().get(0).table(), key -> new ArrayList<>())
-          .add(part);
+    for (LogPart part : IoFutures.getResult(read)) {
+      partsOfTables.computeIfAbsent(part.getTable(), key -> new ArrayList<>()).add(part);
     }
   }
 }

@@ -7,7 +7,9 @@ import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.Segment;
+import dev.tallow.core.store.LogPart;
 import dev.tallow.core.store.RunFormat;
+import dev.tallow.core.store.SortedRun;
 import dev.tallow.core.store.Storage;
 import java.io.Closeable;
 import java.io.IOException;
@@ -49,7 +51,7 @@ public final class LogRange implements Closeable {
     allKeys.add(Cell.EMPTY);
     allKeys.addAll(startKeys);
     TreeSet<byte[]> untouchedKeys = new TreeSet<>(allKeys);
-    for (LogIndex.Part part : index.listParts(table, 0)) {
+    for (LogPart part : index.listParts(table, 0)) {
       for (RunFormat.Block block : part.blocks()) {
         untouchedKeys.subSet(allKeys.floor(block.firstRow()), true, block.lastRow(), true).clear();
       }
@@ -60,7 +62,7 @@ public final class LogRange implements Closeable {
   /** Divides the table's rows into ranges with about {@code rawBytes} of log each. */
   public List<KeyRange> divideTable(String table, long rawBytes) throws IOException {
     TreeMap<byte[], Long> sizes = new TreeMap<>(Arrays::compareUnsigned);
-    for (LogIndex.Part part : index.listParts(table, 0)) {
+    for (LogPart part : index.listParts(table, 0)) {
       part.blocks().forEach(block -> sizes.merge(block.firstRow(), block.rawBytes(), Long::sum));
     }
     return divideRows(sizes, rawBytes);
@@ -92,7 +94,7 @@ public final class LogRange implements Closeable {
     TableLog log = tableLogs.get(table);
     if (log == null) {
       List<SortedRun.Piece> pieces =
-          index.listParts(table, 0).stream().map(LogIndex.Part::toPiece).toList();
+          index.listParts(table, 0).stream().map(LogPart::toPiece).toList();
       log = new TableLog(table, pieces, opener.getFormat(), spill);
       tableLogs.put(table, log);
     }

@@ -8,6 +8,8 @@ import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.TableSchema;
+import dev.tallow.core.store.LogPart;
+import dev.tallow.core.store.SortedRun;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -81,7 +83,7 @@ final class MergedTableImage implements TenantImage.TableImage {
     for (SortedRun.Piece piece : chunks.pieces()) {
       sizes.merge(piece.range().start(), piece.rawBytes(), Long::sum);
     }
-    for (LogIndex.Part part : listParts()) {
+    for (LogPart part : listParts()) {
       part.blocks().forEach(block -> sizes.merge(block.firstRow(), block.rawBytes(), Long::sum));
     }
     return LogRange.divideRows(sizes, rawBytes);
@@ -119,7 +121,7 @@ final class MergedTableImage implements TenantImage.TableImage {
     if (log == null) {
       List<SortedRun.Piece> pieces =
           listParts().stream()
-              .map(LogIndex.Part::toPiece)
+              .map(LogPart::toPiece)
               .filter(piece -> piece.range().overlaps(span))
               .map(piece -> piece.restrict(span))
               .toList();
@@ -129,7 +131,7 @@ final class MergedTableImage implements TenantImage.TableImage {
     return log;
   }
 
-  private List<LogIndex.Part> listParts() throws IOException {
+  private List<LogPart> listParts() throws IOException {
     if (inputs.exact() && history.getInvalidation() != null) {
       throw new RefusedException(
           "table %s changed in a way that the log cannot reproduce (%s); choose a cut before the change or after the next full"

@@ -6,6 +6,7 @@ import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellCursors;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.store.RunFormat;
+import dev.tallow.core.store.SortedRun;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,7 +1,6 @@
 package dev.tallow.core.image;
 
 import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellType;
 import dev.tallow.core.model.TableSchema;
 
 /**
@@ -39,7 +38,7 @@ final class TrackedResolver implements FamilyResolver {
     if (cell.qualifier().length > 0) {
       return tracker.accept(cell) && versions.countVersion(cell.timestamp());
     }
-    if (cell.type() == CellType.DELETE_FAMILY || cell.type() == CellType.DELETE_FAMILY_VERSION) {
+    if (cell.type().isFamilyTombstone()) {
       tracker.accept(cell);
     }
     return emptyQualifier.accept(cell);

@@ -12,5 +12,10 @@ public enum CellType {
    * commit order; the puts that survive are logged again with the marker's commit time and sequence
    * id. Its timestamp is {@link Long#MAX_VALUE}, so it sorts first in its column.
    */
-  COLUMN_RESET
+  COLUMN_RESET;
+
+  /** Returns whether this is a tombstone for every column of its family. */
+  public boolean isFamilyTombstone() {
+    return this == DELETE_FAMILY || this == DELETE_FAMILY_VERSION;
+  }
 }

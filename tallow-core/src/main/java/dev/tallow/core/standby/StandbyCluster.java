@@ -19,6 +19,16 @@ public interface StandbyCluster {
    */
   StandbyReplica claim(TenantId tenant, long epoch) throws IOException, InterruptedException;
 
+  /** Drops the tenant's namespace, unless it is promoted or belongs to another incarnation. */
+  default void eraseStandby(TenantId tenant) throws IOException, InterruptedException {
+    Holder holder = inspect(tenant.name()).orElse(null);
+    if (holder != null && holder.incarnation() == tenant.incarnation() && !holder.promoted()) {
+      try (StandbyReplica replica = claim(tenant, holder.epoch() + 1)) {
+        replica.dropNamespace();
+      }
+    }
+  }
+
   /** Who holds a namespace, which tables it has, its greatest mark or zero, and its last target. */
   record Holder(
       long incarnation,

@@ -26,8 +26,7 @@ final class TombstoneIndex {
   TombstoneIndex(List<Cell> cells) {
     for (Cell cell : cells) {
       if (isTombstone(cell)) {
-        boolean familyWide =
-            cell.type() == CellType.DELETE_FAMILY || cell.type() == CellType.DELETE_FAMILY_VERSION;
+        boolean familyWide = cell.type().isFamilyTombstone();
         (familyWide ? byFamily : byColumn)
             .computeIfAbsent(cell, key -> new ArrayList<>())
             .add(cell);

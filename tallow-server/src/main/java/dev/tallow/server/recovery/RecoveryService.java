@@ -38,7 +38,8 @@ public final class RecoveryService {
             new TableLoader(context.site())::dropNamespace,
             context.settings(),
             context.clock());
-    Eraser eraser = new Eraser(repository, context.storage(), standby, keys::eraseKey);
+    Eraser eraser =
+        new Eraser(repository, context.storage(), standby::eraseStandby, keys::eraseKey);
     TaskRunner tasks = context.tasks();
     tasks.repeatForEach(
         "drill",

@@ -3,6 +3,7 @@ package dev.tallow.tests.architecture;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -55,6 +56,11 @@ class ArchitectureTest {
         .whereLayer("devcluster")
         .mayNotBeAccessedByAnyLayer()
         .check(CLASSES);
+  }
+
+  @Test
+  void corePackagesHaveNoCycles() {
+    slices().matching("dev.tallow.core.(*)..").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

@@ -1,9 +1,8 @@
-package dev.tallow.core.image;
+package dev.tallow.core.store;
 
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.KeyRange;
-import dev.tallow.core.store.RunFormat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,16 +14,16 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One table's cells in consecutive pieces, of which a cursor has one open at a time. */
-record SortedRun(List<Piece> pieces) {
+public record SortedRun(List<Piece> pieces) {
   /** Opens the cells of a key range. */
   @FunctionalInterface
-  interface Source {
+  public interface Source {
     CellCursor read(KeyRange range) throws IOException;
   }
 
   /** The cells of one object, all of which lie in {@code range}. */
-  record Piece(KeyRange range, long rawBytes, Source source) {
-    static Piece of(List<RunFormat.Block> blocks, Source source) {
+  public record Piece(KeyRange range, long rawBytes, Source source) {
+    public static Piece of(List<RunFormat.Block> blocks, Source source) {
       byte[] lastRow = blocks.get(blocks.size() - 1).lastRow();
       return new Piece(
           new KeyRange(blocks.get(0).firstRow(), Arrays.copyOf(lastRow, lastRow.length + 1)),
@@ -33,13 +32,13 @@ record SortedRun(List<Piece> pieces) {
     }
 
     /** Returns the cells in {@code span}, which must overlap this piece. */
-    Piece restrict(KeyRange span) {
+    public Piece restrict(KeyRange span) {
       return new Piece(range.intersect(span), rawBytes, rows -> source.read(rows.intersect(span)));
     }
   }
 
   /** Arranges bounded pieces in as few sorted runs as their overlap allows. */
-  static List<SortedRun> arrange(List<Piece> pieces) {
+  public static List<SortedRun> arrange(List<Piece> pieces) {
     Comparator<byte[]> rowOrder = Arrays::compareUnsigned;
     Function<List<Piece>, byte[]> getEnd = run -> run.get(run.size() - 1).range().end();
     PriorityQueue<List<Piece>> runs = new PriorityQueue<>(Comparator.comparing(getEnd, rowOrder));
@@ -56,14 +55,14 @@ record SortedRun(List<Piece> pieces) {
     return runs.stream().map(SortedRun::new).toList();
   }
 
-  long getRawBytes() {
+  public long getRawBytes() {
     return pieces.stream().mapToLong(Piece::rawBytes).sum();
   }
 
   /**
    * Opens the first piece at once, so that the runs of a merge fetch their first blocks together.
    */
-  CellCursor read(KeyRange range) throws IOException {
+  public CellCursor read(KeyRange range) throws IOException {
     Iterator<Piece> remaining =
         pieces.stream().filter(piece -> piece.range().overlaps(range)).iterator();
     CellCursor first =

@@ -1,4 +1,4 @@
-package dev.tallow.core.image;
+package dev.tallow.core.store;
 
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
@@ -7,14 +7,11 @@ import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.model.Segment;
 import dev.tallow.core.model.TimedOperation;
-import dev.tallow.core.store.ObjectStore;
-import dev.tallow.core.store.RunFormat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /** Merges consecutive segments into one, whose parts have disjoint key ranges. Keeps every cell. */
 public final class SegmentMerger {
@@ -70,16 +67,11 @@ public final class SegmentMerger {
     Map<String, List<SortedRun.Piece>> inputs = new TreeMap<>();
     for (Segment segment : segments) {
       for (ObjectRef part : segment.parts()) {
-        RunFormat.Reader reader = format.open(store, directory, part);
-        reader.getBlocks().stream()
-            .collect(Collectors.groupingBy(RunFormat.Block::table))
-            .forEach(
-                (table, blocks) ->
-                    inputs
-                        .computeIfAbsent(table, key -> new ArrayList<>())
-                        .add(
-                            new LogIndex.Part(reader, blocks, segment.from(), segment.to())
-                                .toPiece()));
+        for (LogPart table :
+            LogPart.splitByTable(
+                format.open(store, directory, part), segment.from(), segment.to())) {
+          inputs.computeIfAbsent(table.getTable(), key -> new ArrayList<>()).add(table.toPiece());
+        }
       }
     }
     return inputs;
