@@ -229,9 +229,7 @@ public abstract class SiteCheck {
         "has every required key");
   }
 
-  /**
-   * A misspelled name leaves the intended tenant with the default policy, its retention included.
-   */
+  /** Only warns, because the namespace may be created later. */
   void checkOverrides(Findings output, Collection<String> tenantNames) {
     List<String> unmatched =
         settings.listOverriddenTenants().stream()

@@ -1,8 +1,10 @@
 package dev.tallow.core.catalog;
 
+import com.google.common.collect.Iterables;
 import dev.tallow.core.config.CatalogSettings;
 import dev.tallow.core.config.PolicySettings;
 import dev.tallow.core.config.Settings;
+import dev.tallow.core.model.Event;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.store.CorruptObjectException;
 import dev.tallow.core.store.ObjectStore;
@@ -10,6 +12,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,9 +44,7 @@ public final class Collector {
   public void runOnce(TenantId tenant) throws IOException {
     TenantRepository catalog = repository.open(tenant);
     long minimumMillis = Retention.getMinimumMillis(settings.get());
-    long retentionMillis =
-        Math.max(
-            minimumMillis, settings.get().get(PolicySettings.RETENTION, tenant.name()).toMillis());
+    long retentionMillis = Math.max(minimumMillis, resolveRetention(catalog).toMillis());
     long orphanAgeMillis = settings.get().get(CatalogSettings.ORPHAN_AGE).toMillis();
     if (clock.millis() - orphanScanTimes.getOrDefault(tenant, 0L) >= orphanAgeMillis) {
       condemnOrphans(catalog, clock.millis() - orphanAgeMillis);
@@ -76,6 +78,39 @@ public final class Collector {
     if (state.controls().hold() == null) {
       deleteCondemned(catalog, state.garbage());
     }
+  }
+
+  /**
+   * A retention key that matches no tenant may be a misspelling of any tenant that has none, and
+   * expiry cannot be undone. It therefore extends the retention of those tenants, with an event.
+   */
+  private Duration resolveRetention(TenantRepository catalog) throws IOException {
+    Settings current = settings.get();
+    String name = catalog.getTenant().name();
+    Duration retention = current.get(PolicySettings.RETENTION, name);
+    if (current.findOverride(PolicySettings.RETENTION, name).isPresent()) {
+      return retention;
+    }
+    Set<String> unmatched = new TreeSet<>(current.listOverriddenTenants());
+    unmatched.removeIf(
+        other -> current.get(PolicySettings.RETENTION, other).compareTo(retention) <= 0);
+    if (!unmatched.isEmpty()) {
+      Iterables.concat(repository.listTenants(), repository.listErasedTenants())
+          .forEach(tenant -> unmatched.remove(tenant.name()));
+    }
+    if (unmatched.isEmpty()) {
+      return retention;
+    }
+    String longest =
+        Collections.max(
+            unmatched, Comparator.comparing(other -> current.get(PolicySettings.RETENTION, other)));
+    String message =
+        "tenants.%s.retention matches no tenant, so it extends every retention that is not overridden; correct the name, or create that namespace"
+            .formatted(longest);
+    if (catalog.getState().events().stream().noneMatch(event -> event.message().equals(message))) {
+      catalog.recordEvent(Event.of(clock.millis(), "retention_extended", name, message));
+    }
+    return current.get(PolicySettings.RETENTION, longest);
   }
 
   private static void deleteCondemned(TenantRepository catalog, Garbage garbage)

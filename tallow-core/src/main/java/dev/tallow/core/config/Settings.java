@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 public final class Settings {
   private static final Pattern TENANT_KEY =
       Pattern.compile("(?i)tenants\\.([^.]+)\\.(?:policy\\.)?(.+)");
+  private static final Pattern NAMESPACE_NAME = Pattern.compile("[\\p{L}\\p{Nd}_]+");
   private static final Map<String, Setting<?>> KNOWN =
       collectSettings(
           SiteSettings.class,
@@ -56,6 +57,11 @@ public final class Settings {
             throw new ConfigException("configuration key " + key + " is set twice");
           }
           if (override.matches()) {
+            if (!NAMESPACE_NAME.matcher(override.group(1)).matches()) {
+              throw new ConfigException(
+                  "configuration key %s can match no tenant: a namespace's name holds only letters, digits and _"
+                      .formatted(key));
+            }
             Map<String, Object> target =
                 tenantValues.computeIfAbsent(override.group(1), name -> new HashMap<>());
             parseInto(target, "policy." + override.group(2), key, text);
@@ -81,6 +87,11 @@ public final class Settings {
   /** Lists the names that have a {@code tenants.NAME.KEY}, sorted. */
   public List<String> listOverriddenTenants() {
     return tenantValues.keySet().stream().sorted().toList();
+  }
+
+  /** Returns the value of {@code tenants.NAME.KEY}, without falling back to the policy. */
+  public <T> Optional<T> findOverride(Setting<T> setting, String tenant) {
+    return lookUp(tenantValues.getOrDefault(tenant, Map.of()), setting);
   }
 
   /** Lists every key, sorted. */
@@ -110,7 +121,7 @@ public final class Settings {
   }
 
   public <T> Optional<T> find(Setting<T> setting, String tenant) {
-    return lookUp(tenantValues.getOrDefault(tenant, Map.of()), setting).or(() -> find(setting));
+    return findOverride(setting, tenant).or(() -> find(setting));
   }
 
   @SuppressWarnings("unchecked") // Each value came from the parser of the setting with its key.

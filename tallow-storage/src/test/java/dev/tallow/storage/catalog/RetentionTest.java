@@ -24,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -241,5 +242,37 @@ class RetentionTest {
     assertThat(List.of(committed.name(), orphan.name())).allMatch(name -> name.matches("log/./.+"));
     assertThat(tenant.resolve(committed.name())).exists();
     assertThat(tenant.resolve(orphan.name())).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retentionOfAnUnknownTenantAppliesUntilItIsResolved(
+      boolean createdLater, @TempDir Path directory) throws IOException {
+    RepositoryFixture fixture = new RepositoryFixture(directory);
+    Backup old = fixture.completeFull();
+    fixture.completeFull();
+    fixture.time.addAndGet(Duration.ofHours(2).toMillis());
+    Map<String, String> settings =
+        new HashMap<>(Map.of("policy.retention", "1h", "tenants.amce.retention", "90d"));
+
+    fixture.collect(settings);
+    fixture.collect(settings);
+    assertThat(fixture.getBackup(old.id()).state()).isEqualTo(Backup.State.COMPLETE);
+    assertThat(fixture.catalog.refresh().events())
+        .filteredOn(event -> event.type().equals("retention_extended"))
+        .singleElement()
+        .asString()
+        .contains("tenants.amce.retention");
+
+    if (createdLater) {
+      fixture
+          .repository
+          .open(new TenantId("amce", 1))
+          .appendSegments(List.of(Segment.ofIdle(0, fixture.time.addAndGet(1_000))), 0);
+    } else {
+      settings.put("tenants.acme.retention", "1h");
+    }
+    fixture.collect(settings);
+    assertThat(fixture.getBackup(old.id()).state()).isEqualTo(Backup.State.EXPIRED);
   }
 }

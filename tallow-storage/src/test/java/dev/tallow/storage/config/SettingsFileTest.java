@@ -52,6 +52,9 @@ class SettingsFileTest {
       value = {
         "log.capp: 1TB | unknown configuration key log.capp",
         "tenants.acme.bandwidth: 1Mbps | unknown configuration key tenants.acme.bandwidth",
+        "tenants.acme.retension: 90d | unknown configuration key tenants.acme.retension",
+        "tenants.acme-eu.retention: 90d | tenants.acme-eu.retention can match no tenant",
+        "tenants.acme*.retention: 90d | tenants.acme*.retention can match no tenant",
         "policy.target: 15 | expected a unit",
         "log.cap: 0GB | above zero",
         "log.cap: 4000 | expected a unit",
