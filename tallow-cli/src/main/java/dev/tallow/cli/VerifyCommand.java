@@ -71,6 +71,10 @@ final class VerifyCommand extends Subcommand {
       result
           .problems()
           .forEach(problem -> problems.add("tenant " + result.tenant() + ": " + problem));
+      for (String message : result.quarantined()) {
+        System.err.printf(
+            "tallow: tenant %s: earlier damage remains: %s%n", result.tenant(), message);
+      }
     }
     print(new Result(problems.isEmpty(), problems, results), table::toString);
     problems.forEach(problem -> System.err.println("tallow: " + problem));

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A catalog record. A full moves from RUNNING to COMPLETE, FAILED or CANCELLED. An incremental is
  * COMPLETE when it is committed. Only COMPLETE moves on: to EXPIRED, or to FAILED when damage
- * leaves its cut unrestorable.
+ * leaves its cut unrestorable. From the {@link Quarantine}, such a backup completes again or
+ * expires.
  *
  * @param parent the backup that an incremental extends
  * @param anchor the full that a restore starts from; a full's own id, except for a table full

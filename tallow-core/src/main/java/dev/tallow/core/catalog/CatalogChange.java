@@ -38,4 +38,6 @@ public sealed interface CatalogChange {
   record RaiseOrphanFloor(long time) implements CatalogChange {}
 
   record SetControls(Controls controls) implements CatalogChange {}
+
+  record SetQuarantine(Quarantine quarantine) implements CatalogChange {}
 }

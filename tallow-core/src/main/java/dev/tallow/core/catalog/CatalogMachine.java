@@ -118,7 +118,11 @@ public final class CatalogMachine implements CommitLog.StateMachine<CatalogState
       backups.add(backup);
     } else {
       Preconditions.checkState(
-          isTransitionLegal(previous.state(), backup.state()),
+          isTransitionLegal(
+              state.getQuarantine().backupIds().contains(backup.id())
+                  ? Backup.State.COMPLETE
+                  : previous.state(),
+              backup.state()),
           "backup %s cannot move from %s to %s",
           backup.id(),
           previous.state(),
@@ -149,6 +153,7 @@ public final class CatalogMachine implements CommitLog.StateMachine<CatalogState
     Map<String, Long> condemned = new TreeMap<>(garbage.condemned());
     Map<String, Garbage.Pin> pins = new TreeMap<>(garbage.pins());
     long orphanFloor = garbage.orphanFloor();
+    Quarantine quarantine = garbage.quarantine();
     if (change instanceof CatalogChange.Condemn condemn) {
       generation++;
       for (String name : condemn.names()) {
@@ -160,7 +165,9 @@ public final class CatalogMachine implements CommitLog.StateMachine<CatalogState
       pins.compute(set.id(), (id, previous) -> set.pin());
     } else if (change instanceof CatalogChange.RaiseOrphanFloor raise) {
       orphanFloor = Math.max(orphanFloor, raise.time());
+    } else if (change instanceof CatalogChange.SetQuarantine set) {
+      quarantine = set.quarantine().equals(Quarantine.EMPTY) ? null : set.quarantine();
     }
-    return new Garbage(generation, condemned, pins, orphanFloor);
+    return new Garbage(generation, condemned, pins, orphanFloor, quarantine);
   }
 }

@@ -5,6 +5,8 @@ import dev.tallow.core.model.Segment;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * One tenant's catalog.
@@ -39,6 +41,25 @@ public record CatalogState(
   /** A checkpoint may lack {@code controls}. */
   public CatalogState {
     controls = Objects.requireNonNullElse(controls, Controls.NONE);
+  }
+
+  Quarantine getQuarantine() {
+    return Objects.requireNonNullElse(garbage.quarantine(), Quarantine.EMPTY);
+  }
+
+  List<Backup> listQuarantinedBackups() {
+    Set<String> ids = getQuarantine().backupIds();
+    return backups.stream().filter(backup -> ids.contains(backup.id())).toList();
+  }
+
+  /** Lists the stored anchors and table fulls of the chains that have a quarantined backup. */
+  List<Backup> listQuarantinedFulls() {
+    Set<String> anchors =
+        listQuarantinedBackups().stream().map(Backup::anchor).collect(Collectors.toSet());
+    return backups.stream()
+        .filter(backup -> anchors.contains(backup.anchor()) && backup.findStored().isPresent())
+        .filter(backup -> backup.full() != null && !backup.full().collected())
+        .toList();
   }
 
   public Optional<Backup> findBackup(String id) {

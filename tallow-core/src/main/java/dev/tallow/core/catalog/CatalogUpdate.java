@@ -72,6 +72,12 @@ final class CatalogUpdate {
     }
   }
 
+  void setQuarantine(Quarantine quarantine) {
+    if (!quarantine.equals(state.getQuarantine())) {
+      add(new CatalogChange.SetQuarantine(quarantine));
+    }
+  }
+
   void addEvent(String type, String message) {
     add(new CatalogChange.AddEvent(Event.of(now, type, tenant.name(), message)));
   }
@@ -132,13 +138,14 @@ final class CatalogUpdate {
     }
   }
 
-  /** Replaces consecutive segments, and condemns the parts that the replacement does not keep. */
+  /** Replaces consecutive segments, and condemns the parts that nothing else refers to. */
   void replaceLog(List<Segment> segments, List<Segment> replacement) {
     add(
         new CatalogChange.ReplaceLog(
             segments.get(0).from(), segments.get(segments.size() - 1).to(), replacement));
     Set<String> names = listPartNames(segments);
     names.removeAll(listPartNames(replacement));
+    names.removeAll(listPartNames(state.getQuarantine().segments()));
     condemn(names);
   }
 
@@ -220,8 +227,12 @@ final class CatalogUpdate {
     addEvent("backup_" + outcome, "backup %s %s: %s".formatted(backup.id(), outcome, message));
   }
 
-  /** Fails every completed backup whose own ancestors no longer restore its cut. */
-  void failUnrestorableBackups() {
+  /**
+   * Fails every completed backup whose own ancestors no longer restore its cut, and returns their
+   * ids.
+   */
+  Set<String> failUnrestorableBackups() {
+    Set<String> failedIds = new TreeSet<>();
     Map<String, Chains.Chain> chains = new HashMap<>();
     Chains.listChains(state).forEach(chain -> chains.put(chain.anchor().id(), chain));
     for (Backup backup : state.backups()) {
@@ -229,13 +240,15 @@ final class CatalogUpdate {
       if (backup.state() == Backup.State.COMPLETE
           && (chain == null || !chain.restores(backup.requireCut(), table -> true))) {
         put(backup.withState(Backup.State.FAILED, backup.completed()));
+        failedIds.add(backup.id());
         if (backup.isTableFull()) {
           // Later backups may depend on it.
-          failUnrestorableBackups();
-          return;
+          failedIds.addAll(failUnrestorableBackups());
+          break;
         }
       }
     }
+    return failedIds;
   }
 
   static Set<String> listPartNames(List<Segment> segments) {

@@ -147,6 +147,7 @@ public final class Collector {
           Set<String> orphans = new TreeSet<>(oldParts);
           orphans.addAll(fullDirectories);
           orphans.removeAll(CatalogUpdate.listPartNames(state.log()));
+          orphans.removeAll(CatalogUpdate.listPartNames(state.getQuarantine().segments()));
           orphans.removeAll(state.garbage().condemned().keySet());
           state.backups().stream()
               .filter(backup -> backup.full() != null && !backup.full().collected())

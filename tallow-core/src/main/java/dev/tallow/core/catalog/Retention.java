@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -31,7 +32,8 @@ final class Retention {
     if (backup.state() == Backup.State.EXPIRED) {
       return;
     }
-    if (backup.state() != Backup.State.COMPLETE) {
+    if (backup.state() != Backup.State.COMPLETE
+        && !update.getState().getQuarantine().backupIds().contains(backup.id())) {
       throw new RefusedException(
           "backup %s is %s; only a complete backup can expire"
               .formatted(backup.id(), backup.state().name().toLowerCase(Locale.ROOT)));
@@ -54,7 +56,17 @@ final class Retention {
           "backup %s cannot expire yet: repository.minimum-retention keeps every cut since %s restorable"
               .formatted(backup.id(), Instant.ofEpochMilli(horizon)));
     }
-    update.put(backup.withState(Backup.State.EXPIRED, backup.completed()));
+    markExpired(update, List.of(backup));
+  }
+
+  private static void markExpired(CatalogUpdate update, List<Backup> backups) {
+    Quarantine quarantine = update.getState().getQuarantine();
+    Set<String> remainingIds = new HashSet<>(quarantine.backupIds());
+    for (Backup backup : backups) {
+      update.put(backup.withState(Backup.State.EXPIRED, backup.completed()));
+      remainingIds.remove(backup.id());
+    }
+    update.setQuarantine(quarantine.withBackupIds(remainingIds));
   }
 
   static long getMinimumMillis(Settings settings) {
@@ -71,11 +83,12 @@ final class Retention {
             .toList();
     long oldestKeptCut = old.stream().mapToLong(Backup::requireCut).max().orElse(0);
     Set<String> protectedAnchors = listProtectedAnchors(state);
-    for (Backup backup : old) {
-      if (backup.requireCut() < oldestKeptCut && !protectedAnchors.contains(backup.anchor())) {
-        update.put(backup.withState(Backup.State.EXPIRED, backup.completed()));
-      }
-    }
+    markExpired(
+        update,
+        Stream.concat(old.stream(), state.listQuarantinedBackups().stream())
+            .filter(backup -> backup.requireCut() < oldestKeptCut)
+            .filter(backup -> !protectedAnchors.contains(backup.anchor()))
+            .toList());
   }
 
   /**
@@ -93,10 +106,15 @@ final class Retention {
         .collect(Collectors.toSet());
   }
 
-  /** Condemns the fulls and the log that no chain, running full or standby needs. */
+  /**
+   * Condemns the fulls and the log that no chain, quarantined backup, running full or standby
+   * needs.
+   */
   static void condemnUnneeded(CatalogUpdate update) {
     List<Chains.Chain> chains = Chains.listChains(update.getState());
     Set<String> neededFulls = listNeededFulls(update.getState(), chains);
+    List<Backup> quarantinedFulls = update.getState().listQuarantinedFulls();
+    quarantinedFulls.forEach(full -> neededFulls.add(full.id()));
     for (Backup backup : update.getState().backups()) {
       if (backup.full() != null
           && !backup.full().collected()
@@ -112,7 +130,16 @@ final class Retention {
     // A running full starts later than every completed one, so the chains' log covers its log.
     long chainFloor = chains.stream().mapToLong(Chains.Chain::logFrom).min().orElse(0);
     StandbyState standby = update.getState().standby();
-    long floor = Math.min(chainFloor, standby.getRetainedFrom());
+    long floor =
+        quarantinedFulls.stream()
+            .mapToLong(full -> full.findStored().orElseThrow().logFrom())
+            .reduce(Math.min(chainFloor, standby.getRetainedFrom()), Math::min);
+    Quarantine quarantine = update.getState().getQuarantine();
+    Map<Boolean, List<Segment>> byExpiry =
+        quarantine.segments().stream()
+            .collect(Collectors.partitioningBy(segment -> segment.to() <= floor));
+    update.setQuarantine(quarantine.withSegments(byExpiry.getOrDefault(false, List.of())));
+    update.condemn(CatalogUpdate.listPartNames(byExpiry.getOrDefault(true, List.of())));
     List<Segment> unneeded =
         update.getState().log().stream().filter(segment -> segment.to() <= floor).toList();
     if (!unneeded.isEmpty()) {
@@ -157,6 +184,7 @@ final class Retention {
                         && backup.state() != Backup.State.COMPLETE)
             .filter(backup -> backup.full() == null || backup.full().collected())
             .map(Backup::id)
+            .filter(id -> !update.getState().getQuarantine().backupIds().contains(id))
             .toList();
     if (ended.size() > KEPT_RECORD_COUNT) {
       update.add(

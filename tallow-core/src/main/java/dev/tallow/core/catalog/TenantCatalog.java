@@ -26,6 +26,9 @@ public interface TenantCatalog {
   /** Returns the number of commits that this process has seen. */
   long getVersion() throws IOException;
 
+  /** Returns the catalog's format version. No release that reads only earlier ones can open it. */
+  int getFormatVersion();
+
   /** Returns the directory of the tenant's objects; segment parts are named relative to it. */
   String getDirectory();
 

@@ -57,6 +57,11 @@ public final class TenantRepository implements TenantCatalog {
     return log.getCached().version();
   }
 
+  @Override
+  public int getFormatVersion() {
+    return log.getFormatVersion();
+  }
+
   private CatalogState extendByIdleRange(IdleRanges ranges, CatalogState state) {
     CatalogUpdate view = new CatalogUpdate(tenant, state, ranges.find(tenant), clock.millis());
     view.appendIdleRange();

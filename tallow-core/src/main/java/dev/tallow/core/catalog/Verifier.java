@@ -17,8 +17,10 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
@@ -26,6 +28,7 @@ import java.util.stream.Stream;
 /**
  * Checks the objects that a tenant's catalog refers to. Damage is recorded in the catalog, which
  * narrows the restorable windows and starts a repairing full if the newest chain is affected.
+ * Damage whose objects are intact again is reverted.
  */
 public final class Verifier {
   private static final Duration PIN_LEASE = Duration.ofHours(24);
@@ -50,6 +53,7 @@ public final class Verifier {
    *
    * @param problems one message per damaged object, including damage that was found earlier and
    *     that no newer full has made irrelevant to the recovery point
+   * @param quarantined one message per object that keeps earlier damage from being reverted
    * @param windows what is restorable afterwards
    */
   public record Report(
@@ -57,6 +61,7 @@ public final class Verifier {
       long objectCount,
       long byteCount,
       List<String> problems,
+      List<String> quarantined,
       List<Window> windows) {}
 
   public Verifier(Repository repository) {
@@ -65,12 +70,19 @@ public final class Verifier {
 
   public Report verify(TenantId tenant, Depth depth) throws IOException {
     TenantRepository catalog = repository.open(tenant);
-    Pass pass = new Pass(catalog, depth);
+    Pass pass = new Pass(catalog, depth, true);
+    Pass quarantinePass = new Pass(catalog, depth, false);
     String pinId = "verify-" + UUID.randomUUID();
     CatalogState pinned = catalog.pin(pinId, PIN_LEASE);
     try {
+      Set<String> repairedIds = quarantinePass.repairQuarantine(pinned);
+      if (!pinned.getQuarantine().equals(Quarantine.EMPTY)) {
+        pinned = catalog.pin(pinId, PIN_LEASE);
+      }
       for (Chains.Chain chain : Chains.listChains(pinned)) {
-        pass.checkFull(chain.anchor());
+        if (!repairedIds.contains(chain.anchor().id())) {
+          pass.checkFull(chain.anchor());
+        }
         for (Backup tableFull : pinned.listTableFulls(chain.anchor().id())) {
           pass.checkFull(tableFull);
         }
@@ -87,12 +99,17 @@ public final class Verifier {
       pass.problems.addAll(listUnrepairedDamage(state));
     }
     return new Report(
-        tenant, pass.objectCount, pass.byteCount, pass.problems, Chains.listWindows(state));
+        tenant,
+        pass.objectCount + quarantinePass.objectCount,
+        pass.byteCount + quarantinePass.byteCount,
+        pass.problems,
+        quarantinePass.problems,
+        Chains.listWindows(state));
   }
 
   /** Finds and records the damage behind a failed read of {@code segments}. */
   void verifySegments(TenantId tenant, List<Segment> segments) throws IOException {
-    new Pass(repository.open(tenant), Depth.DECODE).checkSegments(segments);
+    new Pass(repository.open(tenant), Depth.DECODE, true).checkSegments(segments);
   }
 
   private static List<String> listUnrepairedDamage(CatalogState state) {
@@ -116,23 +133,54 @@ public final class Verifier {
     private final TenantRepository catalog;
     private final Storage storage;
     private final Depth depth;
+    private final boolean recordsDamage;
     private final List<String> problems = new ArrayList<>();
     private long objectCount;
     private long byteCount;
 
-    Pass(TenantRepository catalog, Depth depth) {
+    Pass(TenantRepository catalog, Depth depth, boolean recordsDamage) {
       this.catalog = catalog;
       this.storage = catalog.getStorage();
       this.depth = depth;
+      this.recordsDamage = recordsDamage;
+    }
+
+    /** Reverts the damage of what is intact again, and returns the ids of the fulls among it. */
+    Set<String> repairQuarantine(CatalogState state) throws IOException {
+      List<Segment> segments = new ArrayList<>();
+      for (Segment segment : state.getQuarantine().segments()) {
+        int problemCount = problems.size();
+        checkSegments(List.of(segment));
+        if (problems.size() == problemCount) {
+          segments.add(segment);
+        }
+      }
+      Set<String> fullIds = new HashSet<>();
+      for (Backup full : Damage.listRepairableFulls(state)) {
+        int problemCount = problems.size();
+        checkFull(full);
+        if (problems.size() == problemCount) {
+          fullIds.add(full.id());
+        }
+      }
+      if (!segments.isEmpty() || !fullIds.isEmpty()) {
+        catalog.commit(update -> Damage.recordRepair(update, segments, fullIds));
+      }
+      return fullIds;
     }
 
     void checkFull(Backup full) throws IOException {
       String directory = catalog.getFullDirectory(full.id());
-      String path = directory + "/" + full.findStored().orElseThrow().manifest();
+      Backup.Stored stored = full.findStored().orElseThrow();
+      String path = directory + "/" + stored.manifest();
       FullManifest manifest;
       try {
         objectCount++;
         manifest = storage.readDocument(path, FullManifest.class);
+        if (manifest.cut() != stored.cut()) {
+          throw new CorruptObjectException(
+              path, "it has cut %d; expected %d".formatted(manifest.cut(), stored.cut()));
+        }
       } catch (FileNotFoundException | CorruptObjectException e) {
         report(path, e);
         return;
@@ -198,7 +246,9 @@ public final class Verifier {
               : String.valueOf(cause.getMessage());
       problems.add(
           cause instanceof FileNotFoundException ? "object " + path + " is missing" : problem);
-      catalog.reportDamage(path, problem);
+      if (recordsDamage) {
+        catalog.reportDamage(path, problem);
+      }
     }
   }
 }

@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
 public final class Settings {
   private static final Pattern TENANT_KEY =
       Pattern.compile("(?i)tenants\\.([^.]+)\\.(?:policy\\.)?(.+)");
-  private static final Pattern NAMESPACE_NAME = Pattern.compile("[\\p{L}\\p{Nd}_]+");
+  private static final Pattern NAMESPACE_NAME = Pattern.compile("[\\p{IsAlphabetic}\\p{Nd}_]+");
   private static final Map<String, Setting<?>> KNOWN =
       collectSettings(
           SiteSettings.class,

@@ -29,6 +29,9 @@ public interface CommitLog<S, C> {
    */
   Versioned<S> commit(Function<S, List<C>> decision) throws IOException;
 
+  /** Returns the highest format version that this instance has read or written in the log. */
+  int getFormatVersion();
+
   /** A state and the number of commits that produced it. */
   record Versioned<S>(long version, S state) {}
 

@@ -38,4 +38,9 @@ public record DryRunLog<S, C>(CommitLog<S, C> log, CommitLog.StateMachine<S, C> 
     }
     return new Versioned<>(current.version(), state);
   }
+
+  @Override
+  public int getFormatVersion() {
+    return log.getFormatVersion();
+  }
 }

@@ -3,6 +3,7 @@ package dev.tallow.rpc.api;
 import dev.tallow.core.catalog.Verifier;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 
 /** The outcome of verifying one tenant; {@code windows} are restorable afterwards. */
 public record VerifyResult(
@@ -10,7 +11,13 @@ public record VerifyResult(
     long objectCount,
     long byteCount,
     List<String> problems,
+    List<String> quarantined,
     List<TimeRange> windows) {
+  /** A server of release 0.1.0 sends no {@code quarantined}. */
+  public VerifyResult {
+    quarantined = Objects.requireNonNullElse(quarantined, List.of());
+  }
+
   /** Both ends are included. */
   public record TimeRange(Instant from, Instant to) {}
 
@@ -20,6 +27,7 @@ public record VerifyResult(
         report.objectCount(),
         report.byteCount(),
         report.problems(),
+        report.quarantined(),
         report.windows().stream()
             .map(
                 window ->

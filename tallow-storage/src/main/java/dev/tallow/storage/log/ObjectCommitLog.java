@@ -40,7 +40,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   private final JavaType commitType;
   private final JavaType checkpointType;
   private final IntSupplier siteVersion;
-  private int formatVersion = 1;
+  private volatile int formatVersion = 1;
   private volatile @Nullable Checkpoint<S> cached;
   private ObjectStore.@Nullable Entry cachedFingerprint;
 
@@ -123,6 +123,11 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
                 .formatted(name, head.version()));
       }
     }
+  }
+
+  @Override
+  public int getFormatVersion() {
+    return formatVersion;
   }
 
   private Checkpoint<S> readHead() throws IOException {

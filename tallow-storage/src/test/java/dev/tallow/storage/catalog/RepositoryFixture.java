@@ -19,6 +19,7 @@ import dev.tallow.core.model.TenantId;
 import dev.tallow.core.store.ObjectStore;
 import dev.tallow.core.store.RunFormat;
 import dev.tallow.core.store.Storage;
+import dev.tallow.core.work.Ownership;
 import dev.tallow.storage.Storages;
 import dev.tallow.storage.store.FileObjectStore;
 import java.io.IOException;
@@ -43,7 +44,11 @@ final class RepositoryFixture {
   final TenantCatalog catalog;
 
   RepositoryFixture(Path directory) throws IOException {
-    storage = Storages.open(new FileObjectStore(directory));
+    this(directory, Ownership.VERSION);
+  }
+
+  RepositoryFixture(Path directory, int formatVersion) throws IOException {
+    storage = Storages.open(new FileObjectStore(directory), () -> formatVersion);
     repository = new Repository(storage, clock);
     catalog = repository.open(TENANT);
   }
