@@ -9,6 +9,7 @@ import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.model.Segment;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.core.store.Checksums;
+import dev.tallow.core.store.ChunkIndexes;
 import dev.tallow.core.store.CorruptObjectException;
 import dev.tallow.core.store.RunFormat;
 import dev.tallow.core.store.Storage;
@@ -186,8 +187,23 @@ public final class Verifier {
         return;
       }
       for (FullManifest.TableBaseline table : manifest.tables()) {
-        for (FullManifest.Chunk chunk : table.chunks()) {
-          checkRuns(directory, chunk.runs());
+        checkChunks(directory, table.chunks());
+      }
+    }
+
+    private void checkChunks(String directory, List<FullManifest.Chunk> chunks) throws IOException {
+      ChunkIndexes indexes = new ChunkIndexes(storage, directory);
+      for (FullManifest.Chunk chunk : chunks) {
+        checkRuns(directory, chunk.runs());
+        if (chunk.index() != null) {
+          List<FullManifest.Chunk> listed = List.of();
+          try {
+            objectCount++;
+            listed = indexes.readChunks(chunk.index());
+          } catch (FileNotFoundException | CorruptObjectException e) {
+            report(indexes.getPath(chunk.index()), e);
+          }
+          checkChunks(directory, listed);
         }
       }
     }

@@ -14,6 +14,7 @@ import dev.tallow.core.model.FullManifest.Chunk;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.model.Operation;
+import dev.tallow.core.store.ChunkIndexes;
 import dev.tallow.core.store.CorruptObjectException;
 import dev.tallow.core.store.RunFormat;
 import dev.tallow.core.store.Storage;
@@ -22,6 +23,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -144,10 +146,22 @@ final class CandidateSource implements Closeable {
     return false;
   }
 
-  private CellCursor readChunks(String attemptId, List<Chunk> chunks, String table, KeyRange keys) {
+  private CellCursor readChunks(String attemptId, List<Chunk> chunks, String table, KeyRange keys)
+      throws IOException {
     RunFormat format = storage.getRunFormat(catalog.getTenant());
     String directory = catalog.getFullDirectory(attemptId);
-    Iterator<ObjectRef> runs = chunks.stream().flatMap(chunk -> chunk.runs().stream()).iterator();
+    List<Chunk> expanded = new ArrayList<>();
+    for (Chunk chunk : chunks) {
+      expanded.addAll(
+          chunk.index() == null
+              ? List.of(chunk)
+              : new ChunkIndexes(storage, directory).readChunks(chunk.index()));
+    }
+    Iterator<ObjectRef> runs =
+        expanded.stream()
+            .filter(chunk -> chunk.range().overlaps(keys))
+            .flatMap(chunk -> chunk.runs().stream())
+            .iterator();
     return new CellCursor() {
       private CellCursor run = () -> null;
 
@@ -198,7 +212,7 @@ final class CandidateSource implements Closeable {
               .refresh()
               .state()
               .listNewestChunks(table.getName());
-      if (attemptChunks.size() > chunks.size()) {
+      if (sumRawBytes(attemptChunks) > sumRawBytes(chunks)) {
         attemptId = attempt.id();
         chunks = attemptChunks;
       }
@@ -226,6 +240,10 @@ final class CandidateSource implements Closeable {
 
     return new Basis(
         TenantImages.openBestEffort(storage, catalog, plan), exact, gapTimes, attemptId, chunks);
+  }
+
+  private static long sumRawBytes(List<Chunk> chunks) {
+    return chunks.stream().mapToLong(Chunk::getRawBytes).sum();
   }
 
   /** Frees what was built for a snapshot whose chunks are all stored. */

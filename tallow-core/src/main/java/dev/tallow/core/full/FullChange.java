@@ -19,6 +19,10 @@ sealed interface FullChange {
       String snapshot, int rangeIndex, FullManifest.Chunk chunk, long linkBytes, boolean mismatch)
       implements FullChange {}
 
+  /** Replaces the chunks of a range that {@code index} stands for. */
+  record IndexChunks(String snapshot, int rangeIndex, FullManifest.Chunk index)
+      implements FullChange {}
+
   /** Discards the snapshots of {@code tables}, or the whole plan if that is null. */
   record DiscardSnapshots(@Nullable Set<String> tables, long notBefore) implements FullChange {}
 }

@@ -3,14 +3,15 @@ package dev.tallow.core.full;
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.CatalogState;
 import dev.tallow.core.catalog.TenantCatalog;
+import dev.tallow.core.config.Units;
 import dev.tallow.core.full.FullRemote.FullId;
 import dev.tallow.core.full.FullRemote.RangeId;
 import dev.tallow.core.model.Event;
 import dev.tallow.core.model.FullManifest;
 import dev.tallow.core.model.FullManifest.Chunk;
 import dev.tallow.core.model.KeyRange;
-import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.store.ChunkIndexes;
 import dev.tallow.core.store.CommitLog;
 import dev.tallow.core.store.GroupCommitter;
 import dev.tallow.core.store.Storage;
@@ -30,6 +31,12 @@ import org.jspecify.annotations.Nullable;
  * coordinate one full, because every step is a conditional commit.
  */
 final class FullCoordinator {
+  /** A range has up to 1 GiB of store files, and the plan and the manifest hold every range. */
+  private static final long MAX_SOURCE_BYTES = 100_000_000_000_000L;
+
+  /** A stored range of fewer chunks is not worth an index. */
+  private static final int MIN_INDEXED_COUNT = 4;
+
   private final Storage storage;
   private final TenantCatalog catalog;
   private final Backup backup;
@@ -80,6 +87,14 @@ final class FullCoordinator {
   }
 
   void setEstimate(long sourceBytes) throws IOException {
+    if (sourceBytes > MAX_SOURCE_BYTES) {
+      catalog.abortFull(
+          backup.id(),
+          Backup.State.FAILED,
+          "the tenant has %s of store files, over a full's limit of %s; move tables to another namespace"
+              .formatted(Units.formatSize(sourceBytes), Units.formatSize(MAX_SOURCE_BYTES)));
+      return;
+    }
     log.commit(
         state ->
             state.estimatedBytes() == null
@@ -118,10 +133,10 @@ final class FullCoordinator {
                     "full " + backup.id() + " no longer uses snapshot " + range.snapshot()));
   }
 
-  /** Whether the range has a chunk of exactly {@code keys}; refuses if it cannot get one. */
+  /** Whether the range has stored {@code keys}; refuses if it cannot get a chunk of them. */
   boolean hasChunk(FullState state, RangeId range, KeyRange keys) {
     FullState.Table table = requireTable(state, range);
-    if (table.chunks().get(range.index()).stream().anyMatch(chunk -> chunk.range().equals(keys))) {
+    if (table.chunks().get(range.index()).stream().anyMatch(chunk -> holdsKeys(chunk, keys))) {
       return true;
     }
     if (!isNextChunk(state, range, keys)) {
@@ -130,6 +145,12 @@ final class FullCoordinator {
               .formatted(keys, backup.id(), table.findRemainingKeys(range.index()).orElse(null)));
     }
     return false;
+  }
+
+  private static boolean holdsKeys(Chunk chunk, KeyRange keys) {
+    return chunk.index() == null
+        ? chunk.range().equals(keys)
+        : chunk.range().overlaps(keys) && chunk.range().intersect(keys).equals(keys);
   }
 
   private static boolean isNextChunk(FullState state, RangeId range, KeyRange keys) {
@@ -154,9 +175,36 @@ final class FullCoordinator {
           "chunk %s of full %s arrived before its predecessor"
               .formatted(chunk.range(), backup.id()));
     }
-    if (requireTable(committed, range).isStored()) {
+    FullState.Table table = requireTable(committed, range);
+    if (table.isStored()) {
       candidates.release(range.snapshot());
     }
+    maybeIndexChunks(table, range);
+  }
+
+  /** Chunks that a crash leaves without an index stay in the manifest, which is as valid. */
+  private void maybeIndexChunks(FullState.Table table, RangeId range) throws IOException {
+    List<Chunk> chunks = table.listUnindexedChunks(range.index());
+    int minCount =
+        table.findRemainingKeys(range.index()).isEmpty()
+            ? MIN_INDEXED_COUNT
+            : ChunkIndexes.CHUNK_COUNT;
+    if (chunks.size() < minCount || catalog.getFormatVersion() < ChunkIndexes.FORMAT_VERSION) {
+      return;
+    }
+    FullChange change =
+        new FullChange.IndexChunks(
+            range.snapshot(),
+            range.index(),
+            new ChunkIndexes(storage, getDirectory()).writeIndex(chunks));
+    chunkCommitter.commit(
+        state ->
+            state
+                    .findTable(range.snapshot())
+                    .filter(current -> current.chunks().get(range.index()).contains(chunks.get(0)))
+                    .isPresent()
+                ? List.of(change)
+                : List.of());
   }
 
   /** Checks the plan against the log, and stores the full once nothing is missing. */
@@ -196,17 +244,15 @@ final class FullCoordinator {
     List<FullManifest.TableBaseline> tables = new ArrayList<>();
     long storedBytes = 0;
     for (FullState.Table table : state.tables()) {
-      List<Chunk> chunks =
-          table.listChunks().stream().filter(chunk -> !chunk.runs().isEmpty()).toList();
+      List<Chunk> chunks = table.listChunks().stream().filter(chunk -> !chunk.isEmpty()).toList();
       tables.add(table.toBaseline(chunks));
-      storedBytes +=
-          chunks.stream().flatMap(chunk -> chunk.runs().stream()).mapToLong(ObjectRef::size).sum();
+      storedBytes += chunks.stream().mapToLong(Chunk::getStoredBytes).sum();
     }
     byte[] manifest =
         storage
             .documents()
             .encode(new FullManifest(plan.logFrom(), plan.cut(), plan.settings(), tables));
-    // A generation's complete state is final, so every server writes the same manifest.
+    // A generation's chunks are final, so every server writes an equivalent manifest.
     String name = "manifest-" + state.generation();
     storage.objects().create(getDirectory() + "/" + name, manifest);
     if (!state.mismatches().isEmpty()) {

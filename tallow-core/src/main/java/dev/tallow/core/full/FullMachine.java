@@ -52,6 +52,8 @@ final class FullMachine implements CommitLog.StateMachine<FullState, FullChange>
       builder.addSnapshots(add.snapshots(), add.time());
     } else if (change instanceof FullChange.AddChunk add) {
       builder.addChunk(add);
+    } else if (change instanceof FullChange.IndexChunks indexed) {
+      builder.indexChunks(indexed);
     } else if (change instanceof FullChange.DiscardSnapshots discard) {
       builder.discardSnapshots(discard.tables(), discard.notBefore());
     }
@@ -108,15 +110,31 @@ final class FullMachine implements CommitLog.StateMachine<FullState, FullChange>
       FullState.Table table = old.findTable(add.snapshot()).orElseThrow();
       List<Chunk> rangeChunks = new ArrayList<>(table.chunks().get(add.rangeIndex()));
       rangeChunks.add(add.chunk());
-      List<List<Chunk>> chunks = new ArrayList<>(table.chunks());
-      chunks.set(add.rangeIndex(), rangeChunks);
-      FullState.Table extended =
-          new FullState.Table(table.snapshot(), table.logFrom(), table.cut(), chunks);
-      tables.replaceAll(other -> other == table ? extended : other);
+      setChunks(table, add.rangeIndex(), rangeChunks);
       linkBytes += add.linkBytes();
       if (add.mismatch() && mismatches.size() < MAX_MISMATCH_COUNT) {
         mismatches.add("table " + table.getName() + " in rows " + add.chunk().range());
       }
+    }
+
+    void indexChunks(FullChange.IndexChunks change) {
+      FullState.Table table = old.findTable(change.snapshot()).orElseThrow();
+      Chunk index = change.index();
+      setChunks(
+          table,
+          change.rangeIndex(),
+          table.chunks().get(change.rangeIndex()).stream()
+              .map(chunk -> chunk.range().overlaps(index.range()) ? index : chunk)
+              .distinct()
+              .toList());
+    }
+
+    private void setChunks(FullState.Table table, int rangeIndex, List<Chunk> rangeChunks) {
+      List<List<Chunk>> chunks = new ArrayList<>(table.chunks());
+      chunks.set(rangeIndex, rangeChunks);
+      FullState.Table updated =
+          new FullState.Table(table.snapshot(), table.logFrom(), table.cut(), chunks);
+      tables.replaceAll(other -> other == table ? updated : other);
     }
 
     void discardSnapshots(@Nullable Set<String> names, long newNotBefore) {

@@ -4,7 +4,6 @@ import dev.tallow.core.model.FullManifest;
 import dev.tallow.core.model.FullManifest.Chunk;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.NamespaceSettings;
-import dev.tallow.core.model.ObjectRef;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -81,12 +80,13 @@ record FullState(
      */
     long estimateRemainingBytes(int rangeIndex) {
       long sourceBytes = snapshot.ranges().get(rangeIndex).sourceBytes();
-      long storedBytes =
-          chunks.get(rangeIndex).stream()
-              .flatMap(chunk -> chunk.runs().stream())
-              .mapToLong(ObjectRef::rawBytes)
-              .sum();
+      long storedBytes = chunks.get(rangeIndex).stream().mapToLong(Chunk::getRawBytes).sum();
       return Math.max(sourceBytes / 10, sourceBytes - storedBytes);
+    }
+
+    /** Lists the chunks of a range that follow its last index. */
+    List<Chunk> listUnindexedChunks(int rangeIndex) {
+      return chunks.get(rangeIndex).stream().filter(chunk -> chunk.index() == null).toList();
     }
 
     boolean isStored() {

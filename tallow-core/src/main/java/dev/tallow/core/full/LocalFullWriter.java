@@ -8,6 +8,7 @@ import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.FullManifest;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.ObjectRef;
+import dev.tallow.core.store.ChunkIndexes;
 import dev.tallow.core.store.RunFormat;
 import dev.tallow.core.store.Storage;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Stores a cut of a promoted copy as a full. */
 public record LocalFullWriter(Storage storage, CutSource source, Supplier<Settings> settings) {
@@ -38,8 +40,7 @@ public record LocalFullWriter(Storage storage, CutSource source, Supplier<Settin
       List<FullManifest.TableBaseline> tables = new ArrayList<>();
       for (CutSource.Table table : content.tables()) {
         TableSnapshot snapshot = table.snapshot();
-        List<FullManifest.Chunk> chunks =
-            writeChunks(storage.getRunFormat(catalog.getTenant()), directory, table);
+        List<FullManifest.Chunk> chunks = writeChunks(catalog, directory, table);
         tables.add(
             new FullManifest.TableBaseline(
                 snapshot.schema(),
@@ -57,8 +58,7 @@ public record LocalFullWriter(Storage storage, CutSource source, Supplier<Settin
       long runBytes =
           tables.stream()
               .flatMap(table -> table.chunks().stream())
-              .flatMap(chunk -> chunk.runs().stream())
-              .mapToLong(ObjectRef::size)
+              .mapToLong(FullManifest.Chunk::getStoredBytes)
               .sum();
       return new Result(new Backup.Stored(name, cut, cut), runBytes + manifest.length);
     } finally {
@@ -67,9 +67,11 @@ public record LocalFullWriter(Storage storage, CutSource source, Supplier<Settin
   }
 
   private List<FullManifest.Chunk> writeChunks(
-      RunFormat format, String directory, CutSource.Table table) throws IOException {
+      TenantCatalog catalog, String directory, CutSource.Table table) throws IOException {
+    RunFormat format = storage.getRunFormat(catalog.getTenant());
     TableSnapshot snapshot = table.snapshot();
     List<FullManifest.Chunk> chunks = new ArrayList<>();
+    List<FullManifest.Chunk> indexes = new ArrayList<>();
     List<ObjectRef> runs = new ArrayList<>();
     try (CellCursor cells = new SnapshotReader(table.opener(), snapshot, KeyRange.ALL)) {
       ChunkCutter cutter =
@@ -84,8 +86,13 @@ public record LocalFullWriter(Storage storage, CutSource source, Supplier<Settin
           chunks.add(new FullManifest.Chunk(piece.keys(), List.copyOf(runs)));
           runs.clear();
         }
+        if (chunks.size() >= ChunkIndexes.CHUNK_COUNT
+            && catalog.getFormatVersion() >= ChunkIndexes.FORMAT_VERSION) {
+          indexes.add(new ChunkIndexes(storage, directory).writeIndex(chunks));
+          chunks.clear();
+        }
       }
     }
-    return chunks;
+    return Stream.concat(indexes.stream(), chunks.stream()).toList();
   }
 }

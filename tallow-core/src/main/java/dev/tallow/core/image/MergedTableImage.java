@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges one table's chunks and log. */
 final class MergedTableImage implements TenantImage.TableImage {
+  private static final int GROUPS_PER_RANGE = 4;
+
   private final TableHistory history;
   private final Inputs inputs;
+  private final List<FullManifest.Chunk> baselineChunks;
   private final SortedRun chunks;
   private final @Nullable CutoffIndex cutoffs;
   private final Map<KeyRange, TableLog> logsBySpan = new HashMap<>();
@@ -40,26 +43,37 @@ final class MergedTableImage implements TenantImage.TableImage {
     this.inputs = inputs;
     FullManifest.TableBaseline baseline = history.getBaseline();
     this.cutoffs = baseline == null ? null : new CutoffIndex(baseline);
-    this.chunks = listChunks(history, inputs);
+    this.baselineChunks = baseline == null ? List.of() : baseline.chunks();
+    this.chunks = openChunks(baselineChunks);
   }
 
-  private static SortedRun listChunks(TableHistory history, Inputs inputs) {
-    FullManifest.TableBaseline baseline = history.getBaseline();
+  private SortedRun openChunks(List<FullManifest.Chunk> listed) {
     List<SortedRun.Piece> pieces = new ArrayList<>();
-    if (baseline != null) {
-      for (FullManifest.Chunk chunk : baseline.chunks()) {
-        for (ObjectRef run : chunk.runs()) {
-          SortedRun.Source source =
-              range ->
-                  inputs
-                      .opener()
-                      .open(history.getFullDirectory(), run)
-                      .read(baseline.schema().name(), range.intersect(chunk.range()));
-          pieces.add(new SortedRun.Piece(chunk.range(), run.rawBytes(), source));
-        }
+    for (FullManifest.Chunk chunk : listed) {
+      if (chunk.index() != null) {
+        pieces.add(
+            new SortedRun.Piece(
+                chunk.range(),
+                chunk.getRawBytes(),
+                range -> openChunks(expandChunk(chunk)).read(range)));
+      }
+      for (ObjectRef run : chunk.runs()) {
+        SortedRun.Source source =
+            range ->
+                inputs
+                    .opener()
+                    .open(history.getFullDirectory(), run)
+                    .read(getSchema().name(), range.intersect(chunk.range()));
+        pieces.add(new SortedRun.Piece(chunk.range(), run.rawBytes(), source));
       }
     }
     return new SortedRun(pieces);
+  }
+
+  private List<FullManifest.Chunk> expandChunk(FullManifest.Chunk chunk) throws IOException {
+    return chunk.index() == null
+        ? List.of(chunk)
+        : inputs.opener().readIndex(history.getFullDirectory(), chunk.index());
   }
 
   @Override
@@ -78,15 +92,41 @@ final class MergedTableImage implements TenantImage.TableImage {
   }
 
   @Override
-  public List<KeyRange> divide(long rawBytes) throws IOException {
-    TreeMap<byte[], Long> sizes = new TreeMap<>(Arrays::compareUnsigned);
-    for (SortedRun.Piece piece : chunks.pieces()) {
-      sizes.merge(piece.range().start(), piece.rawBytes(), Long::sum);
-    }
+  public List<KeyRange> divide(KeyRange rows, long rawBytes, long maxCount) throws IOException {
+    TreeMap<byte[], Long> sizes = sumChunks(rows, rawBytes, maxCount);
     for (LogPart part : listParts()) {
       part.blocks().forEach(block -> sizes.merge(block.firstRow(), block.rawBytes(), Long::sum));
     }
-    return LogRange.divideRows(sizes, rawBytes);
+    return LogRange.divideRows(sizes, rawBytes).stream()
+        .filter(rows::overlaps)
+        .map(rows::intersect)
+        .limit(maxCount)
+        .toList();
+  }
+
+  /**
+   * Returns the raw bytes of groups of chunks by their first row, as far as {@code maxCount} ranges
+   * of {@code rangeBytes} can reach. Memory thus grows with the ranges and not with the chunks.
+   */
+  private TreeMap<byte[], Long> sumChunks(KeyRange rows, long rangeBytes, long maxCount)
+      throws IOException {
+    TreeMap<byte[], Long> sizes = new TreeMap<>(Arrays::compareUnsigned);
+    for (FullManifest.Chunk listed : baselineChunks) {
+      if (!listed.range().overlaps(rows) || sizes.size() / GROUPS_PER_RANGE > maxCount) {
+        continue;
+      }
+      for (FullManifest.Chunk chunk : expandChunk(listed)) {
+        if (chunk.range().overlaps(rows)) {
+          Map.Entry<byte[], Long> last = sizes.lastEntry();
+          byte[] start =
+              last == null || last.getValue() * GROUPS_PER_RANGE >= rangeBytes
+                  ? chunk.range().start()
+                  : last.getKey();
+          sizes.merge(start, chunk.getRawBytes(), Long::sum);
+        }
+      }
+    }
+    return sizes;
   }
 
   @Override

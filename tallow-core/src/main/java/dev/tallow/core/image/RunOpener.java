@@ -7,6 +7,7 @@ import dev.tallow.core.model.FullManifest;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.ObjectRef;
 import dev.tallow.core.model.RefusedException;
+import dev.tallow.core.store.ChunkIndexes;
 import dev.tallow.core.store.CorruptObjectException;
 import dev.tallow.core.store.RunFormat;
 import dev.tallow.core.store.Storage;
@@ -37,6 +38,12 @@ final class RunOpener {
 
   FullManifest readManifest(String path) throws IOException {
     return guard(path, () -> storage.readDocument(path, FullManifest.class));
+  }
+
+  List<FullManifest.Chunk> readIndex(String directory, FullManifest.ChunkIndex.Reference index)
+      throws IOException {
+    ChunkIndexes indexes = new ChunkIndexes(storage, directory);
+    return guard(indexes.getPath(index), () -> indexes.readChunks(index));
   }
 
   RunFormat.Reader open(String directory, ObjectRef object) throws IOException {

@@ -38,7 +38,12 @@ public interface TenantImage extends Closeable {
     List<byte[]> getSplitKeys();
 
     /** Divides all rows into ordered ranges of about {@code rawBytes} of input each. */
-    List<KeyRange> divide(long rawBytes) throws IOException;
+    default List<KeyRange> divide(long rawBytes) throws IOException {
+      return divide(KeyRange.ALL, rawBytes, Long.MAX_VALUE);
+    }
+
+    /** Divides {@code rows} likewise, and returns the first {@code maxCount} ranges. */
+    List<KeyRange> divide(KeyRange rows, long rawBytes, long maxCount) throws IOException;
 
     /**
      * Returns the canonical cells of {@code range}: the puts that HBase keeps and the tombstones

@@ -1,6 +1,7 @@
 package dev.tallow.core.model;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a full backup: a snapshot of each table.
@@ -36,6 +37,31 @@ public record FullManifest(
   /**
    * The canonical cells of one key range, as runs in the full's directory. There are several runs
    * only if one row exceeds the chunk size.
+   *
+   * @param index set if this stands for the chunks that a {@link ChunkIndex} lists; there are then
+   *     no runs
    */
-  public record Chunk(KeyRange range, List<ObjectRef> runs) {}
+  public record Chunk(KeyRange range, List<ObjectRef> runs, ChunkIndex.@Nullable Reference index) {
+    public Chunk(KeyRange range, List<ObjectRef> runs) {
+      this(range, runs, null);
+    }
+
+    public boolean isEmpty() {
+      return runs.isEmpty() && index == null;
+    }
+
+    public long getRawBytes() {
+      return index == null ? runs.stream().mapToLong(ObjectRef::rawBytes).sum() : index.rawBytes();
+    }
+
+    public long getStoredBytes() {
+      return index == null ? runs.stream().mapToLong(ObjectRef::size).sum() : index.storedBytes();
+    }
+  }
+
+  /** A document with consecutive chunks, which keeps them out of a manifest and out of memory. */
+  public record ChunkIndex(List<Chunk> chunks) {
+    /** The document's name in the full's directory, its checksum, and the sizes of its chunks. */
+    public record Reference(String name, long checksum, long storedBytes, long rawBytes) {}
+  }
 }

@@ -62,9 +62,11 @@ public record RestoreLayout(List<List<byte[]>> splitKeys, List<Range> ranges) {
   static RestoreLayout divide(
       List<TenantImage.TableImage> tables, KeyRange rows, long maxRangeBytes, int threadCount)
       throws IOException {
+    // More bytes than this many ranges hold would not change rangeBytes.
+    long maxCount = (maxRangeBytes / MIN_RANGE_BYTES + 1) * threadCount * RANGES_PER_THREAD;
     long totalBytes = 0;
     for (TenantImage.TableImage table : tables) {
-      totalBytes += MIN_RANGE_BYTES * listRanges(table, rows, MIN_RANGE_BYTES).size();
+      totalBytes += MIN_RANGE_BYTES * table.divide(rows, MIN_RANGE_BYTES, maxCount).size();
     }
     long rangeBytes =
         Math.min(
@@ -72,18 +74,13 @@ public record RestoreLayout(List<List<byte[]>> splitKeys, List<Range> ranges) {
     List<List<byte[]>> splitKeys = new ArrayList<>();
     List<Range> ranges = new ArrayList<>();
     for (int index = 0; index < tables.size(); index++) {
-      List<KeyRange> tableRanges = listRanges(tables.get(index), rows, rangeBytes);
+      List<KeyRange> tableRanges = tables.get(index).divide(rows, rangeBytes, Long.MAX_VALUE);
       for (KeyRange range : tableRanges) {
         ranges.add(new Range(index, range));
       }
       splitKeys.add(selectSplitKeys(tables.get(index).getSplitKeys(), rows, tableRanges));
     }
     return new RestoreLayout(splitKeys, ranges);
-  }
-
-  private static List<KeyRange> listRanges(
-      TenantImage.TableImage table, KeyRange rows, long rangeBytes) throws IOException {
-    return table.divide(rangeBytes).stream().filter(rows::overlaps).map(rows::intersect).toList();
   }
 
   /** Keeps the source's boundaries, and adds more where a region has grown since they were read. */

@@ -93,11 +93,7 @@ final class BaselineLoader {
       throws IOException {
     long batchBytes = Math.max(1, context.settings().get().get(StandbySettings.LOAD_BATCH_SIZE));
     long rangeBytes = Math.min(RANGE_BYTES, batchBytes);
-    return table.divide(rangeBytes).stream()
-        .filter(remaining::overlaps)
-        .map(remaining::intersect)
-        .limit(batchBytes / rangeBytes)
-        .toList();
+    return table.divide(remaining, rangeBytes, batchBytes / rangeBytes);
   }
 
   private StandbyState.Replica completeLoad(

@@ -61,6 +61,7 @@ final class FullSimulation implements CaptureClock {
   final Random random;
   Runnable beforeResolvedTime = () -> {};
   double faultProbability;
+  int formatVersion = Ownership.VERSION;
   int chunkBudget = Integer.MAX_VALUE;
 
   /** Uploads that are acknowledged, and that the repository then lacks. */
@@ -83,7 +84,8 @@ final class FullSimulation implements CaptureClock {
     values.putAll(overrides);
     settings = new Settings(values);
     random = new Random(seed);
-    repositoryStorage = Storages.open(new FileObjectStore(directory.resolve("repository")));
+    repositoryStorage =
+        Storages.open(new FileObjectStore(directory.resolve("repository")), () -> formatVersion);
     repository = new Repository(repositoryStorage, clock);
     Storage spoolStorage = Storages.open(new FileObjectStore(directory.resolve("spool")));
     spool = new CappedSpool(spoolStorage, () -> settings, clock);

@@ -30,6 +30,9 @@ final class SimulatedSource implements SnapshotSource {
   Runnable afterSnapshot = () -> {};
   int snapshotCount;
 
+  /** Added to the measured size of each tenant. */
+  long extraTenantBytes;
+
   record Snapshot(String tenant, String table, List<Cell> cells) {}
 
   static TableSchema createSchema(String table) {
@@ -60,9 +63,10 @@ final class SimulatedSource implements SnapshotSource {
 
   @Override
   public long measureTenantBytes(String tenant) {
-    return listTables(tenant).stream()
-        .mapToLong(table -> measureBytes(getTable(tenant, table)))
-        .sum();
+    return extraTenantBytes
+        + listTables(tenant).stream()
+            .mapToLong(table -> measureBytes(getTable(tenant, table)))
+            .sum();
   }
 
   @Override
