@@ -47,6 +47,8 @@ import org.jspecify.annotations.Nullable;
 public final class HBaseRestoreTarget implements RestoreTarget {
 
   private static final int MAX_STAGING_NAME_BYTES = 100;
+  static final int MAX_CLONE_NAME_BYTES =
+      TableLoader.MAX_FILE_NAME_BYTES - RegionInfo.MD5_HEX_LENGTH - 1;
 
   private final HBaseSite site;
   private final TableLoader loader;
@@ -124,7 +126,11 @@ public final class HBaseRestoreTarget implements RestoreTarget {
   @Override
   public Totals load(RestoreSpec spec, int tableIndex, CellCursor cells) throws IOException {
     try {
-      TableLoader.Totals totals = loader.load(getStagingName(spec, tableIndex), cells);
+      TableName staging = getStagingName(spec, tableIndex);
+      TableLoader.Totals totals =
+          canCloneFiles(spec, tableIndex)
+              ? loader.load(staging, cells)
+              : loader.keepFiles(staging, cells);
       return new Totals(totals.rowCount(), totals.rawBytes());
     } catch (IOException e) {
       try (Admin admin = site.getConnection().getAdmin()) {
@@ -179,7 +185,7 @@ public final class HBaseRestoreTarget implements RestoreTarget {
     }
   }
 
-  private static void publishTable(Admin admin, RestoreSpec spec, int index, boolean enabled)
+  private void publishTable(Admin admin, RestoreSpec spec, int index, boolean enabled)
       throws IOException {
     TableName target = getTargetName(spec, index);
     if (!admin.tableExists(target)) {
@@ -190,6 +196,9 @@ public final class HBaseRestoreTarget implements RestoreTarget {
       throw refuseOverwrite(target);
     } else if (!admin.isTableDisabled(target) && !admin.isTableEnabled(target)) {
       throw new IOException("the clone to table " + target + " is still running");
+    }
+    if (!canCloneFiles(spec, index) && (enabled || !admin.isTableDisabled(target))) {
+      loader.loadKeptFiles(getStagingName(spec, index), target);
     }
     if (!enabled && !admin.isTableDisabled(target)) {
       admin.disableTable(target);
@@ -315,6 +324,14 @@ public final class HBaseRestoreTarget implements RestoreTarget {
         Bytes.toBytes(target).length <= MAX_STAGING_NAME_BYTES
             ? target
             : getSnapshotName(spec, index));
+  }
+
+  /**
+   * A clone's back reference to a file is named after the table and a region. If that is too long
+   * for HDFS, the staging table stays empty, and the files are loaded into its clone.
+   */
+  static boolean canCloneFiles(RestoreSpec spec, int index) {
+    return getTargetName(spec, index).getName().length <= MAX_CLONE_NAME_BYTES;
   }
 
   private static TableName getTargetName(RestoreSpec spec, int index) {

@@ -6,6 +6,7 @@ import dev.tallow.core.image.TenantImage;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.TableSchema;
 import dev.tallow.core.restore.RestoreRequest;
 import dev.tallow.core.restore.RestoreSpec;
@@ -58,6 +59,17 @@ public final class SourceReplacer {
   }
 
   public void createStaging() throws IOException {
+    for (int index = 0; index < tables.size(); index++) {
+      // The fence would refuse its bulk load, after the source's table was dropped.
+      if (!HBaseRestoreTarget.canCloneFiles(spec, index)) {
+        throw new RefusedException(
+            "HBase cannot clone table %s:%s, whose name exceeds %d bytes; run 'tallow standby promote %1$s', and move its data to a shorter name"
+                .formatted(
+                    namespace,
+                    spec.tables().get(index).target(),
+                    HBaseRestoreTarget.MAX_CLONE_NAME_BYTES));
+      }
+    }
     target.prepare(
         spec, tables, plan.tables().stream().map(FailbackRemote.Table::splitKeys).toList());
   }

@@ -12,12 +12,18 @@ import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.TableName;
@@ -26,12 +32,17 @@ import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.RegionLocator;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
-import org.apache.hadoop.hbase.tool.BulkLoadHFilesTool;
+import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Writes cells as HFiles and bulk-loads them. Thread-safe. */
 public final class TableLoader {
+  private static final String KEPT_SUFFIX = ".kept";
+
+  /** The default limit of an HDFS path component. */
+  static final int MAX_FILE_NAME_BYTES = 255;
+
   private final HBaseSite site;
   private final @Nullable ReturnBudget budget;
 
@@ -107,10 +118,60 @@ public final class TableLoader {
    * equal keys. After a failure some may be loaded; loading them again is harmless.
    */
   public Totals load(TableName name, CellCursor cells) throws IOException {
+    return writeFiles(
+        name,
+        cells,
+        (directory, layers) -> {
+          // Each load has a greater sequence id than the one before.
+          for (HFileSetWriter writer : layers) {
+            BulkLoader.loadFiles(site, name, writer.getFiles(), false);
+          }
+        });
+  }
+
+  /** As {@link #load(TableName, CellCursor)}, but keeps the files for {@link #loadKeptFiles}. */
+  Totals keepFiles(TableName name, CellCursor cells) throws IOException {
+    return writeFiles(
+        name,
+        cells,
+        (directory, layers) -> {
+          if (!layers.isEmpty()
+              && !getFileSystem().rename(directory, directory.suffix(KEPT_SUFFIX))) {
+            throw new IOException("cannot rename " + directory);
+          }
+        });
+  }
+
+  /** Loads copies of the files kept for table {@code name} into {@code target}. May be repeated. */
+  void loadKeptFiles(TableName name, TableName target) throws IOException {
+    FileSystem fileSystem = getFileSystem();
+    Path[] layers =
+        FileUtil.stat2Paths(
+            fileSystem.globStatus(new Path(getWorkDirectory(name), "*" + KEPT_SUFFIX + "/*")));
+    Arrays.sort(layers, Comparator.comparingLong(layer -> Long.parseLong(layer.getName())));
+    for (Path layer : layers) {
+      Map<byte[], List<Path>> files = new TreeMap<>(Bytes.BYTES_COMPARATOR);
+      for (Path family : FileUtil.stat2Paths(fileSystem.listStatus(layer))) {
+        // An earlier attempt may have split a file into _tmp.
+        FileStatus[] hfiles =
+            fileSystem.listStatus(family, file -> !file.getName().startsWith("_"));
+        files.put(Bytes.toBytes(family.getName()), List.of(FileUtil.stat2Paths(hfiles)));
+      }
+      BulkLoader.loadFiles(site, target, files, true);
+    }
+  }
+
+  /** Uses complete files, whose {@code directory} has one subdirectory per layer. */
+  @FunctionalInterface
+  private interface FileConsumer {
+    void accept(Path directory, Collection<HFileSetWriter> layers) throws IOException;
+  }
+
+  private Totals writeFiles(TableName name, CellCursor cells, FileConsumer consumer)
+      throws IOException {
     Connection connection = site.getConnection();
     Path directory = new Path(getWorkDirectory(name), UUID.randomUUID().toString());
     try (cells;
-        Admin admin = connection.getAdmin();
         Table table = connection.getTable(name);
         RegionLocator locator = connection.getRegionLocator(name)) {
       TableDescriptor descriptor = table.getDescriptor();
@@ -130,7 +191,11 @@ public final class TableLoader {
             writer =
                 writers.register(
                     new HFileSetWriter(
-                        site.getConfiguration(), directory, descriptor, startKeys, budget));
+                        site.getConfiguration(),
+                        new Path(directory, Long.toString(layer)),
+                        descriptor,
+                        startKeys,
+                        budget));
             layers.put(layer, writer);
           }
           writer.append(cell);
@@ -138,11 +203,7 @@ public final class TableLoader {
           rawBytes += cell.rawSize();
         }
       }
-      // Each load has a greater sequence id than the one before.
-      for (HFileSetWriter writer : layers.values()) {
-        new BulkLoadHFilesTool(site.getConfiguration())
-            .doBulkLoad(writer.getFiles(), admin, table, locator, false, false);
-      }
+      consumer.accept(directory, layers.values());
       return new Totals(rows.getCount(), rawBytes);
     } finally {
       deleteDirectory(directory);
@@ -152,12 +213,20 @@ public final class TableLoader {
   /** The directory is on HBase's file system, so that a bulk load renames and does not copy. */
   private Path getWorkDirectory(TableName name) throws IOException {
     Configuration configuration = site.getConfiguration();
+    String fileName = "tallow-" + name.getNamespaceAsString() + "-" + name.getQualifierAsString();
+    if (Bytes.toBytes(fileName).length > MAX_FILE_NAME_BYTES) {
+      fileName = "tallow-" + UUID.nameUUIDFromBytes(name.getName());
+    }
     Path temporary =
         new Path(
             configuration.get(
                 HConstants.TEMPORARY_FS_DIRECTORY_KEY, HConstants.DEFAULT_TEMPORARY_HDFS_DIRECTORY),
-            "tallow-" + name.getNamespaceAsString() + "-" + name.getQualifierAsString());
-    return CommonFSUtils.getRootDirFileSystem(configuration).makeQualified(temporary);
+            fileName);
+    return getFileSystem().makeQualified(temporary);
+  }
+
+  private FileSystem getFileSystem() throws IOException {
+    return CommonFSUtils.getRootDirFileSystem(site.getConfiguration());
   }
 
   private void deleteDirectory(Path directory) throws IOException {

@@ -143,14 +143,17 @@ class RestoreJobIT {
     OfflineStagingCase.checkRecovery(client.getSite(), onUnknownServer);
   }
 
-  @Test
-  void restoresATableWhoseNameIsTooLongForABulkLoad() throws IOException {
-    buildChain("long_name", createDescriptor(family -> family), 2, NamespaceSettings.DEFAULT);
-    String name = "t".repeat(200);
+  /** HBase bulk-loads none of these names by itself, and clones files only up to 222 bytes. */
+  @ParameterizedTest
+  @ValueSource(ints = {222, 223, 255})
+  void restoresATableWithALongName(int length) throws IOException {
+    String tenant = "long_name_" + length;
+    buildChain(tenant, createDescriptor(family -> family), 2, NamespaceSettings.DEFAULT);
+    String name = "t".repeat(length);
 
     client.restore(
         new RestoreRequest(
-            "long_name",
+            tenant,
             null,
             null,
             "default",

@@ -23,6 +23,7 @@ import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Role;
 import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.tests.Compactions;
 import dev.tallow.tests.harness.ClusterFixture;
@@ -38,6 +39,8 @@ import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -271,5 +274,25 @@ abstract class StandbyRowCases {
     await()
         .atMost(Duration.ofMinutes(2))
         .until(() -> DataNodeMetrics.countDiskSyncs(site.getConfiguration()) > syncCount);
+  }
+
+  @Test
+  void loadsATableWithTheLongestName() throws Exception {
+    ScriptedTenant tenant = openTenant("long_name", 1);
+    String name = "t".repeat(255);
+    TableDescriptor descriptor =
+        TableDescriptorBuilder.copy(
+            TableName.valueOf("long_name", name), tenant.describeTable().build());
+    Cell cell = tenant.logCell(PUT, "r1", "d:a", 1);
+    StandbyReplica replica = resources.register(cluster.claim(tenant.id, 1));
+    replica.createTable(SchemaConverter.fromHBase(descriptor), List.of());
+
+    replica.loadCells(name, CellCursor.of(List.of(cell)));
+
+    try (CellCursor stored = replica.readRawCells(name, List.of(cell.row()))) {
+      assertThat(stored.next()).isEqualTo(cell.withPosition(0, 0));
+    }
+    replica.dropTable(name);
+    assertThat(replica.findSchema(name)).isEmpty();
   }
 }

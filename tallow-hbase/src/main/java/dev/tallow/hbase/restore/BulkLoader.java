@@ -1,0 +1,83 @@
+package dev.tallow.hbase.restore;
+
+import dev.tallow.hbase.HBaseSite;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.ClientServiceCallable;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.RegionLocator;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.tool.BulkLoadHFilesTool;
+import org.apache.hadoop.hbase.tool.LoadIncrementalHFiles;
+import org.apache.hadoop.hbase.util.Pair;
+import org.apache.hbase.thirdparty.com.google.common.collect.Multimap;
+
+/**
+ * Bulk-loads one table. HBase names a load's staging directory after the user and the table, plus
+ * 68 bytes, and HDFS allows 255. A table with a long name therefore uses a staging directory that
+ * is created for {@code hbase:meta}; its files are loaded, and authorized, as any others.
+ */
+@SuppressWarnings("deprecation") // The tool inherits these methods from a deprecated class.
+final class BulkLoader extends BulkLoadHFilesTool {
+  private static final int MAX_NAME_BYTES = 150;
+
+  private final Table target;
+
+  private BulkLoader(Configuration configuration, Table target) {
+    super(configuration);
+    this.target = target;
+  }
+
+  /** Loads {@code files}, given by family. They stay if {@code copy} is set. */
+  static void loadFiles(HBaseSite site, TableName name, Map<byte[], List<Path>> files, boolean copy)
+      throws IOException {
+    Connection connection = site.getConnection();
+    try (Admin admin = connection.getAdmin();
+        Table target = connection.getTable(name);
+        Table stagingOwner =
+            connection.getTable(
+                name.getName().length > MAX_NAME_BYTES ? TableName.META_TABLE_NAME : name);
+        RegionLocator locator = connection.getRegionLocator(name)) {
+      new BulkLoader(site.getConfiguration(), target)
+          .doBulkLoad(files, admin, stagingOwner, locator, false, copy);
+    }
+  }
+
+  @Override
+  public void prepareHFileQueue(
+      Map<byte[], List<Path>> files,
+      Table table,
+      Deque<LoadIncrementalHFiles.LoadQueueItem> queue,
+      boolean silence)
+      throws IOException {
+    super.prepareHFileQueue(files, target, queue, silence);
+  }
+
+  @Override
+  protected Pair<List<LoadIncrementalHFiles.LoadQueueItem>, String> groupOrSplit(
+      Multimap<ByteBuffer, LoadIncrementalHFiles.LoadQueueItem> groups,
+      LoadIncrementalHFiles.LoadQueueItem item,
+      Table table,
+      Pair<byte[][], byte[][]> keys)
+      throws IOException {
+    return super.groupOrSplit(groups, item, target, keys);
+  }
+
+  @Override
+  protected ClientServiceCallable<byte[]> buildClientServiceCallable(
+      Connection connection,
+      TableName table,
+      byte[] row,
+      Collection<LoadIncrementalHFiles.LoadQueueItem> items,
+      boolean copy) {
+    return super.buildClientServiceCallable(connection, target.getName(), row, items, copy);
+  }
+}
