@@ -20,6 +20,11 @@ public final class Evictions {
 
   /** Replaces the queue by gaps and starts discarding. The events precede any deletion. */
   static List<SpoolChange> listEvictionChanges(SpoolState state, Gap gap, long now) {
+    Gap current = state.eviction();
+    if (current != null && current.cause() == gap.cause() && gap.cause() == Gap.Cause.CAP_BREACH) {
+      // Several threads or agents can find one breach.
+      return List.of(new SpoolChange.AdvancePartEpoch());
+    }
     List<SpoolChange> changes = new ArrayList<>();
     Map<TenantId, List<Segment>> segmentsByTenant = new LinkedHashMap<>();
     state

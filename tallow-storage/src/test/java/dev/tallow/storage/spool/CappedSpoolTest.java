@@ -16,6 +16,7 @@ import dev.tallow.core.spool.CappedSpool;
 import dev.tallow.core.spool.SpoolCollector;
 import dev.tallow.core.spool.SpoolState;
 import dev.tallow.core.spool.TenantSpool;
+import dev.tallow.core.status.EventMerger;
 import dev.tallow.core.store.ObjectStore;
 import dev.tallow.core.store.RunFormat;
 import dev.tallow.core.store.Storage;
@@ -236,6 +237,26 @@ class CappedSpoolTest {
     assertThat(queue.getState().queue())
         .extracting(queued -> queued.segment().gap() != null)
         .containsExactly(true, false);
+  }
+
+  @Test
+  void breachThatTwoAgentsFindIsOneEvent() throws IOException {
+    TenantSpool queue = spool.open("acme");
+    seal(queue);
+    Gap first = new Gap(Gap.Cause.CAP_BREACH, "999.0 kB of retained log exceeded the cap");
+
+    queue.evict(first);
+    time.addAndGet(1_000);
+    newAgent()
+        .open("acme")
+        .evict(new Gap(Gap.Cause.CAP_BREACH, "1.0 MB of retained log exceeded the cap"));
+
+    assertThat(EventMerger.mergeEvents(queue.refresh().events(), List.of(), 10))
+        .extracting(event -> event.message())
+        .containsExactly(first.message());
+    assertThat(queue.getState().queue())
+        .extracting(queued -> queued.segment().gap())
+        .containsExactly(first);
   }
 
   @Test
