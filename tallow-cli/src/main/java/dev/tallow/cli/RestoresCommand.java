@@ -52,8 +52,7 @@ final class RestoresCommand extends Subcommand {
 
   @Command(
       name = "resume",
-      description =
-          "Wait for a running job, or restore the cut of a failed or cancelled one again.")
+      description = "Wait for a running job, continue a failed one, or restore its cut again.")
   int resumeJob(@Parameters(paramLabel = "ID") String id) throws IOException, InterruptedException {
     return reportJob(this, waitForJob(getRemoteApi(), changeJob(id, "resume").id()));
   }

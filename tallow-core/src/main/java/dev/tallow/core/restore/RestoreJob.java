@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The state of a restore job.
  *
  * <p>A running job moves through the phases in order, and from PUBLISHING to COMPLETE. It can fail
- * in any phase, and be cancelled in any but PUBLISHING. A finished job never changes.
+ * in any phase, and be cancelled in any but PUBLISHING. A finished job never changes, unless it is
+ * resumable.
  *
  * @param loadedRanges indexes into the layout's ranges
  */
@@ -51,14 +52,30 @@ public record RestoreJob(
   /** The snapshots exist. */
   public record Seal() implements Change {}
 
-  /** The job ends, if it is still in {@code phase}. */
+  /** A resumable job runs again, or else stops being resumable. */
+  public record Resolve(boolean resume) implements Change {}
+
+  /**
+   * The job ends, if it is still in {@code phase}.
+   *
+   * @param resumableUntil set while a failed job keeps its staging tables; needs format version 2
+   */
   public record Finish(
       Phase phase,
       RestoreStatus.State state,
       long time,
       List<String> warnings,
-      @Nullable String error)
+      @Nullable String error,
+      @Nullable Long resumableUntil)
       implements Change {}
+
+  boolean isResumable() {
+    return finish != null && finish.resumableUntil() != null;
+  }
+
+  boolean isResumableAt(long time) {
+    return finish != null && finish.resumableUntil() != null && time < finish.resumableUntil();
+  }
 
   boolean isIn(Phase expected) {
     return state == RestoreStatus.State.RUNNING && phase == expected;
@@ -70,6 +87,9 @@ public record RestoreJob(
     }
     if (change instanceof Finish end) {
       return isIn(end.phase());
+    }
+    if (change instanceof Resolve) {
+      return isResumable();
     }
     return isIn(change instanceof Prepare ? Phase.PREPARING : Phase.SEALING);
   }
@@ -127,6 +147,18 @@ public record RestoreJob(
     }
     if (change instanceof Finish end) {
       return new RestoreJob(end.state(), phase, rangeCount, loadedRanges, rowCount, rawBytes, end);
+    }
+    if (change instanceof Resolve resolve && finish != null) {
+      return new RestoreJob(
+          resolve.resume() ? RestoreStatus.State.RUNNING : state,
+          phase,
+          rangeCount,
+          loadedRanges,
+          rowCount,
+          rawBytes,
+          resolve.resume()
+              ? null
+              : new Finish(phase, state, finish.time(), List.of(), finish.error(), null));
     }
     return new RestoreJob(
         state, Phase.PUBLISHING, rangeCount, loadedRanges, rowCount, rawBytes, null);

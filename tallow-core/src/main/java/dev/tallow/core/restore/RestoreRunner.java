@@ -29,6 +29,9 @@ public final class RestoreRunner {
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
   private static final int MIN_ATTEMPTS = 3;
 
+  /** Ends before the job's pin does, which is not renewed meanwhile. */
+  private static final Duration RESUME_PERIOD = Restores.PIN_LEASE.dividedBy(2);
+
   private final RestoreContext context;
   private final RestoreStore store;
   private final Executor readExecutor;
@@ -73,7 +76,9 @@ public final class RestoreRunner {
     List<Step> steps = new ArrayList<>();
     for (String id : active) {
       RestoreJob job = store.readJob(id);
-      if (job.isIn(RestoreJob.Phase.LOADING)) {
+      if (job.isResumable()) {
+        closeJob(id);
+      } else if (job.isIn(RestoreJob.Phase.LOADING)) {
         listShareOrAll(id, job).stream()
             .filter(index -> !job.loadedRanges().contains(index))
             .limit(limit)
@@ -101,9 +106,9 @@ public final class RestoreRunner {
 
   /** Runs the job's phases until it waits for its key ranges or for a retry, or has ended. */
   public void advanceJob(String id) throws IOException {
-    OpenRestore restore = openJob(id);
     RestoreJob job = store.readJob(id);
     while (job.finish() == null) {
+      OpenRestore restore = openJob(id);
       restore.maybeRenewPin();
       Step step = new Step(id, job.phase(), 0);
       job =
@@ -117,7 +122,19 @@ public final class RestoreRunner {
         return;
       }
     }
-    cleanUp(restore, job);
+    if (job.isResumable()) {
+      long now = context.clock().millis();
+      job =
+          store.commit(
+              id,
+              current ->
+                  current.isResumableAt(now)
+                      ? Optional.empty()
+                      : Optional.of(new RestoreJob.Resolve(false)));
+    }
+    if (job.finish() != null && !job.isResumable()) {
+      cleanUp(openJob(id), job);
+    }
   }
 
   public void loadRange(Step step) throws IOException {
@@ -174,13 +191,23 @@ public final class RestoreRunner {
 
   /** A failure counts only if no other server has completed the step meanwhile. */
   private RestoreJob failJob(Step step, Exception cause) throws IOException {
+    long now = context.clock().millis();
+    boolean resumable =
+        !(cause instanceof CorruptObjectException || cause instanceof RefusedException)
+            && step.phase() != RestoreJob.Phase.PUBLISHING
+            && !store.readJob(step.id()).loadedRanges().isEmpty()
+            && store.supportsResume(step.id());
+    String hint =
+        "the staging tables stay for %d hours; run 'tallow restores resume %s' to continue, or 'tallow restores cancel %2$s' to delete them"
+            .formatted(RESUME_PERIOD.toHours(), step.id());
     RestoreJob.Change failure =
         new RestoreJob.Finish(
             step.phase(),
             RestoreStatus.State.FAILED,
-            context.clock().millis(),
-            List.of(),
-            Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
+            now,
+            resumable ? List.of(hint) : List.of(),
+            Objects.requireNonNullElse(cause.getMessage(), cause.toString()),
+            resumable ? Long.valueOf(now + RESUME_PERIOD.toMillis()) : null);
     return store.commit(
         step.id(), job -> isPending(job, step) ? Optional.of(failure) : Optional.empty());
   }
@@ -228,6 +255,7 @@ public final class RestoreRunner {
         RestoreStatus.State.COMPLETE,
         context.clock().millis(),
         warnings,
+        null,
         null);
   }
 

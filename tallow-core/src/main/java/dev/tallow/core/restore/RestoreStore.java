@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
  * log, and {@code restores/active/ID} holds its spec until the job has been cleaned up.
  */
 public final class RestoreStore {
+  private static final int RESUME_FORMAT_VERSION = 2;
   private static final String JOBS = "restores/jobs";
   private static final String ACTIVE = "restores/active";
   private static final Pattern ID_FORMAT = Pattern.compile("r[0-9a-f]{1,32}");
@@ -93,6 +94,11 @@ public final class RestoreStore {
 
   RestoreJob readJob(String id) throws IOException {
     return getLog(id).refresh().state();
+  }
+
+  /** Whether the job's log is in a format version that has resumable failures. */
+  boolean supportsResume(String id) {
+    return getLog(id).getFormatVersion() >= RESUME_FORMAT_VERSION;
   }
 
   /** Commits the change that {@code decision} derives, unless it is stale. */

@@ -85,10 +85,19 @@ public final class Restores {
     return jobs;
   }
 
-  /** Cancels a job, unless its tables are being published or it has ended otherwise. */
+  /**
+   * Cancels a job, unless its tables are being published or it has ended otherwise. A resumable job
+   * stays failed, and loses its staging tables.
+   */
   public RestoreStatus cancel(String id) throws IOException {
     RestoreSpec spec = requireSpec(id);
     long now = context.clock().millis();
+    if (context.store().readJob(id).isResumable()) {
+      RestoreJob resolved = context.store().commitChange(id, new RestoreJob.Resolve(false));
+      if (resolved.state() == RestoreStatus.State.FAILED) {
+        return resolved.toStatus(spec, now);
+      }
+    }
     RestoreJob job =
         context
             .store()
@@ -103,6 +112,7 @@ public final class Restores {
                                 RestoreStatus.State.CANCELLED,
                                 now,
                                 List.of(),
+                                null,
                                 null)));
     if (job.state() != RestoreStatus.State.CANCELLED) {
       String state = job.finish() == null ? "publishing its tables" : job.state().name();
@@ -113,11 +123,22 @@ public final class Restores {
   }
 
   /**
-   * Returns a running or complete job as it is. A failed or cancelled one has lost its staging
-   * tables, so a new job restores the same cut.
+   * Returns a running or complete job as it is, and continues a resumable one. Any other has lost
+   * its staging tables, so a new job restores the same cut.
    */
   public RestoreStatus resume(String id) throws IOException {
-    RestoreStatus status = getJob(id);
+    RestoreSpec spec = requireSpec(id);
+    long now = context.clock().millis();
+    RestoreStatus status =
+        context
+            .store()
+            .commit(
+                id,
+                job ->
+                    job.isResumableAt(now)
+                        ? Optional.of(new RestoreJob.Resolve(true))
+                        : Optional.empty())
+            .toStatus(spec, now);
     if (status.state() == RestoreStatus.State.RUNNING
         || status.state() == RestoreStatus.State.COMPLETE) {
       return status;

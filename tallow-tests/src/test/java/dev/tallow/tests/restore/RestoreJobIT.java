@@ -29,6 +29,7 @@ import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -58,6 +59,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -344,6 +346,18 @@ class RestoreJobIT {
     assertThat(client.waitUntilComplete(id).rowCount()).isEqualTo(60 * ROWS_PER_CHUNK);
     assertThat(scanCells(target)).containsExactly(listCells(0, 60 * ROWS_PER_CHUNK));
     waitUntilCleanedUp(id, chain);
+  }
+
+  @Test
+  void failedJobResumesWithItsLoadedRanges(@TempDir Path directory) throws IOException {
+    new FailedRestoreCase(client.getSite(), directory, "continued").checkResume();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failedJobIsCleanedUpAfterADayOrACancel(boolean cancelled, @TempDir Path directory)
+      throws IOException {
+    new FailedRestoreCase(client.getSite(), directory, "abandoned").checkCleanUp(cancelled);
   }
 
   @Test
