@@ -1,7 +1,7 @@
 package dev.tallow.tests.speed;
 
+import static dev.tallow.tests.speed.CpuAffinity.pinProcess;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.google.common.math.Quantiles;
 import com.google.common.util.concurrent.Futures;
@@ -113,14 +113,6 @@ class TenantWriteBenchmark {
           node.name().matches("source-(zookeeper|namenode|datanode|master|regionserver).*");
       pinProcess(node.pid(), servesTenants ? tenantCpus : otherCpus);
     }
-  }
-
-  /** Repeats {@code taskset}, which fails if a thread exits while it runs. */
-  private static void pinProcess(long pid, String cpus) {
-    ProcessBuilder taskset =
-        new ProcessBuilder("taskset", "--all-tasks", "--pid", "--cpu-list", cpus, "" + pid)
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD);
-    await().until(() -> taskset.start().waitFor() == 0);
   }
 
   private static TableName getTableName(int index) {
