@@ -201,6 +201,9 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
             "clientPort=" + zooKeeper.port(),
             "clientPortAddress=" + spec.getBindAddress(),
             "admin.enableServer=false",
+            // The default factory never answers a connection that it accepts while starting, so
+            // that client's session expires, and an HBase server aborts.
+            "serverCnxnFactory=org.apache.zookeeper.server.NettyServerCnxnFactory",
             "tickTime=500",
             "maxSessionTimeout=120000",
             "maxClientCnxns=0",

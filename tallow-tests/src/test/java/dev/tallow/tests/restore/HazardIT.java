@@ -310,6 +310,7 @@ class HazardIT extends RestoreScenarioBase {
     for (int cycle = 0; cycle < 3; cycle++) {
       tenant.putCell("t", "row" + cycle, "a", 1);
       compactTable(tenant.getTable("t"));
+      waitUntil(() -> archived.addAll(listPaths(new Path(root, "archive/data/repeating/*/*/*/*"))));
       admin.flushMasterStore();
       archiveAndCleanWals();
       completeFull(tenant);
