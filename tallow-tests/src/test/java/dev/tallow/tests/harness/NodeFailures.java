@@ -15,7 +15,7 @@ import org.opentest4j.TestAbortedException;
 /** Puts the nodes' failures into a test's message, because a CI summary shows nothing else. */
 final class NodeFailures {
   private static final Pattern FATAL_LINE =
-      Pattern.compile("ABORTING|FATAL|OutOfMemoryError|A fatal error has been detected");
+      Pattern.compile("ABORTING|FATAL|lang\\.OutOfMemoryError|A fatal error has been detected");
   private static final int MAX_LINE_LENGTH = 400;
 
   private NodeFailures() {}
