@@ -19,6 +19,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -53,16 +54,18 @@ class FuzzIT {
     if (Files.exists(directory)) {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
-    Path corpus = Files.createDirectories(directory.resolve("corpus"));
+    Files.createDirectories(directory.resolve("corpus"));
     FuzzTarget target = type.getConstructor().newInstance();
-    List<byte[]> seeds = target.createSeeds();
-    for (int index = 0; index < seeds.size(); index++) {
-      target.parse(seeds.get(index));
-      Files.write(corpus.resolve("seed-" + index), seeds.get(index));
+    List<String> seedNames = new ArrayList<>();
+    for (byte[] seed : target.createSeeds()) {
+      target.parse(seed);
+      String name = "seed-" + seedNames.size();
+      Files.write(directory.resolve(name), seed);
+      seedNames.add(name);
     }
     Path log = directory.resolve("jazzer.log");
     Process jazzer =
-        new ProcessBuilder(buildCommand(target, directory))
+        new ProcessBuilder(buildCommand(target, directory, seedNames))
             .directory(directory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(log.toFile())
@@ -77,7 +80,8 @@ class FuzzIT {
     }
   }
 
-  private static List<String> buildCommand(FuzzTarget target, Path directory) {
+  private static List<String> buildCommand(
+      FuzzTarget target, Path directory, List<String> seedNames) {
     Integer seconds = Integer.getInteger("fuzz.seconds");
     return List.of(
         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -100,6 +104,10 @@ class FuzzIT {
         "-timeout=30",
         seconds == null ? "-runs=" + INPUT_COUNT : "-max_total_time=" + seconds,
         seconds == null ? "-seed=1" : "-seed=0",
+        // For a repeatable run, the order of a directory and libFuzzer's timer must select no
+        // input.
+        "-seed_inputs=" + String.join(",", seedNames),
+        "-reload=0",
         "corpus");
   }
 
