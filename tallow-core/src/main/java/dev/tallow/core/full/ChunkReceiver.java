@@ -282,7 +282,8 @@ final class ChunkReceiver {
           request.range(),
           new FullManifest.Chunk(request.keys(), runs),
           session.linkBytes.get() + storage.documents().encode(reply).length,
-          comparison != null && comparison.contradictsChain(rows, table.snapshot().schema()));
+          comparison != null
+              && comparison.contradictsChain(rows, table.snapshot().schema(), table.cut()));
       sessions.remove(request.range(), session);
       return reply;
     }

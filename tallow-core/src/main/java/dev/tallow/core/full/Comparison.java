@@ -45,15 +45,20 @@ final class Comparison {
   /**
    * Whether an unbroken chain would restore other puts than {@code snapshotRows} has. Cutoffs do
    * not say whether the snapshot holds a bulk load, so rows that the rest of its window changes are
-   * not checked. Nor are rows with kept deleted cells, which the source discards at any time.
+   * not checked. Nor are rows with kept deleted cells, which the source discards at any time. TTLs
+   * apply at {@code cut}: a flush in the window drops an expired tombstone, and the snapshot then
+   * has its put from an older file.
    */
-  boolean contradictsChain(Rows snapshotRows, TableSchema schema) throws IOException {
+  boolean contradictsChain(Rows snapshotRows, TableSchema schema, long cut) throws IOException {
     if (!candidate.exact() || snapshotRows == candidate.rows()) {
       return false;
     }
     Set<ByteBuffer> differing =
         Sets.difference(
-            candidate.rows().listRowsWithOtherPuts(snapshotRows),
+            candidate
+                .rows()
+                .resolveCells(schema, cut)
+                .listRowsWithOtherPuts(snapshotRows.resolveCells(schema, cut)),
             Sets.union(
                 candidate.rows().listRowsWithKeptDeletes(schema),
                 snapshotRows.listRowsWithKeptDeletes(schema)));

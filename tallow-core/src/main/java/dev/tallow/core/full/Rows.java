@@ -112,6 +112,11 @@ final class Rows {
     return Arrays.copyOf(hasher.hash().asBytes(), DIGEST_LENGTH);
   }
 
+  /** Returns what a restore of these cells has at {@code ttlTime}. */
+  Rows resolveCells(TableSchema schema, long ttlTime) throws IOException {
+    return read(CellResolver.resolve(CellCursor.of(cells), schema, ttlTime), Long.MAX_VALUE);
+  }
+
   /** Lists the rows whose puts differ: when tombstones are purged is not visible to a scan. */
   Set<ByteBuffer> listRowsWithOtherPuts(Rows other) {
     return Sets.symmetricDifference(hashPuts().entrySet(), other.hashPuts().entrySet()).stream()

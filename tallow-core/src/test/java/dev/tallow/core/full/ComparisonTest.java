@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class ComparisonTest {
   private static final byte[] NAME = {'f'};
+  private static final long CUT = 1002;
   private static final TableSchema PLAIN = createSchema(TableSchema.KeepDeleted.FALSE);
 
   @Test
@@ -24,8 +25,8 @@ class ComparisonTest {
         new Comparison(new CandidateSource.Candidate(chain, false, true, List.of()), () -> chain);
     TableSchema keeping = createSchema(TableSchema.KeepDeleted.TRUE);
 
-    assertThat(comparison.contradictsChain(createRows(""), keeping)).isFalse();
-    assertThat(comparison.contradictsChain(createRows("a"), keeping)).isTrue();
+    assertThat(comparison.contradictsChain(createRows(""), keeping, CUT)).isFalse();
+    assertThat(comparison.contradictsChain(createRows("a"), keeping, CUT)).isTrue();
   }
 
   @Test
@@ -34,9 +35,27 @@ class ComparisonTest {
         new CandidateSource.Candidate(createRows("a"), false, true, List.of());
     Comparison comparison = new Comparison(beforeLoad, () -> createRows("ab"));
 
-    assertThat(comparison.contradictsChain(createRows("ab"), PLAIN)).isFalse();
-    assertThat(comparison.contradictsChain(createRows("abc"), PLAIN)).isTrue();
-    assertThat(comparison.contradictsChain(createRows("b"), PLAIN)).isTrue();
+    assertThat(comparison.contradictsChain(createRows("ab"), PLAIN, CUT)).isFalse();
+    assertThat(comparison.contradictsChain(createRows("abc"), PLAIN, CUT)).isTrue();
+    assertThat(comparison.contradictsChain(createRows("b"), PLAIN, CUT)).isTrue();
+  }
+
+  @Test
+  void putWhoseTombstoneExpiredInTheWindowIsNoMismatch() throws IOException {
+    Rows chain =
+        new Rows(
+            List.of(
+                new Cell(
+                    NAME, NAME, NAME, 1, CellType.DELETE_COLUMN, Cell.EMPTY, Cell.EMPTY, 0, 0)));
+    Comparison comparison =
+        new Comparison(
+            new CandidateSource.Candidate(chain, false, true, List.of()), () -> createRows(""));
+    TableSchema oneSecondTtl =
+        TableSchema.ofFamily(
+            new TableSchema.Family(NAME, 3, 0, 1, TableSchema.KeepDeleted.FALSE, false));
+
+    assertThat(comparison.contradictsChain(createRows("f"), oneSecondTtl, CUT)).isFalse();
+    assertThat(comparison.contradictsChain(createRows("f"), oneSecondTtl, CUT - 1)).isTrue();
   }
 
   private static TableSchema createSchema(TableSchema.KeepDeleted keepDeleted) {

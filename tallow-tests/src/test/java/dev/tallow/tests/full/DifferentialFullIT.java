@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.tests.Compactions;
 import dev.tallow.tests.harness.ClusterFixture;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -151,6 +152,28 @@ class DifferentialFullIT {
 
     assertThat(tenant.runFull().get("state").asText()).isEqualTo("complete");
 
+    assertThat(tenant.listEventTypes()).doesNotContain("chain_mismatch");
+  }
+
+  @Test
+  void tombstonesThatExpireDuringTheSnapshotAreNoMismatch() throws Exception {
+    FullTestTenant tenant = new FullTestTenant(FIXTURE, "tombstones");
+    TableName table =
+        tenant.createTable(
+            "t", ColumnFamilyDescriptorBuilder.newBuilder(FAMILY).setTimeToLive(1).build());
+    tenant.waitUntilBackedUp();
+    long start = System.currentTimeMillis();
+    List<Put> puts = new ArrayList<>();
+    List<Delete> deletes = new ArrayList<>();
+    for (int i = 0; i < 6000; i++) {
+      puts.add(new Put(getRow(i)).addColumn(FAMILY, FAMILY, start + 10L * i, FAMILY));
+      deletes.add(new Delete(getRow(i), start + 10L * i));
+    }
+    tenant.write(table, puts);
+    tenant.admin.flush(table);
+    tenant.write(table, deletes);
+
+    assertThat(tenant.runFull().get("state").asText()).isEqualTo("complete");
     assertThat(tenant.listEventTypes()).doesNotContain("chain_mismatch");
   }
 
