@@ -46,7 +46,7 @@ Figures are those of runs 3, 4 and 5.
 
 | promise | evidence | result |
 | --- | --- | --- |
-| P1, exact restores | 385 restores of backups, times and latest cuts, a sixth with `--keep-ttl` | **Not fully met**: finding 6 is open. Also violated by finding 1, until 1cce3bc |
+| P1, exact restores | 385 restores of backups, times and latest cuts, a sixth with `--keep-ttl` | **Not fully met**: finding 6 was fixed only afterwards. Also violated by finding 1, until 1cce3bc |
 | P1, refusal | 22 refused times | Each lay in a reported gap |
 | P2, ancestors and expiry | 42 fulls and 37 incrementals expired, then 48 restores and `verify --deep` | Held. The newest full refused to expire |
 | P3, cap | 330 MB written in each outage; at most 200 MB in `status` and 206 MB in the spool | Held. Only the writer breached, and it was reported 19 to 39 s into the outage |
@@ -71,8 +71,8 @@ In run 4, a RegionServer stopped while the NameNode was down. Every tenant had a
 | 3 | A false `chain_mismatch` under `KEEP_DELETED_CELLS`, for deleted puts that only the chain still had. | 1cce3bc, which exempts every row with such a tombstone |
 | 4 | **Open.** A version delete during a bulk load does not rewrite the uncovered version. The load's compaction then drops it at the source, and copies keep it. A later full reports `chain_mismatch`. | Stated in `docs/plugin.md` |
 | 5 | **Open.** `RunningLoad.isOrderIrrelevant` throws for the `.top` and `.bottom` files into which HBase's loader splits a file. Since 766311a, only a region that cannot flush reaches it. The table is invalidated and the file is not held; once it was deleted before capture, which gave the tenant a reported gap. | none |
-| 6 | **Wrong restore, open.** A promoted copy's full lacked a cell whose TTL ended 392 ms after the cut. It was seen once. The inferred cause is a flush or compaction between the cut and the snapshot. | None: the test of a candidate fix passed without it. Stated in `docs/guarantees.md` |
-| 7 | **Open.** One `chain_mismatch` of a family with `TTL` and `VERSIONS=3`, 13 s after its `TTL` was raised. The cause was not found. No checked copy of that table was wrong. | none |
+| 6 | **Wrong restore.** A promoted copy's full lacked a cell whose TTL ended 392 ms after the cut. It was seen once. The inferred cause is a flush or compaction between the cut and the snapshot. | [After the audit](disaster-exact-cuts.md#cells-that-expire-just-after-the-cut) |
+| 7 | One `chain_mismatch` of a family with `TTL` and `VERSIONS=3`, 13 s after its `TTL` was raised. No checked copy of that table was wrong. | [After the audit](fulls-expired-tombstones.md): a false alarm |
 | 8 | By reading: a region that opened on a full spool would have had a gap again. | Before it reached the main branch |
 
 ## Changed tests and checks

@@ -36,9 +36,25 @@ gets its sequence id. The snapshot is then read up to that scanner's read point.
 
 Fulls of release 0.1.0 are told apart by the manifest's name, so no format changed.
 
-## Open: a cell that expires just after the cut
+## Cells that expire just after the cut
 
-The [final audit](audit-final.md) found a full without a cell whose TTL ended 392 ms after the cut. The first guess
-was the snapshot's flush. A test with a cell expiring every 20 ms did not reproduce it, with a family TTL or with
-cell TTLs, so the fix for that guess, an unfiltered flush, was dropped. A compaction between the cut and the snapshot
-is the next candidate, and is untested.
+The [final audit](audit-final.md) found a full without a cell whose TTL ended 392 ms after the cut. HBase applies
+TTLs with the clock of each flush or compaction, whatever scanners are open. That cell was 2.3 s old at the cut,
+so the snapshot's own flush most likely dropped it. A flush also drops an expired tombstone, and the full then
+had its deleted put from an older file.
+
+A first test, with a cell expiring every 20 ms, passed without a fix, and the flush was wrongly ruled out. Probably
+the full that every promotion starts had flushed those cells earlier. `ExpiringCutCase` chooses the cut itself, and
+lets its cells expire 1 ms later.
+
+| what discards the cell | options | chosen |
+| --- | --- | --- |
+| flush, compaction | An unfiltered flush and deferred compactions miss a compaction that is already queued, and a busy store must give up the cut. | The scanner gets a longer family TTL, and the cut as its time for cell TTLs. The second needs a private field. |
+| removal of an expired file, which precedes every hook | Discarding the cut when it happens would leave a table with many regions no full. | The store's own switch is off until the cut is released. |
+| the master's cleaner of expired MOB files | | Nothing: the read fails, and the server takes a new cut. |
+
+One race remains. A removal that has read the switch, and then stalls from before the cut is scheduled until after it,
+normally 500 ms, reads the clock too late.
+
+An ordinary full has no such fault, because its cut follows its snapshots. Its comparison had one: see
+[fulls-expired-tombstones.md](fulls-expired-tombstones.md).

@@ -1,6 +1,8 @@
 package dev.tallow.plugin;
 
+import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.ScanOptions;
+import org.apache.hadoop.hbase.regionserver.Store;
 
 /** Changes what a compaction retains. */
 public final class CompactionOptions {
@@ -11,5 +13,12 @@ public final class CompactionOptions {
     options.setTimeToPurgeDeletes(Long.MAX_VALUE);
     // HBase ignores that option unless one of the older ones is set as well.
     options.setMaxVersions(options.getMaxVersions());
+  }
+
+  /** Must follow a change of {@code options}, which would otherwise lose the store's delay. */
+  public static void inheritPurgeDelay(ScanOptions options, Store store) {
+    if (options.getTimeToPurgeDeletes() == 0) {
+      options.setTimeToPurgeDeletes(((HStore) store).getScanInfo().getTimeToPurgeDeletes());
+    }
   }
 }

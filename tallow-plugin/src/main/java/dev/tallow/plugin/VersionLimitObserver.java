@@ -96,10 +96,8 @@ public abstract class VersionLimitObserver implements RegionObserver {
     }
     if (ordered) {
       CompactionOptions.keepTombstones(options);
-    } else if (options.getTimeToPurgeDeletes() == 0) {
-      // Changed options do not inherit the store's purge delay.
-      options.setTimeToPurgeDeletes(((HStore) store).getScanInfo().getTimeToPurgeDeletes());
     }
+    CompactionOptions.inheritPurgeDelay(options, store);
     liftedLimits.put(Thread.currentThread(), new LiftedLimits(store, type, options, maxVersions));
   }
 

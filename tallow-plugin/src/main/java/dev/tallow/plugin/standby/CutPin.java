@@ -12,6 +12,7 @@ import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.InternalScanner;
 import org.apache.hadoop.hbase.regionserver.Region;
 import org.apache.hadoop.hbase.regionserver.RegionScanner;
+import org.apache.hadoop.hbase.regionserver.ScanOptions;
 import org.apache.hadoop.hbase.regionserver.Store;
 import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,8 @@ import org.slf4j.LoggerFactory;
  * <p>The first write after the time opens a scanner before it gets its sequence id. So the read
  * point covers every write acknowledged before the time and none begun after it. While the scanner
  * is open, flushes and compactions keep the cells that it sees, and the sequence ids of later ones.
- * No write waits for another thread or for Tallow, and none fails: an error loses only the cut.
+ * TTLs ignore scanners, so expiry is suspended separately, from the moment of scheduling. No write
+ * waits for another thread or for Tallow, and none fails: an error loses only the cut.
  */
 final class CutPin {
   private static final Logger LOG = LoggerFactory.getLogger(CutPin.class);
@@ -33,18 +35,22 @@ final class CutPin {
 
   private final AtomicReference<@Nullable State> state = new AtomicReference<>();
 
+  private final ExpiredFileHold expiredFiles = new ExpiredFileHold();
+
   /** The start time of each running bulk load, by handler thread. */
   private final Map<Thread, Long> bulkLoads = new ConcurrentHashMap<>();
 
   private record State(long id, long time, @Nullable RegionScanner scanner) {}
 
-  long answerRequest(Region region, CutRequest request) {
+  long answerRequest(Region region, CutRequest request) throws IOException {
     if (request.action() == CutRequest.Action.SCHEDULE) {
+      expiredFiles.holdFiles(region, request.id());
       return scheduleCut(request);
     }
     pinIfDue(region);
     State current = state.get();
-    if (current == null || current.id != request.id()) {
+    if (current == null || current.id != request.id() || !expiredFiles.isHeld(region, current.id)) {
+      releaseCut(request.id());
       return CutRequest.LOST;
     }
     if (request.action() == CutRequest.Action.RELEASE) {
@@ -88,7 +94,7 @@ final class CutPin {
       }
     } catch (IOException | RuntimeException e) {
       LOG.warn("cannot pin the read point of {}", region.getRegionInfo().getEncodedName(), e);
-      state.compareAndSet(current, null);
+      releaseCut(current.id);
     }
   }
 
@@ -103,6 +109,27 @@ final class CutPin {
       releaseAnyCut();
     }
     bulkLoads.remove(Thread.currentThread());
+  }
+
+  /** Must precede the creation of each flush's or compaction's scanner. */
+  void extendFamilyTtl(Store store, ScanOptions options) {
+    State current = state.get();
+    if (current != null) {
+      ScannerExpiry.extendFamilyTtl(store, options, current.time);
+    }
+  }
+
+  /** Must follow that creation. If no cut is scheduled yet, the scanner precedes the next one. */
+  void keepExpiringCells(Store store, InternalScanner scanner) {
+    State current = state.get();
+    if (current != null) {
+      try {
+        ScannerExpiry.limitCellTtlTime(store, scanner, current.time);
+      } catch (ReflectiveOperationException | RuntimeException e) {
+        LOG.warn("cannot keep the cells of store {} that expire after {}", store, current.time, e);
+        releaseCut(current.id);
+      }
+    }
   }
 
   /** Under NEW_VERSION_BEHAVIOR, HBase drops a replaced version whatever the open scanners see. */
@@ -141,7 +168,10 @@ final class CutPin {
   }
 
   void releaseAnyCut() {
-    closeScanner(state.getAndSet(null));
+    State current = state.get();
+    if (current != null) {
+      releaseCut(current.id);
+    }
   }
 
   private void releaseCut(long id) {
@@ -150,6 +180,7 @@ final class CutPin {
     if (previous != null && previous.id == id) {
       closeScanner(previous);
     }
+    expiredFiles.releaseFiles(id);
   }
 
   private static void closeScanner(@Nullable State released) {

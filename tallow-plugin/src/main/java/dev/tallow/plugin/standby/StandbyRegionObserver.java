@@ -131,17 +131,36 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
   }
 
   @Override
+  public void preFlushScannerOpen(
+      ObserverContext<RegionCoprocessorEnvironment> context,
+      Store store,
+      ScanOptions options,
+      FlushLifeCycleTracker tracker) {
+    cut.extendFamilyTtl(store, options);
+    super.preFlushScannerOpen(context, store, options, tracker);
+  }
+
+  @Override
   public InternalScanner preFlush(
       ObserverContext<RegionCoprocessorEnvironment> context,
       Store store,
       InternalScanner scanner,
       FlushLifeCycleTracker tracker) {
+    cut.keepExpiringCells(store, scanner);
     return cut.protectFlush(store, super.preFlush(context, store, scanner, tracker));
+  }
+
+  @Override
+  public void preMemStoreCompactionCompactScannerOpen(
+      ObserverContext<RegionCoprocessorEnvironment> context, Store store, ScanOptions options) {
+    cut.extendFamilyTtl(store, options);
+    super.preMemStoreCompactionCompactScannerOpen(context, store, options);
   }
 
   @Override
   public InternalScanner preMemStoreCompactionCompact(
       ObserverContext<RegionCoprocessorEnvironment> context, Store store, InternalScanner scanner) {
+    cut.keepExpiringCells(store, scanner);
     return cut.protectFlush(store, super.preMemStoreCompactionCompact(context, store, scanner));
   }
 
@@ -166,7 +185,7 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
       CompactionLifeCycleTracker tracker,
       CompactionRequest request)
       throws IOException {
-
+    cut.extendFamilyTtl(store, options);
     if (keepsTombstones(context, store, type)) {
       CompactionOptions.keepTombstones(options);
     }
@@ -182,6 +201,7 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
       CompactionLifeCycleTracker tracker,
       CompactionRequest request)
       throws IOException {
+    cut.keepExpiringCells(store, scanner);
     InternalScanner limited = applyLimits(store, scanner, request);
     return keepsTombstones(context, store, type) ? new PurgingScanner(limited) : limited;
   }

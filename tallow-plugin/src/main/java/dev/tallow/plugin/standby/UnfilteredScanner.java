@@ -1,7 +1,6 @@
 package dev.tallow.plugin.standby;
 
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.util.List;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.regionserver.InternalScanner;
@@ -18,10 +17,8 @@ final class UnfilteredScanner implements InternalScanner {
    * @throws IllegalArgumentException if another coprocessor has replaced HBase's scanner
    */
   UnfilteredScanner(InternalScanner original) throws ReflectiveOperationException {
-    Field field = StoreScanner.class.getDeclaredField("heap");
-    field.setAccessible(true);
     this.original = original;
-    this.heap = (KeyValueHeap) field.get(original);
+    this.heap = (KeyValueHeap) PrivateFields.getField(StoreScanner.class, "heap").get(original);
   }
 
   @Override

@@ -202,4 +202,17 @@ class StandbySyncIT {
     }
     assertThat(scanRows(Site.REMOTE)).containsExactly("new@2", "promoted@3");
   }
+
+  @Test
+  @Order(4)
+  void cutKeepsTheCellsThatExpireBeforeItsSnapshot() throws Exception {
+    try (HBaseSite site =
+        HBaseSite.load(
+            new Settings(
+                Map.of(
+                    "remote.hbase-config", FIXTURE.getCluster().getDirectory() + "/conf/remote")),
+            SiteSettings.REMOTE_HBASE_CONFIG)) {
+      new ExpiringCutCase(site).checkCut();
+    }
+  }
 }
