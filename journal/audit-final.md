@@ -69,8 +69,8 @@ In run 4, a RegionServer stopped while the NameNode was down. Every tenant had a
 | 1 | **Wrong restore.** Under `NEW_VERSION_BEHAVIOR`, a full lacked a version that HBase [shows again after an overwrite](plugin-exact-columns.md#snapshots-have-no-resets). | 1cce3bc. The reproduction failed for all 16 placements of flushes before it, and for none after |
 | 2 | A false `chain_mismatch` if cells expired during the snapshot. | 12db9e2 |
 | 3 | A false `chain_mismatch` under `KEEP_DELETED_CELLS`, for deleted puts that only the chain still had. | 1cce3bc, which exempts every row with such a tombstone |
-| 4 | **Open.** A version delete during a bulk load does not rewrite the uncovered version. The load's compaction then drops it at the source, and copies keep it. A later full reports `chain_mismatch`. | Stated in `docs/plugin.md` |
-| 5 | **Open.** `RunningLoad.isOrderIrrelevant` throws for the `.top` and `.bottom` files into which HBase's loader splits a file. Since 766311a, only a region that cannot flush reaches it. The table is invalidated and the file is not held; once it was deleted before capture, which gave the tenant a reported gap. | none |
+| 4 | A version delete during a bulk load does not rewrite the uncovered version. The load's compaction then drops it at the source, and copies keep it. A later full reports `chain_mismatch`. | [After the audit](plugin-load-order.md) |
+| 5 | `RunningLoad.isOrderIrrelevant` throws for the `.top` and `.bottom` files into which HBase's loader splits a file. Since 766311a, only a region that cannot flush reaches it. The table is invalidated and the file is not held; once it was deleted before capture, which gave the tenant a reported gap. | [After the audit](plugin-load-order.md#split-files-and-failed-hooks) |
 | 6 | **Wrong restore.** A promoted copy's full lacked a cell whose TTL ended 392 ms after the cut. It was seen once. The inferred cause is a flush or compaction between the cut and the snapshot. | [After the audit](disaster-exact-cuts.md#cells-that-expire-just-after-the-cut) |
 | 7 | One `chain_mismatch` of a family with `TTL` and `VERSIONS=3`, 13 s after its `TTL` was raised. No checked copy of that table was wrong. | [After the audit](fulls-expired-tombstones.md): a false alarm |
 | 8 | By reading: a region that opened on a full spool would have had a gap again. | Before it reached the main branch |

@@ -46,7 +46,7 @@ A snapshot does not say whether it follows the marker, whose sequence id a crash
 | A version delete reads its column before a load's commit and is logged after its marker | Found by reading, not reproduced; the reset would drop the loaded cell. The commit now excludes resets. |
 | `NEW_VERSION_BEHAVIOR` | Carried if a batch with the same cells would need no reset. |
 | Version tombstones | Left. The versions that they uncover are in the store's other files and its memstore, and only a full read of the loaded file shows that it has any. Every load would have to hold the whole store. |
-| A concurrent write with the same key | Left. HBase writes the marker before any hook can tell, so a correction would leave wrong cuts between the two. |
+| A concurrent write with the same key | Left. HBase writes the marker before any hook can tell, so a correction would leave wrong cuts between the two. Carried [later](plugin-load-order.md). |
 
 The test of a load without a sequence id uses a `READONLY` table, and its table full never ended: HBase retries a
 snapshot's flush of such a region forever. The snapshot now skips the flush if every region reports an empty memstore.

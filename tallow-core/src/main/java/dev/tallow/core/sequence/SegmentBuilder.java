@@ -178,7 +178,10 @@ final class SegmentBuilder {
       }
       return Optional.empty();
     } catch (IOException e) {
-      throw SliceReader.isPermanent(e) ? new LostInputException(e) : e;
+      if (!SliceReader.isPermanent(e)) {
+        throw e;
+      }
+      return Optional.of("a bulk-loaded file cannot be read: %.500s".formatted(e.getMessage()));
     }
   }
 }

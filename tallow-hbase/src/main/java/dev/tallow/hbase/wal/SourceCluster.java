@@ -89,6 +89,16 @@ record SourceCluster(
                 fileName, tenants, fileName + " was deleted before capture; run tallow check"));
   }
 
+  /**
+   * A cap breach is the tenant's, as in the cleaner's loss record; any other loss is the table's.
+   */
+  Loss describeMissingFile(String fileName, TableName table) throws IOException {
+    Loss loss = describeMissingFile(fileName, Set.of(table.getNamespaceAsString()));
+    return loss.gap().cause() == Gap.Cause.CAP_BREACH
+        ? loss
+        : createTableLoss(fileName, table, loss.gap().message());
+  }
+
   void releaseBulkLoad(BulkLoadReference load) throws IOException {
     for (String name : load.listFileNames()) {
       control.releaseLoadedFile(StoreMarker.resolveFileName(name));

@@ -295,8 +295,7 @@ final class StreamReader implements Closeable {
             table, Bytes.toString(key.getEncodedRegionName()), key.getSequenceId(), files);
     Optional<String> missing = cluster.loads().findMissingFile(load);
     if (missing.isPresent()) {
-      batch.addLoss(
-          cluster.describeMissingFile(missing.get(), Set.of(table.getNamespaceAsString())));
+      batch.addLoss(cluster.describeMissingFile(missing.get(), table));
     } else if (!load.listFileNames().stream()
         .allMatch(name -> StoreFileInfo.hasBulkloadSeqId(new Path(name)))) {
       String cause = "a bulk load has no sequence id, so its order among writes is unknown";

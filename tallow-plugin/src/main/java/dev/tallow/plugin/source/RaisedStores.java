@@ -34,7 +34,14 @@ final class RaisedStores {
   /** A raise stays pending while the region's descriptor, which may be outdated, lacks it. */
   private void addRaise(PendingRaises.Raise raise, HStore store) {
     FamilyLimits after = FamilyLimits.of(store.getColumnFamilyDescriptor());
-    if (after.exceeds(raise.before())) {
+    // A family with a raise lacked NEW_VERSION_BEHAVIOR before.
+    boolean ordered = store.getColumnFamilyDescriptor().isNewVersionBehavior();
+    if (ordered && store.getStorefilesCount() > 0) {
+      recorder.recordLoss(
+          store.getTableName(),
+          "family " + after.family() + " had cells when it gained NEW_VERSION_BEHAVIOR");
+      raises.add(raise);
+    } else if (ordered || after.exceeds(raise.before())) {
       StoreMarker other = markers.get(after.family());
       Set<String> fileNames =
           store.getStorefiles().stream()

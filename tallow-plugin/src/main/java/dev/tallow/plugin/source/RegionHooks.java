@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The hooks of one protected region. A hook's failure is recorded as the table's loss. */
 final class RegionHooks extends VersionLimitObserver {
-  private static final long LOCK_TIMEOUT_SECONDS = 30;
+  static final long LOCK_TIMEOUT_SECONDS = 30;
 
   private final HRegion region;
   private final RegionServerServices services;
@@ -146,10 +146,7 @@ final class RegionHooks extends VersionLimitObserver {
           if (needsResets(batch)) {
             batchLock.readLock().unlock();
             acquireLock(batchLock.writeLock());
-            // A rewrite could replace a cell of a running load.
-            if (!fileChanges.isLoading()) {
-              UncoveredVersions.addRewrites(batch, region);
-            }
+            UncoveredVersions.addRewrites(batch, region);
           }
         });
   }
@@ -274,13 +271,17 @@ final class RegionHooks extends VersionLimitObserver {
         () -> {
           if (!loadLock.isHeldByCurrentThread()) {
             acquireLock(loadLock);
+            // A reset that lacks the loaded cells must not follow their marker.
+            fileChanges.orderLoad(family, files, () -> acquireLock(batchLock.readLock()));
           }
-          fileChanges.addLoadedFiles(family, files, orderedColumns.getMaxTimestampAtDelete());
-          // A reset that lacks the loaded cells must not follow their marker.
-          if (batchLock.getReadHoldCount() == 0) {
-            acquireLock(batchLock.readLock());
+          for (Pair<Path, Path> file : files) {
+            fileChanges
+                .getLoad()
+                .prepareFile(family, file, orderedColumns.getMaxTimestampAtDelete());
           }
         });
+    // HBase commits the files after a failure too.
+    runIfEnabled(() -> fileChanges.recordLoadedFiles(family, files));
   }
 
   @Override

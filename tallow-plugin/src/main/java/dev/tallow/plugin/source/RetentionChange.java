@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Classifies a schema change. When a family starts to keep more, the cells that become visible are
  * those that no flush or compaction happened to discard, so an agent must read the family's files.
  *
- * @param raisedFamilies the former limits of each family that keeps more; empty with {@code
- *     invalidation}
+ * @param raisedFamilies the former limits of each family that keeps more, or is empty and gains
+ *     NEW_VERSION_BEHAVIOR; empty with {@code invalidation}
  * @param invalidation why the log will not reproduce the change; null if it will
  */
 record RetentionChange(List<FamilyLimits> raisedFamilies, @Nullable String invalidation) {
@@ -41,7 +41,10 @@ record RetentionChange(List<FamilyLimits> raisedFamilies, @Nullable String inval
     List<FamilyLimits> raised = new ArrayList<>();
     for (ColumnFamilyDescriptor after : current.getColumnFamilies()) {
       ColumnFamilyDescriptor before = previous.getColumnFamily(after.getName());
-      if (before != null && !isReproducible(before, after)) {
+      if (before != null
+          && ordersEmptyFamily(current.getTableName(), before, after, configuration)) {
+        raised.add(FamilyLimits.of(before));
+      } else if (before != null && !isReproducible(before, after)) {
         return invalidateTable(
             "family " + after.getNameAsString() + " now keeps cells that HBase may have discarded");
       } else if (before != null && FamilyLimits.of(after).exceeds(FamilyLimits.of(before))) {
@@ -66,6 +69,21 @@ record RetentionChange(List<FamilyLimits> raisedFamilies, @Nullable String inval
 
   private static RetentionChange invalidateTable(String cause) {
     return new RetentionChange(List.of(), cause);
+  }
+
+  /**
+   * Whether a family without files gains NEW_VERSION_BEHAVIOR. {@link RaisedStores} checks that the
+   * memstores were empty too.
+   */
+  private static boolean ordersEmptyFamily(
+      TableName table,
+      ColumnFamilyDescriptor before,
+      ColumnFamilyDescriptor after,
+      Configuration configuration)
+      throws IOException {
+    return !before.isNewVersionBehavior()
+        && after.isNewVersionBehavior()
+        && measureFiles(table, List.of(FamilyLimits.of(before)), configuration) == 0;
   }
 
   /**

@@ -5,21 +5,19 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.concurrent.TimeoutException;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.hbase.Cell;
-import org.apache.hadoop.hbase.CellComparator;
-import org.apache.hadoop.hbase.CellUtil;
-import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.io.HFileLink;
-import org.apache.hadoop.hbase.io.TimeRange;
 import org.apache.hadoop.hbase.io.hfile.CacheConfig;
 import org.apache.hadoop.hbase.io.hfile.HFile;
 import org.apache.hadoop.hbase.io.hfile.HFileScanner;
@@ -30,18 +28,19 @@ import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.HStoreFile;
 import org.apache.hadoop.hbase.regionserver.StoreFileInfo;
-import org.apache.hadoop.hbase.regionserver.TimeRangeTracker;
 import org.apache.hadoop.hbase.shaded.protobuf.generated.ClientProtos.BulkLoadHFileRequest;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.Pair;
 import org.apache.hadoop.hbase.wal.WALEdit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bulk load in progress. HBase orders its cells at the flush that begins it, and the log orders
- * them at the marker that ends it, so the two disagree about a write in between with an equal key.
+ * them at the marker that ends it, so every write in between must commute with the load.
+ *
+ * <p>Only {@link #trackEdit} and {@link #markOverlap} may run outside the loading thread.
  */
-final class RunningLoad {
-  private static final int MAX_KEY_BYTES = 16 << 20;
+final class RunningLoad implements AutoCloseable {
   private static final int MAX_FLUSH_ATTEMPTS = 20;
 
   /** The scan delays the reply to the load. */
@@ -49,22 +48,23 @@ final class RunningLoad {
 
   private final HRegion region;
   private final List<LoadIntent> intents = new ArrayList<>();
-  private final TreeSet<Cell> writtenKeys = new TreeSet<>(CellComparator.getInstance());
-  private final Set<String> familiesWithDeletes = new HashSet<>();
-  private long keyBytes;
+  private final Map<String, ConcurrentWrites> writesByFamily = new HashMap<>();
+  private final Map<String, OrderedLoadCheck> checksByFile = new HashMap<>();
+  private final Set<String> preparedFiles = new HashSet<>();
   private long sequenceId = -1;
-  private long maxTimestampAtDelete = Long.MAX_VALUE;
   private boolean outOfOrder;
-  private boolean overlapsOtherLoad;
-
-  /** The least timestamp of the written cells beyond {@link #MAX_KEY_BYTES}. */
-  private long minUntrackedTimestamp = Long.MAX_VALUE;
+  private volatile boolean overlapsOtherLoad;
+  private @Nullable String conflict;
 
   RunningLoad(HRegion region) {
     this.region = region;
+    for (HStore store : region.getStores()) {
+      writesByFamily.put(
+          store.getColumnFamilyName(), new ConcurrentWrites(store.getColumnFamilyDescriptor()));
+    }
   }
 
-  /** Returns the modifiable list of the load's files. Only the loading thread may use it. */
+  /** Returns the modifiable list of the load's files. */
   List<LoadIntent> getIntents() {
     return intents;
   }
@@ -74,33 +74,77 @@ final class RunningLoad {
     return StoreFileInfo.getBulkloadSeqId(new Path(fileName)).orElse(-1);
   }
 
-  synchronized void markOverlap() {
+  void markOverlap() {
     overlapsOtherLoad = true;
+  }
+
+  /** The caller holds the region's update lock, so no flush takes a sequence id meanwhile. */
+  void trackEdit(WALEdit edit) throws InterruptedException, TimeoutException {
+    long writePoint = region.getMVCC().getWritePoint();
+    for (ConcurrentWrites writes : writesByFamily.values()) {
+      writes.trackEdit(edit, writePoint);
+    }
   }
 
   /**
    * Fixes the load's order among the region's changes, before its first file is committed. HBase
-   * gives a load that meets a running flush no sequence id, and overlapping loads can commit
-   * against the order of theirs. Such a load takes one from another flush, as if it had arrived
-   * now.
+   * gives a load that meets a running flush no sequence id, overlapping loads can commit against
+   * the order of theirs, and a write may not commute with the load. Such a load takes an id from
+   * another flush, as if it had arrived now.
    *
+   * @param files those of the first family. HBase excludes all writes during a load of several.
    * @param previousSequenceId the id of the load that committed last
+   * @param excludeResets makes the batches that need a reset wait for the load's marker
    * @return the id of this load; -1 if it has none
    */
-  long assignSequenceId(Path firstFile, long previousSequenceId)
-      throws IOException, ReflectiveOperationException {
-    sequenceId = parseSequenceId(firstFile.getName());
-    for (int attempt = 0;
-        sequenceId < previousSequenceId && attempt < MAX_FLUSH_ATTEMPTS && requestsSequenceId();
-        attempt++) {
-      region.waitForFlushes();
-      // The id is -1 if the region cannot flush.
-      Field field = HRegion.FlushResultImpl.class.getDeclaredField("flushSequenceId");
-      field.setAccessible(true);
-      sequenceId = Math.max(sequenceId, field.getLong(region.flush(true)));
+  long assignSequenceId(
+      byte[] family, List<Pair<Path, Path>> files, long previousSequenceId, Hook excludeResets)
+      throws Exception {
+    HStore store = region.getStore(family);
+    ConcurrentWrites writes = getWrites(store);
+    sequenceId = parseSequenceId(files.get(0).getSecond().getName());
+    for (Pair<Path, Path> paths : files) {
+      HStoreFile file = openStagedFile(store, paths.getFirst());
+      writes.addLoadedFile(file);
+      file.closeStoreFile(false);
     }
-    outOfOrder = sequenceId < previousSequenceId;
-    return sequenceId;
+    for (int attempt = 1; ; attempt++) {
+      long formerSequenceId = sequenceId;
+      if (needsFlush(writes, previousSequenceId)) {
+        region.waitForFlushes();
+        flushRegion();
+      }
+      // A waiting write holds this lock in shared mode, so none may wait before the last flush.
+      region.blockUpdates();
+      try {
+        // A flush that blocks writes has only those that arrived during the flush above.
+        if (sequenceId > formerSequenceId && needsFlush(writes, previousSequenceId)) {
+          flushRegion();
+        }
+        if (!needsFlush(writes, previousSequenceId) || attempt == MAX_FLUSH_ATTEMPTS) {
+          excludeResets.run();
+          writes.beginCommit();
+          outOfOrder = sequenceId < previousSequenceId;
+          return sequenceId;
+        }
+      } finally {
+        region.unblockUpdates();
+      }
+    }
+  }
+
+  private boolean needsFlush(ConcurrentWrites writes, long previousSequenceId) {
+    return (sequenceId < previousSequenceId
+            || writes.mayShareKeyAfter(sequenceId)
+            || writes.hasDeleteAfter(sequenceId))
+        && requestsSequenceId();
+  }
+
+  private void flushRegion() throws IOException, ReflectiveOperationException {
+    // The id is -1 if the region cannot flush, or another flush is running.
+    Field field = HRegion.FlushResultImpl.class.getDeclaredField("flushSequenceId");
+    field.setAccessible(true);
+    sequenceId = Math.max(sequenceId, field.getLong(region.flush(true)));
   }
 
   /** Only the request of an HBase 1 client can decline one. */
@@ -111,79 +155,92 @@ final class RunningLoad {
         || request.getAssignSeqNum();
   }
 
-  /** Under NEW_VERSION_BEHAVIOR, no cell that precedes a delete is above {@code timestamp}. */
-  void setMaxTimestampAtDelete(long timestamp) {
-    maxTimestampAtDelete = timestamp;
-  }
-
   /**
    * Prepares a file that is about to be committed. Without a sequence id, every other cell with an
    * equal key wins. If there is no such cell, the file is named after sequence id zero, which has
    * the same effect and makes it an ordinary load.
    *
    * @param file the staged path and the path in the store, which this method may change
+   * @param maxTimestampAtDelete as {@link OrderedColumns} has it now
    */
-  void addFile(byte[] family, Pair<Path, Path> file) throws IOException {
-    Path target = file.getSecond();
-    if (sequenceId >= 0 || isOrderIrrelevant(region.getStore(family), file.getFirst())) {
+  void prepareFile(byte[] family, Pair<Path, Path> file, long maxTimestampAtDelete)
+      throws IOException {
+    HStore store = region.getStore(family);
+    ConcurrentWrites writes = getWrites(store);
+    boolean losesKey =
+        (sequenceId < 0 || writes.mayShareKeyAfter(sequenceId))
+            && mayLoseKey(store, file.getFirst());
+    if (losesKey || writes.hasDeleteAfter(sequenceId)) {
+      conflict = "a bulk load into a region that cannot flush met a delete or a cell with its key";
+    }
+    if (sequenceId >= 0 || !losesKey) {
+      Path target = file.getSecond();
       String suffix = StoreFileInfo.formatBulkloadSeqId(Math.max(0, sequenceId));
       file.setSecond(
           new Path(target.getParent(), target.getName().replaceFirst("_SeqId_\\d+_", "") + suffix));
     }
-    RegionInfo info = region.getRegionInfo();
-    intents.add(
-        new LoadIntent(
-            info.getTable(),
-            info.getEncodedName(),
-            Bytes.toString(family),
-            file.getSecond().getName()));
+    String name = file.getSecond().getName();
+    if (store.getColumnFamilyDescriptor().isNewVersionBehavior()) {
+      checksByFile.put(name, new OrderedLoadCheck(store, maxTimestampAtDelete, sequenceId >= 0));
+    }
+    preparedFiles.add(name);
   }
 
-  private boolean isOrderIrrelevant(HStore store, Path path) throws IOException {
-    // Writes that began before this load are not tracked, so they must be in the memstore.
-    region.getMVCC().await();
-    HStoreFile file =
-        new HStoreFile(
-            StoreFileInfo.createStoreFileInfoForHFile(
-                store.getReadOnlyConfiguration(), region.getFilesystem(), path, true),
-            BloomType.NONE,
-            CacheConfig.DISABLED);
+  /** Adds a file that HBase is about to commit, even if {@link #prepareFile} has failed. */
+  LoadIntent addIntent(byte[] family, String fileName) {
+    if (!preparedFiles.contains(fileName)) {
+      conflict = "a plugin hook failed before a bulk load's commit";
+    }
+    RegionInfo info = region.getRegionInfo();
+    LoadIntent intent =
+        new LoadIntent(info.getTable(), info.getEncodedName(), Bytes.toString(family), fileName);
+    intents.add(intent);
+    return intent;
+  }
+
+  /** Whether HBase may prefer another value to a cell of the staged file. */
+  private boolean mayLoseKey(HStore store, Path path) throws IOException {
+    HStoreFile file = openStagedFile(store, path);
     try {
-      file.initReader();
       List<HStoreFile> storeFiles = List.copyOf(store.getStorefiles());
-      return file.getMaxSequenceId() <= 0
-          && file.getMaxMemStoreTS() <= 0
-          && !LoadedKeys.mayConflict(file, store, storeFiles)
+      List<HStoreFile> laterFiles =
+          storeFiles.stream()
+              .filter(other -> sequenceId < 0 || other.getMaxSequenceId() > sequenceId)
+              .toList();
+      return (sequenceId < 0 && (file.getMaxSequenceId() > 0 || file.getMaxMemStoreTS() > 0))
+          || LoadedKeys.mayConflict(file, store, laterFiles)
           // A flush may have moved cells from the memstore to a file that was not compared.
-          && storeFiles.containsAll(store.getStorefiles());
+          || !storeFiles.containsAll(store.getStorefiles());
     } finally {
       file.closeStoreFile(false);
     }
   }
 
-  synchronized void trackEdit(WALEdit edit) {
-    for (Cell cell : edit.getCells()) {
-      if (CellUtil.isDelete(cell)) {
-        familiesWithDeletes.add(Bytes.toString(CellUtil.cloneFamily(cell)));
-      }
-      if (keyBytes < MAX_KEY_BYTES) {
-        KeyValue key =
-            new KeyValue(
-                CellUtil.cloneRow(cell),
-                CellUtil.cloneFamily(cell),
-                CellUtil.cloneQualifier(cell),
-                cell.getTimestamp(),
-                KeyValue.Type.codeToType(cell.getType().getCode()));
-        keyBytes += writtenKeys.add(key) ? key.heapSize() : 0;
-      } else {
-        minUntrackedTimestamp = Math.min(minUntrackedTimestamp, cell.getTimestamp());
-      }
-    }
+  /** Only this constructor accepts every name, such as the loader's {@code NAME.top}. */
+  private HStoreFile openStagedFile(HStore store, Path path) throws IOException {
+    FileSystem fileSystem = region.getFilesystem();
+    StoreFileInfo info =
+        new StoreFileInfo(
+            store.getReadOnlyConfiguration(),
+            fileSystem,
+            fileSystem.getFileStatus(path),
+            /* reference= */ null,
+            /* link= */ null);
+    HStoreFile file = new HStoreFile(info, BloomType.NONE, CacheConfig.DISABLED);
+    file.initReader();
+    return file;
+  }
+
+  /** Resumes the writes that wait for the load's marker. */
+  void endCommit() {
+    writesByFamily.values().forEach(ConcurrentWrites::endCommit);
   }
 
   /** Returns why the log may not reproduce the finished load, or empty if it does. */
-  synchronized Optional<String> findConflict() throws IOException {
-    if (outOfOrder && overlapsOtherLoad) {
+  Optional<String> findConflict() throws IOException {
+    if (conflict != null) {
+      return Optional.of(conflict);
+    } else if (outOfOrder && overlapsOtherLoad) {
       return Optional.of("a bulk load overlapped another load of a region that cannot flush");
     }
     long deadline = System.nanoTime() + SCAN_TIMEOUT.toNanos();
@@ -191,43 +248,32 @@ final class RunningLoad {
       HStore store = region.getStore(Bytes.toBytes(intent.family()));
       if (store.getColumnFamilyDescriptor().isNewVersionBehavior()
           && hasOtherCells(store)
-          && (familiesWithDeletes.contains(intent.family())
-              || !hasOnlyNewPuts(intent, store, deadline))) {
+          && mayNeedReset(intent, store, deadline)) {
         return Optional.of(
             "a bulk load may have met a delete in family %s, which has NEW_VERSION_BEHAVIOR"
                 .formatted(intent.family()));
-      }
-      if (!writtenKeys.isEmpty() && containsWrittenKey(intent, store)) {
-        return Optional.of(
-            "a bulk load and a concurrent write to %s have a cell with the same key"
-                .formatted(intent.table()));
       }
     }
     return Optional.empty();
   }
 
   private boolean hasOtherCells(HStore store) {
-    return store.getMemStoreSize().getCellsCount() > 0
+    return !getWrites(store).isEmpty()
+        || store.getMemStoreSize().getCellsCount() > 0
         || store.getStorefiles().stream()
             .map(file -> file.getPath().getName())
             .anyMatch(name -> intents.stream().noneMatch(load -> load.fileName().equals(name)));
   }
 
-  /** Whether {@link OrderedColumns} would log each of the file's cells without a reset. */
-  private boolean hasOnlyNewPuts(LoadIntent intent, HStore store, long deadline)
-      throws IOException {
+  private boolean mayNeedReset(LoadIntent intent, HStore store, long deadline) throws IOException {
+    OrderedLoadCheck check = checksByFile.get(intent.fileName());
+    // A load that is recovered after a crash has none.
+    if (check == null) {
+      return true;
+    }
     try (HFile.Reader reader = openFile(intent, store);
         HFileScanner scanner = reader.getScanner(store.getReadOnlyConfiguration(), false, true)) {
-      for (boolean hasCell = scanner.seekTo(); hasCell; hasCell = scanner.next()) {
-        Cell cell = scanner.getCell();
-        if (CellUtil.isDelete(cell)
-            || cell.getTimestamp() <= maxTimestampAtDelete
-            || System.nanoTime() - deadline > 0) {
-          return false;
-        }
-        scanner.shipped();
-      }
-      return true;
+      return check.mayNeedReset(scanner, deadline);
     }
   }
 
@@ -245,28 +291,12 @@ final class RunningLoad {
         fileSystem, link.getAvailablePath(fileSystem), CacheConfig.DISABLED, true, configuration);
   }
 
-  private boolean containsWrittenKey(LoadIntent intent, HStore store) throws IOException {
-    try (HFile.Reader reader = openFile(intent, store);
-        HFileScanner scanner = reader.getScanner(store.getReadOnlyConfiguration(), false, true)) {
-      byte[] timeRange = reader.getHFileInfo().get(HStoreFile.TIMERANGE_KEY);
-      TimeRange range = timeRange == null ? TimeRange.allTime() : parseTimeRange(timeRange);
-      if (minUntrackedTimestamp != Long.MAX_VALUE && minUntrackedTimestamp <= range.getMax()) {
-        return true;
-      }
-      for (Cell key : writtenKeys) {
-        if (key.getTimestamp() >= range.getMin()
-            && key.getTimestamp() <= range.getMax()
-            && CellUtil.matchingFamily(key, store.getColumnFamilyDescriptor().getName())
-            && scanner.seekTo(key) == 0) {
-          return true;
-        }
-      }
-      return false;
-    }
+  private ConcurrentWrites getWrites(HStore store) {
+    return Objects.requireNonNull(writesByFamily.get(store.getColumnFamilyName()));
   }
 
-  private static TimeRange parseTimeRange(byte[] bytes) throws IOException {
-    TimeRangeTracker tracker = TimeRangeTracker.parseFrom(bytes);
-    return TimeRange.between(tracker.getMin(), tracker.getMax());
+  @Override
+  public void close() {
+    checksByFile.values().forEach(OrderedLoadCheck::close);
   }
 }

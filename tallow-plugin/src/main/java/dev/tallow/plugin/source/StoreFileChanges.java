@@ -1,7 +1,7 @@
 package dev.tallow.plugin.source;
 
 import dev.tallow.plugin.source.ServerRecords.LoadIntent;
-import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.hadoop.fs.Path;
@@ -99,43 +100,46 @@ final class StoreFileChanges {
     }
   }
 
-  boolean isLoading() {
-    return !loads.isEmpty();
+  void trackEdit(WALEdit edit) throws InterruptedException, TimeoutException {
+    for (RunningLoad load : loads.values()) {
+      load.trackEdit(edit);
+    }
   }
 
-  void trackEdit(WALEdit edit) {
-    loads.values().forEach(load -> load.trackEdit(edit));
+  /** Returns the calling thread's load. */
+  RunningLoad getLoad() {
+    return loads.computeIfAbsent(Thread.currentThread(), thread -> new RunningLoad(region));
   }
 
-  /**
-   * Records the files that the calling thread's load is about to commit. No other load may be
-   * committing.
-   */
-  void addLoadedFiles(byte[] family, List<Pair<Path, Path>> files, long maxTimestampAtDelete)
-      throws IOException, ReflectiveOperationException {
-    RunningLoad load =
-        loads.computeIfAbsent(Thread.currentThread(), thread -> new RunningLoad(region));
-    List<LoadIntent> intents = load.getIntents();
-    int start = intents.size();
-    if (start == 0) {
-      load.setMaxTimestampAtDelete(maxTimestampAtDelete);
-      loadedFileSequenceId =
-          Math.max(
-              loadedFileSequenceId,
-              load.assignSequenceId(files.get(0).getSecond(), loadedFileSequenceId));
-    }
-    for (Pair<Path, Path> file : files) {
-      load.addFile(family, file);
-    }
-    recorder.get().beginLoad(List.copyOf(intents.subList(start, intents.size())));
+  /** See {@link RunningLoad#assignSequenceId}. No other load may be committing. */
+  void orderLoad(byte[] family, List<Pair<Path, Path>> files, Hook excludeResets) throws Exception {
+    long sequenceId =
+        getLoad().assignSequenceId(family, files, loadedFileSequenceId, excludeResets);
+    loadedFileSequenceId = Math.max(loadedFileSequenceId, sequenceId);
+  }
+
+  /** Records and holds the files that the calling thread's load is about to commit. */
+  void recordLoadedFiles(byte[] family, List<Pair<Path, Path>> files) {
+    RunningLoad load = getLoad();
+    List<LoadIntent> intents = new ArrayList<>();
+    files.forEach(file -> intents.add(load.addIntent(family, file.getSecond().getName())));
+    recorder.get().beginLoad(intents);
   }
 
   void endLoad(boolean succeeded) {
     synchronized (this) {
       loadSequenceId = region.getMVCC().getWritePoint();
     }
-    RunningLoad load = loads.remove(Thread.currentThread());
-    if (load == null || load.getIntents().isEmpty()) {
+    try (RunningLoad load = loads.remove(Thread.currentThread())) {
+      if (load != null) {
+        load.endCommit();
+        recordOutcome(load, succeeded);
+      }
+    }
+  }
+
+  private void recordOutcome(RunningLoad load, boolean succeeded) {
+    if (load.getIntents().isEmpty()) {
       return;
     }
     if (!succeeded && services.isAborted()) {
@@ -165,7 +169,7 @@ final class StoreFileChanges {
       return !PurgeRecorder.mustKeepTombstones(store);
     }
     long limit = PurgeRecorder.computePurgeLimit(store, request);
-    if (isLoading() || limit < Math.max(loadSequenceId, region.getOpenSeqNum())) {
+    if (!loads.isEmpty() || limit < Math.max(loadSequenceId, region.getOpenSeqNum())) {
       return false;
     }
     purgeLimits.put(request, limit);

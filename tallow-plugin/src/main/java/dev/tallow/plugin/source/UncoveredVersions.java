@@ -31,7 +31,8 @@ final class UncoveredVersions {
   private UncoveredVersions() {}
 
   /**
-   * No other write to the region, and no bulk load, may be in progress.
+   * No other write to the region may be in progress. A running bulk load takes a later sequence id,
+   * so its cells replace the rewrites.
    *
    * @throws IOException if the versions exceed the size limit of the batch's resets, which hold
    *     them too. A small request could otherwise exhaust the RegionServer's heap.

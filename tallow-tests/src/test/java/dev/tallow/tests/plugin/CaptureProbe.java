@@ -52,10 +52,11 @@ final class CaptureProbe {
   }
 
   List<Gap> listGaps(String tenant) {
-    return losses.values().stream()
-        .filter(loss -> loss.tenants().contains(tenant))
-        .map(WalSource.Loss::gap)
-        .toList();
+    return listLosses(tenant).stream().map(WalSource.Loss::gap).toList();
+  }
+
+  List<WalSource.Loss> listLosses(String tenant) {
+    return losses.values().stream().filter(loss -> loss.tenants().contains(tenant)).toList();
   }
 
   private boolean readServers() throws IOException {

@@ -368,6 +368,24 @@ class WalSourceIT {
     await().atMost(CaptureProbe.TIMEOUT).until(() -> !isLoadedFileArchived());
   }
 
+  @Test
+  void loadedFileThatIsDeletedBeforeCaptureIsALossOfItsTable() throws IOException {
+    TableName table = rig.createTenant("unheld", 1);
+    Cell loaded =
+        CellConverter.fromHBase(createPut("row", 1, "loaded").get(FAMILY, QUALIFIER).get(0), 0);
+    new TableLoader(rig.site).load(table, CellCursor.of(List.of(loaded)));
+    rig.admin.disableTable(table);
+    Path root = CommonFSUtils.getRootDir(rig.site.getConfiguration());
+    var fileSystem = root.getFileSystem(rig.site.getConfiguration());
+    Path file = fileSystem.globStatus(new Path(root, "data/unheld/t/*/f/*_SeqId_*"))[0].getPath();
+    fileSystem.delete(file, false);
+    rig.probe.catchUp();
+
+    assertThat(rig.probe.listLosses("unheld"))
+        .extracting(loss -> loss.table())
+        .containsExactly("t");
+  }
+
   private static boolean isLoadedFileArchived() throws IOException {
     Configuration configuration = rig.site.getConfiguration();
     Path pattern =

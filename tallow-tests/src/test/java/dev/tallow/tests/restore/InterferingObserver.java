@@ -35,7 +35,7 @@ import org.apache.hadoop.hbase.util.Pair;
 
 /**
  * Another party's coprocessor. While a hook's file exists, it refuses that table procedure after
- * Tallow's hook, or blocks that step of a region.
+ * Tallow's hook, blocks that step of a region, or makes Tallow's hook of a bulk load throw.
  */
 public final class InterferingObserver
     implements MasterCoprocessor, MasterObserver, RegionCoprocessor, RegionObserver {
@@ -45,6 +45,7 @@ public final class InterferingObserver
     WRITE,
     FLUSH,
     FIRST_LOAD,
+    LOAD_FAILURE,
     LOAD_COMMIT,
     COMPACTION_COMMIT;
 
@@ -134,11 +135,32 @@ public final class InterferingObserver
       List<Pair<Path, Path>> files)
       throws IOException {
     Configuration configuration = context.getEnvironment().getConfiguration();
-    Path blocked =
-        Hook.FIRST_LOAD.getBlockedFile(
-            configuration, context.getEnvironment().getRegionInfo().getTable());
-    if (!blocked.getFileSystem(configuration).exists(blocked)) {
+    TableName table = context.getEnvironment().getRegionInfo().getTable();
+    FileSystem fileSystem = CommonFSUtils.getRootDirFileSystem(configuration);
+    if (!fileSystem.exists(Hook.FIRST_LOAD.getBlockedFile(configuration, table))) {
       blockHook(context, Hook.FIRST_LOAD);
+    }
+    if (fileSystem.exists(Hook.LOAD_FAILURE.getFile(configuration, table))) {
+      files.replaceAll(FailingPair::new);
+    }
+  }
+
+  /** Throws at the first read of the staged path, which is Tallow's. */
+  private static final class FailingPair extends Pair<Path, Path> {
+    private static final long serialVersionUID = 1L;
+    private boolean failed;
+
+    FailingPair(Pair<Path, Path> file) {
+      super(file.getFirst(), file.getSecond());
+    }
+
+    @Override
+    public Path getFirst() {
+      if (!failed) {
+        failed = true;
+        throw new IllegalStateException("the test fails the hook of " + getSecond());
+      }
+      return super.getFirst();
     }
   }
 

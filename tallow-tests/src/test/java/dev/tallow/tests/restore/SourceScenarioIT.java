@@ -6,14 +6,10 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tallow.core.catalog.Backup;
 import dev.tallow.core.catalog.TenantCatalog;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellCursor;
-import dev.tallow.core.model.CellType;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.TenantId;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
-import dev.tallow.hbase.restore.TableLoader;
 import dev.tallow.hbase.wal.PluginMonitor;
 import dev.tallow.plugin.PluginSettings;
 import dev.tallow.plugin.standby.StandbyPluginSettings;
@@ -220,29 +216,7 @@ class SourceScenarioIT extends RestoreScenarioBase {
         });
 
     tenant.assertCopiesEqualSource();
-  }
-
-  @Test
-  @Order(1)
-  void aLoadedVersionTombstoneExposesNoDiscardedVersion() throws Exception {
-    ComparedTenant tenant = TENANTS.get("race");
-    tenant.putCell("t", "other", "b", 1);
-    tenant.putCell("t", "versions", "b", 1);
-    tenant.putCell("t", "versions", "b", 2);
-    Cell tombstone =
-        new Cell(
-            Bytes.toBytes("versions"),
-            Bytes.toBytes("b"),
-            Bytes.toBytes("q"),
-            2,
-            CellType.DELETE_VERSION,
-            Cell.EMPTY,
-            Cell.EMPTY,
-            0,
-            0);
-    new TableLoader(source).load(tenant.getTable("t"), CellCursor.of(List.of(tombstone)));
-    tenant.assertCopiesEqualSource();
-    tenant.assertRebaselinedTables("t");
+    tenant.assertNoRebaseline();
   }
 
   @Test
@@ -374,6 +348,7 @@ class SourceScenarioIT extends RestoreScenarioBase {
     java.nio.file.Path file = cluster.getDirectory().resolve("conf/source/hbase-site.xml");
     Files.writeString(file, Files.readString(file).replace("WalCleaner<", "MissingCleaner<"));
     cluster.killNode(MASTER);
+    FIXTURE.waitUntilMasterSessionExpires(Site.SOURCE);
     cluster.startNode(MASTER);
     PluginMonitor monitor = new PluginMonitor(source.getConfiguration(), cluster.getSpoolUri());
     await()

@@ -1,5 +1,9 @@
 package dev.tallow.tests.restore;
 
+import static dev.tallow.tests.restore.BlockedHooks.endInterference;
+import static dev.tallow.tests.restore.BlockedHooks.interfere;
+import static dev.tallow.tests.restore.BlockedHooks.startBlocked;
+import static dev.tallow.tests.restore.BlockedHooks.startTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -17,13 +21,11 @@ import dev.tallow.tests.harness.ExternalProgram;
 import dev.tallow.tests.restore.InterferingObserver.Hook;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.ArrayBackedTag;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.KeyValue;
@@ -33,7 +35,6 @@ import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.Tag;
 import org.apache.hadoop.hbase.TagType;
 import org.apache.hadoop.hbase.client.Admin;
-import org.apache.hadoop.hbase.client.CompactionState;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.ConnectionFactory;
 import org.apache.hadoop.hbase.client.Delete;
@@ -50,7 +51,6 @@ import org.apache.hadoop.hbase.quotas.QuotaSettingsFactory;
 import org.apache.hadoop.hbase.quotas.ThrottleType;
 import org.apache.hadoop.hbase.security.visibility.VisibilityController;
 import org.apache.hadoop.hbase.util.Bytes;
-import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -60,13 +60,12 @@ import org.junit.jupiter.api.io.TempDir;
  * Snapshot operations, schema changes and interrupted changes of one table, through to restores and
  * the standby. The source has compressed WALs and multiwal.
  */
-class TableChangeIT extends RestoreScenarioBase {
+class TableChangeIT extends BulkLoadCases {
   private static final byte TAG_TYPE = 70;
   private static final String SERVER = "source-regionserver-1";
 
   @RegisterExtension static final ClusterFixture FIXTURE = new ClusterFixture(createSpec());
 
-  private static final Map<String, ComparedTenant> TENANTS = new HashMap<>();
   @TempDir private static java.nio.file.Path directory;
 
   private static ClusterSpec createSpec() {
@@ -93,7 +92,9 @@ class TableChangeIT extends RestoreScenarioBase {
   static void createTenants() throws IOException {
     openClients(FIXTURE);
     TENANTS.put("snapshots", new ComparedTenant(source, client, "snapshots", "t", "other"));
+    TENANTS.put("switched", new ComparedTenant(source, client, "switched", "t"));
     TENANTS.put("unmasked", new ComparedTenant(source, client, "unmasked", "t"));
+    createLoadTenants();
     for (String name :
         List.of("altered", "refused", "loaded", "crashed", "purged", "configured", "labelled")) {
       TENANTS.put(name, new ComparedTenant(source, client, name, "t"));
@@ -184,6 +185,27 @@ class TableChangeIT extends RestoreScenarioBase {
   }
 
   @Test
+  void onlyAnEmptyFamilyGainsNewVersionBehaviorWithoutARebaseline() throws Exception {
+    ComparedTenant tenant = TENANTS.get("switched");
+    TableName table = tenant.getTable("t");
+    tenant.putCell("t", "other", "m", 1);
+    admin.modifyColumnFamily(
+        table, RandomHistory.createFamily("a", 1).setNewVersionBehavior(true).build());
+    deleteRow(table, "row");
+    tenant.putCell("t", "row", "a", 1);
+    tenant.putCell("t", "row", "b", 1);
+    assertThat(tenant.recordCut().tables().get("t")).hasSize(2);
+    tenant.assertCopiesEqualSource();
+    tenant.assertNoRebaseline();
+
+    // The master finds no file of this family, whose cells are in the memstore.
+    admin.modifyColumnFamily(
+        table, RandomHistory.createFamily("b", 1).setNewVersionBehavior(true).build());
+    tenant.assertCopiesEqualSource();
+    tenant.assertRebaselinedTables("t");
+  }
+
+  @Test
   void proceduresThatRollBackChangeNothing() throws Exception {
     ComparedTenant tenant = TENANTS.get("refused");
     TableName table = tenant.getTable("t");
@@ -246,7 +268,7 @@ class TableChangeIT extends RestoreScenarioBase {
   }
 
   @Test
-  void writesThatOverlapALoadExposeNoMaskedOrReplacedCell() throws Exception {
+  void writesThatOverlapALoadExposeNoMaskedCell() throws Exception {
     ComparedTenant tenant = TENANTS.get("purged");
     TableName table = tenant.getTable("t");
     deleteRow(table, "masked0");
@@ -256,24 +278,11 @@ class TableChangeIT extends RestoreScenarioBase {
     tenant.putCell("t", "unflushed", "a", 1);
     endInterference(Hook.LOAD_COMMIT, table);
     load.get();
-    startBlocked(Hook.COMPACTION_COMMIT, table, () -> admin.majorCompact(table, Bytes.toBytes("a")))
-        .get();
-    endInterference(Hook.COMPACTION_COMMIT, table);
-    await()
-        .atMost(RestoreClient.TIMEOUT)
-        .until(() -> admin.getCompactionState(table) == CompactionState.NONE);
+    compactWithoutFlush(table);
 
     assertThat(tenant.recordCut().tables().get("t")).noneMatch(cell -> cell.startsWith("masked0"));
     tenant.assertCopiesEqualSource();
     tenant.assertNoRebaseline();
-
-    // HBase prefers this put to the load, whose marker follows it.
-    load = startBlocked(Hook.LOAD_COMMIT, table, () -> tenant.loadRows("t", "raced", 2, "a"));
-    tenant.putCell("t", "raced0", "a", ComparedTenant.LOAD_TIMESTAMP);
-    endInterference(Hook.LOAD_COMMIT, table);
-    load.get();
-    tenant.assertCopiesEqualSource();
-    tenant.assertRebaselinedTables("t");
   }
 
   @Test
@@ -428,10 +437,6 @@ class TableChangeIT extends RestoreScenarioBase {
     return types;
   }
 
-  private static Path getRootPath(String name) throws IOException {
-    return new Path(CommonFSUtils.getRootDir(source.getConfiguration()), name);
-  }
-
   private static void loadDuringFlush(ComparedTenant tenant, String prefix) throws Exception {
     TableName table = tenant.getTable("t");
     FutureTask<Void> flush = startBlocked(Hook.FLUSH, table, () -> admin.flush(table));
@@ -451,40 +456,5 @@ class TableChangeIT extends RestoreScenarioBase {
         directory,
         "",
         List.of(System.getProperty("java.home") + "/bin/jstack", Long.toString(pid)));
-  }
-
-  private interface Action {
-    void run() throws Exception;
-  }
-
-  private static FutureTask<Void> startTask(Action action) {
-    FutureTask<Void> task =
-        new FutureTask<>(
-            () -> {
-              action.run();
-              return null;
-            });
-    new Thread(task).start();
-    return task;
-  }
-
-  /** Starts {@code action}, and returns once it is blocked in the hook. */
-  private static FutureTask<Void> startBlocked(Hook hook, TableName table, Action action)
-      throws IOException {
-    interfere(hook, table);
-    FutureTask<Void> task = startTask(action);
-    await()
-        .atMost(RestoreClient.TIMEOUT)
-        .until(() -> fileSystem.exists(hook.getBlockedFile(source.getConfiguration(), table)));
-    return task;
-  }
-
-  private static void interfere(Hook hook, TableName table) throws IOException {
-    fileSystem.delete(hook.getBlockedFile(source.getConfiguration(), table), true);
-    fileSystem.mkdirs(hook.getFile(source.getConfiguration(), table));
-  }
-
-  private static void endInterference(Hook hook, TableName table) throws IOException {
-    fileSystem.delete(hook.getFile(source.getConfiguration(), table), true);
   }
 }
