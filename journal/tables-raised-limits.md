@@ -50,4 +50,5 @@ A snapshot does not say whether it follows the marker, whose sequence id a crash
 
 The test of a load without a sequence id uses a `READONLY` table, and its table full never ended: HBase retries a
 snapshot's flush of such a region forever. The snapshot now skips the flush if every region reports an empty memstore.
-The descriptor alone does not prove that, because a region may not have reopened yet.
+The descriptor alone does not prove that, because a region may not have reopened yet. The first version also
+required an enabled table, so a full that met such a table during its creation still never ended.

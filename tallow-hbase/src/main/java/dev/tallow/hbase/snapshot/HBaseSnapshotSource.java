@@ -123,9 +123,10 @@ public final class HBaseSnapshotSource implements SnapshotSource {
         return Optional.empty();
       }
       enabled = admin.isTableEnabled(name);
-      // HBase would retry the flush of a read-only region forever.
+      // HBase would retry the flush of a read-only region forever. A table that is not enabled now
+      // may be when the snapshot starts.
       SnapshotType type =
-          enabled && admin.getDescriptor(name).isReadOnly() && isFlushed(name)
+          admin.getDescriptor(name).isReadOnly() && (admin.isTableDisabled(name) || isFlushed(name))
               ? SnapshotType.SKIPFLUSH
               : SnapshotType.FLUSH;
       // The cluster's default time to live could end during a long full.

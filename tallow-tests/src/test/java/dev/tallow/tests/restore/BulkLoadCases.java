@@ -58,8 +58,6 @@ abstract class BulkLoadCases extends RestoreScenarioBase {
             .modifyColumnFamily(
                 RandomHistory.createFamily("a", 2).setNewVersionBehavior(true).build())
             .build());
-    admin.createTable(
-        describeTable("unflushable", "t").setReadOnly(true).build(), Bytes.toByteArrays("m"));
     admin.createTable(describeTable("unflushable", "other").build());
   }
 
@@ -131,6 +129,8 @@ abstract class BulkLoadCases extends RestoreScenarioBase {
   void splitFileIsLoggedAndAFailedHookOrDeletedFileInvalidatesOnlyItsTable() throws Exception {
     ComparedTenant tenant = TENANTS.get("unflushable");
     TableName table = tenant.getTable("t");
+    admin.createTable(
+        describeTable("unflushable", "t").setReadOnly(true).build(), Bytes.toByteArrays("m"));
     loadOneFile(table, "bottom", "top");
     assertThat(scanValues(table)).containsExactly("bottom", "top");
     tenant.assertCopiesEqualSource();

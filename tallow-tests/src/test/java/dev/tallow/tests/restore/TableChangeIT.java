@@ -14,8 +14,10 @@ import dev.tallow.core.standby.StandbyStatus;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
 import dev.tallow.hbase.wal.PluginMonitor;
 import dev.tallow.plugin.PluginSettings;
+import dev.tallow.storage.config.SettingsFile;
 import dev.tallow.tests.harness.ClusterFixture;
 import dev.tallow.tests.harness.ExternalProgram;
 import dev.tallow.tests.restore.InterferingObserver.Hook;
@@ -203,6 +205,30 @@ class TableChangeIT extends BulkLoadCases {
         table, RandomHistory.createFamily("b", 1).setNewVersionBehavior(true).build());
     tenant.assertCopiesEqualSource();
     tenant.assertRebaselinedTables("t");
+  }
+
+  @Test
+  void snapshotOfAReadOnlyTableThatIsBeingCreatedCompletes() throws Exception {
+    var creation =
+        admin.createTableAsync(
+            TableDescriptorBuilder.newBuilder(TableName.valueOf("readonly"))
+                .setColumnFamily(RandomHistory.createFamily("a", 1).build())
+                .setReadOnly(true)
+                .build());
+    var snapshots =
+        new HBaseSnapshotSource(
+            source, new SettingsFile(cluster.getConfigFile(), Map.of()), "test-");
+    // HBase refuses some requests during a creation, and a full retries them too.
+    await()
+        .atMost(RestoreClient.TIMEOUT)
+        .pollInterval(1, TimeUnit.MILLISECONDS)
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .until(
+            () ->
+                snapshots
+                    .takeSnapshot("default", "readonly", snapshots.newSnapshotName())
+                    .isPresent());
+    creation.get();
   }
 
   @Test
