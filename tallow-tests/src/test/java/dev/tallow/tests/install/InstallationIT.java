@@ -248,8 +248,10 @@ class InstallationIT {
     await()
         .atMost(TIMEOUT)
         .failFast("the " + role + " exited; see " + directory, () -> !process.isAlive())
-        .ignoreExceptions()
-        .untilAsserted(() -> new java.net.Socket("127.0.0.1", port).close());
+        .untilAsserted(
+            () ->
+                guide.runScript(
+                    "curl -sk --noproxy '*' https://127.0.0.1:" + port + "/v1/health", 0));
     return process;
   }
 
