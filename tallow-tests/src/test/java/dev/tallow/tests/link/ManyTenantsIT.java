@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Connection;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -71,7 +73,6 @@ class ManyTenantsIT {
     for (String agent : AGENTS) {
       cluster.killNode(agent);
     }
-    startTime = System.currentTimeMillis();
     Connection source = FIXTURE.getConnection(Site.SOURCE);
     blobs = new TrafficWorkload(source, planBlobs(LARGE));
     blobs.preload(LARGE, 12_000_000);
@@ -93,6 +94,7 @@ class ManyTenantsIT {
   @Test
   @Order(1)
   void onboardingGivesEveryExistingTenantOneBaseline() throws Exception {
+    startTime = System.currentTimeMillis();
     for (String agent : AGENTS) {
       cluster.startNode(agent);
     }
@@ -111,6 +113,10 @@ class ManyTenantsIT {
   void othersStayInTargetBesideALongFullAndAnOverloadingTenant() throws Exception {
     cluster.setLinkUp(false);
     overload.preload(OVERLOADING, 100_000_000);
+    // The queue orders fulls by the size of their store files.
+    try (Admin admin = FIXTURE.getConnection(Site.SOURCE).getAdmin()) {
+      admin.flush(TableName.valueOf(OVERLOADING, "data"));
+    }
     cluster.setLinkMbps(4);
     cluster.setLinkUp(true);
     overload.start();
@@ -118,11 +124,11 @@ class ManyTenantsIT {
     await().atMost(TIMEOUT).until(() -> readProgress(full).path("done_bytes").asLong() > 0);
     TallowCli.BackupStatus queued = cli.startResendingFull(OVERLOADING);
     await().atMost(TIMEOUT).until(() -> readProgress(queued).hasNonNull("eta_seconds"));
-    assertThat(readProgress(queued).path("phase").asText()).isEqualTo("queued");
-    FIXTURE.runJson("backup", "cancel", queued.id());
 
     long doneBytes = readProgress(full).path("done_bytes").asLong();
     waitUntilCurrent(others.getTenants());
+    assertThat(readProgress(queued).path("phase").asText()).isEqualTo("queued");
+    FIXTURE.runJson("backup", "cancel", queued.id());
     long cut = waitUntilCurrent(others.getTenants());
     await().atMost(TIMEOUT).until(() -> readProgress(full).path("done_bytes").asLong() > doneBytes);
     for (String tenant : List.of(LARGE, "tenant000", "tenant200", "tenant399")) {
