@@ -10,6 +10,15 @@ import java.util.UUID;
 
 /** Builds each node's command line. */
 record NodeCommands(Installation installation, ClusterFiles files) {
+  /** The system properties that nodes inherit. */
+  private static final List<String> SECURITY_PROPERTIES =
+      List.of(
+          "java.security.krb5.conf",
+          "java.security.auth.login.config",
+          "zookeeper.authProvider.sasl",
+          "zookeeper.server.principal",
+          "zookeeper.sessionRequireClientSASLAuth");
+
   /** Returns the argument that identifies a node's process, since process ids are reused. */
   static String getMarker(ClusterFiles files, Node node) {
     return "-Dtallow.node=" + files.getPidFile(node);
@@ -50,9 +59,11 @@ record NodeCommands(Installation installation, ClusterFiles files) {
         "-Dlog4j.configuration=" + installation.home().resolve("config/log4j.properties").toUri());
     command.add("-Dtallow.log.libraries=" + (isTallow ? "WARN" : "INFO"));
     command.add("-Dtallow.log.level=INFO");
-    String kerberosConfig = System.getProperty("java.security.krb5.conf");
-    if (kerberosConfig != null) {
-      command.add("-Djava.security.krb5.conf=" + kerberosConfig);
+    for (String name : SECURITY_PROPERTIES) {
+      String value = System.getProperty(name);
+      if (value != null) {
+        command.add("-D" + name + "=" + value);
+      }
     }
     command.add("-Djava.io.tmpdir=" + Files.createDirectories(files.directory().resolve("tmp")));
     command.addAll(List.of("-cp", String.join(":", buildClasspath(node))));

@@ -17,6 +17,7 @@ import dev.tallow.tests.harness.ExternalProgram;
 import dev.tallow.workload.Cut;
 import dev.tallow.workload.history.HistoryWorkload;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -27,6 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.security.auth.Subject;
 import javax.security.auth.kerberos.KerberosTicket;
 import javax.security.auth.login.LoginException;
@@ -36,21 +39,28 @@ import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.ConnectionFactory;
 import org.apache.hadoop.hbase.security.access.AccessController;
 import org.apache.hadoop.hbase.security.token.TokenProvider;
+import org.apache.hadoop.hbase.zookeeper.ZKConfig;
 import org.apache.hadoop.minikdc.MiniKdc;
 import org.apache.hadoop.security.UserGroupInformation;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.server.auth.SASLAuthenticationProvider;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Both sites require Kerberos and enforce HDFS permissions. HDFS, HBase and Tallow are three users,
- * Tallow has only the rights that docs/install.md grants, and its tickets expire during the test.
+ * Both sites require Kerberos, ZooKeeper included, and enforce HDFS permissions. HDFS, HBase and
+ * Tallow are three users, Tallow has only the rights that docs/install.md grants, and its tickets
+ * expire during the test.
  */
 class KerberosIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(4);
   private static final Duration TICKET_LIFETIME = Duration.ofSeconds(15);
   private static final String KRB5_PROPERTY = "java.security.krb5.conf";
+  private static final String JAAS_PROPERTY = "java.security.auth.login.config";
   private static final List<String> DAEMONS = List.of("source-agent-1", "remote-server-1");
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -70,11 +80,13 @@ class KerberosIT {
   @Test
   void backsUpRestoresAndPromotesOnSecuredClusters() throws Exception {
     startKdc();
+    requireZooKeeperSasl();
     cluster = DevCluster.start(directory.resolve("cluster"), createSpec());
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::stopUnchecked));
     assertThatThrownBy(
             () -> runShell(UserGroupInformation.createRemoteUser("tallow"), Site.SOURCE, "-ls /"))
         .hasMessageContaining("Client cannot authenticate");
+    assertZooKeeperRequiresSasl();
     restartDaemonsWithShortTickets();
     TallowCli cli = new TallowCli(cluster.getConfigFile());
 
@@ -100,6 +112,8 @@ class KerberosIT {
       history.check("acme", remote, "acme", Cut.at(time)).requireValid();
       cli.runJson("restore", "acme", "--latest", "--to-namespace", "copy", "--site", "source");
       history.check("acme", source, "copy", Cut.at(time)).requireValid();
+      assertDaemonIsMember(Site.SOURCE, "agents");
+      assertDaemonIsMember(Site.REMOTE, "servers");
       assertOtherUsersCannotReadTheSpool();
       cli.runJson("drill", "acme");
       cli.runJson("standby", "promote", "acme");
@@ -113,7 +127,9 @@ class KerberosIT {
         List.of(
             "env",
             "TALLOW_SKIP_BUILD=1",
-            "TALLOW_JAVA_OPTS=-D" + KRB5_PROPERTY + "=" + kdc.getKrb5conf(),
+            Stream.of(KRB5_PROPERTY, JAAS_PROPERTY, ZKClientConfig.ZOOKEEPER_SERVER_PRINCIPAL)
+                .map(name -> "-D" + name + "=" + System.getProperty(name))
+                .collect(Collectors.joining(" ", "TALLOW_JAVA_OPTS=", "")),
             Installation.getCurrent().home().resolve("bin/tallow").toString(),
             "check",
             "--config=" + cluster.getConfigFile()));
@@ -139,12 +155,60 @@ class KerberosIT {
         directory.resolve("services.keytab").toFile(),
         "hdfs/localhost",
         "hbase/localhost",
+        "zookeeper/localhost",
         "HTTP/localhost");
     kdc.createPrincipal(directory.resolve("tallow.keytab").toFile(), "tallow");
     Configuration configuration = new Configuration();
     configuration.set("hadoop.security.authentication", "kerberos");
     UserGroupInformation.setConfiguration(configuration);
     UserGroupInformation.loginUserFromKeytab("hbase/localhost", getServiceKeytab());
+  }
+
+  private void requireZooKeeperSasl() throws IOException {
+    String entry =
+        "%s { "
+            + Krb5LoginModule.class.getName()
+            + " required useKeyTab=true storeKey=true principal=\"%s\" keyTab=\"%s\"; };\n";
+    Path file =
+        Files.writeString(
+            directory.resolve("jaas.conf"),
+            entry.formatted("Server", "zookeeper/localhost", getServiceKeytab())
+                + entry.formatted("Client", "tallow", directory.resolve("tallow.keytab")));
+    System.setProperty(JAAS_PROPERTY, file.toString());
+    System.setProperty("zookeeper.authProvider.sasl", SASLAuthenticationProvider.class.getName());
+    System.setProperty(
+        ZKClientConfig.ZOOKEEPER_SERVER_PRINCIPAL, "zookeeper/localhost@EXAMPLE.COM");
+    System.setProperty("zookeeper.sessionRequireClientSASLAuth", "true");
+  }
+
+  private void assertZooKeeperRequiresSasl() {
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> listZooKeeperNodes(Site.SOURCE, "/", false))
+                    .isInstanceOf(KeeperException.SessionClosedRequireAuthException.class));
+  }
+
+  private void assertDaemonIsMember(Site site, String group) {
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptionsInstanceOf(KeeperException.class)
+        .untilAsserted(
+            () -> assertThat(listZooKeeperNodes(site, "/tallow/" + group, true)).isNotEmpty());
+  }
+
+  private List<String> listZooKeeperNodes(Site site, String path, boolean useSasl)
+      throws Exception {
+    ZKClientConfig config = new ZKClientConfig();
+    config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, Boolean.toString(useSasl));
+    String quorum = ZKConfig.getZKQuorumServersString(cluster.loadConfiguration(site));
+    ZooKeeper client = new ZooKeeper(quorum, 60_000, event -> {}, config);
+    try {
+      return client.getChildren(path, false);
+    } finally {
+      client.close();
+    }
   }
 
   private String getServiceKeytab() {
