@@ -72,13 +72,15 @@ refused with their cause. The other defaults and the warnings in `docs/` gave no
 ## Open
 
 - Recorded damage is final. An object that an operator removes and puts back, or a repository that is
-  verified while it is being copied, loses that segment or full, with its intact objects.
+  verified while it is being copied, loses that segment or full, with its intact objects. [Fixed later](catalog-quarantine.md).
 - Expiry trusted the server's clock. It is now bounded by the newest log of any tenant plus a day. A promoted
   tenant's times come from the remote site, so with one the bound is no longer independent.
 - A misspelled `tenants.NAME.retention` leaves the default. A tenant may not exist yet, so `tallow check` only warns.
+  Fixed later: such a retention applies to every tenant without its own. An error would stop a daemon for a namespace that
+  is yet to be created, and matching similar names would miss other mistakes.
 - A manifest takes 182 bytes per chunk with keys of 32 bytes. With 600,000 chunks it stores 34 MB, and
   encodes and decodes in 2.5 CPU seconds in a 2 GB heap. With 1.8 million, which is a 10 TB table that HBase compresses
   threefold, it exceeds the 256 MiB of a document, and the full cannot complete at the default `full.chunk-size`.
-  Nothing refuses such a full at its start.
-- A table name above about 180 bytes stalls its tenant's standby, by reading; HBase cannot bulk-load it.
+  Nothing refuses such a full at its start. [Fixed later](fulls-chunk-indexes.md).
+- A table name above about 180 bytes stalls its tenant's standby, by reading; HBase cannot bulk-load it. [Fixed later](tables-long-names.md).
 - On S3, deleting a full takes one sequential request per chunk.

@@ -49,3 +49,10 @@ Skipping the listing when the cached quota suffices would be unsafe, since anoth
 lowered it. Requests that wait for one commit now share the next, which keeps the rule that each is
 decided on a state read after it began. The gain was not measured alone: the next run also had a
 longer seal interval.
+
+## One breach, two events
+
+A repeated `cap_breach` was noted once, without a record; each kept run of the final audit has a single one. Reading found one way to
+get it. Two threads or agents that are both over the cap both evict, and the second eviction reported the queue's gap again.
+Readers merge such events by their messages without the numbers, so `999.0 kB` and `1.0 MB` stayed apart. A breach of an
+evicted tenant now only deletes its parts. Whether this was the noted case is not known.
