@@ -8,13 +8,17 @@ import dev.tallow.core.catalog.Chains;
 import dev.tallow.core.catalog.RestorePlan;
 import dev.tallow.core.catalog.TenantCatalog;
 import dev.tallow.core.catalog.Verifier;
+import dev.tallow.core.config.Settings;
 import dev.tallow.core.config.Units;
+import dev.tallow.core.full.CutSource;
+import dev.tallow.core.full.LocalFullWriter;
 import dev.tallow.core.image.TenantImage;
 import dev.tallow.core.image.TenantImages;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellType;
 import dev.tallow.core.model.FullManifest;
 import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.NamespaceSettings;
 import dev.tallow.core.store.ChunkIndexes;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Fulls in which each row is a chunk. The first of the two key ranges has most rows. */
 class LargeFullTest {
   private static final String TABLE = "t";
+  private static final Map<String, String> SETTINGS = Map.of("full.chunk-size", "100B");
   private static final int ROW_COUNT = ChunkIndexes.CHUNK_COUNT + 12;
 
   @TempDir Path directory;
@@ -37,7 +42,7 @@ class LargeFullTest {
 
   @BeforeEach
   void createTable() throws IOException {
-    simulation = new FullSimulation(directory, 1, Map.of("full.chunk-size", "100B"));
+    simulation = new FullSimulation(directory, 1, SETTINGS);
     catalog = simulation.addTenant("acme");
     for (int index = 0; index < ROW_COUNT; index++) {
       byte[] row = Shorts.toByteArray((short) (0x8002 - ROW_COUNT + index));
@@ -88,8 +93,39 @@ class LargeFullTest {
   }
 
   @Test
+  void fullOfAPromotedCopyHasIndexes() throws Exception {
+    SimulatedSource source = simulation.source;
+    CutSource.Table table =
+        new CutSource.Table(
+            source.takeSnapshot("acme", TABLE, "cut").orElseThrow(),
+            keys -> source.readSnapshot("cut", keys, 0));
+    CutSource cuts =
+        new CutSource() {
+          @Override
+          public Cut takeCut(String tenant, long minimumTime) {
+            return new Cut(minimumTime, NamespaceSettings.DEFAULT, List.of(table));
+          }
+
+          @Override
+          public void deleteSnapshots(String tenant) {
+            source.deleteSnapshot("cut");
+          }
+        };
+    Backup started = catalog.startFull(Backup.Reason.OPERATOR, false);
+
+    LocalFullWriter.Result result =
+        new LocalFullWriter(simulation.repositoryStorage, cuts, () -> new Settings(SETTINGS))
+            .writeFull(catalog, started.id());
+    catalog.storeFull(started.id(), result.stored(), result.storedBytes(), 0);
+
+    Backup full = simulation.runToEnd(catalog, started);
+    assertThat(readManifestChunks(full)).hasSize(1 + 12);
+    assertThat(simulation.restoreTable(catalog, full, TABLE)).isEqualTo(cells);
+  }
+
+  @Test
   void fullOfFormatVersion1HasNoIndex() throws Exception {
-    simulation = new FullSimulation(directory.resolve("v1"), 1, Map.of("full.chunk-size", "100B"));
+    simulation = new FullSimulation(directory.resolve("v1"), 1, SETTINGS);
     simulation.formatVersion = 1;
     catalog = simulation.addTenant("acme");
     simulation.source.getTable("acme", TABLE).addAll(cells.subList(0, 10));
