@@ -145,6 +145,7 @@ public record DrillRunner(
       return;
     }
     if (job.state() != RestoreStatus.State.COMPLETE) {
+      restores.discardStaging(job.id());
       throw new RefusedException(
           "restore %s did not complete: %s"
               .formatted(job.id(), Objects.requireNonNullElse(job.error(), "it was cancelled")));

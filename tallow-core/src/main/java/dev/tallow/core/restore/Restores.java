@@ -93,7 +93,7 @@ public final class Restores {
     RestoreSpec spec = requireSpec(id);
     long now = context.clock().millis();
     if (context.store().readJob(id).isResumable()) {
-      RestoreJob resolved = context.store().commitChange(id, new RestoreJob.Resolve(false));
+      RestoreJob resolved = discardStaging(id);
       if (resolved.state() == RestoreStatus.State.FAILED) {
         return resolved.toStatus(spec, now);
       }
@@ -144,6 +144,11 @@ public final class Restores {
       return status;
     }
     return submit(getRequest(id));
+  }
+
+  /** Has the staging tables of a resumable job deleted; changes no other job. */
+  RestoreJob discardStaging(String id) throws IOException {
+    return context.store().commitChange(id, new RestoreJob.Resolve(false));
   }
 
   public List<DestructiveOperation> listDestructiveOperations(String tenant) throws IOException {

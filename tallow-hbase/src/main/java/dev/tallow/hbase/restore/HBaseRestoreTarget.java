@@ -111,6 +111,9 @@ public final class HBaseRestoreTarget implements RestoreTarget {
         (admin, index) -> {
           TableName staging = getStagingName(spec, index);
           if (!admin.tableExists(staging)) {
+            if (!canCloneFiles(spec, index)) {
+              loader.createKeptMarker(staging);
+            }
             loader.createTable(
                 TableDescriptorBuilder.newBuilder(toDescriptor(spec, staging, tables.get(index)))
                     .setSplitEnabled(false)

@@ -7,6 +7,7 @@ import dev.tallow.core.link.ReturnBudget;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.KeyRange;
+import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.work.ParallelCalls;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes cells as HFiles and bulk-loads them. Thread-safe. */
 public final class TableLoader {
   private static final String KEPT_SUFFIX = ".kept";
+  private static final String KEPT_MARKER = "marker";
 
   /** The default limit of an HDFS path component. */
   static final int MAX_FILE_NAME_BYTES = 255;
@@ -129,12 +131,27 @@ public final class TableLoader {
         });
   }
 
+  /** Creates a marker that is older than every kept file, so that their deletion is noticed. */
+  void createKeptMarker(TableName name) throws IOException {
+    getFileSystem().create(new Path(getWorkDirectory(name), KEPT_MARKER)).close();
+  }
+
+  private void requireKeptMarker(TableName name) throws IOException {
+    Path marker = new Path(getWorkDirectory(name), KEPT_MARKER);
+    if (!getFileSystem().exists(marker)) {
+      throw new RefusedException(
+          marker
+              + " is missing, so restored files may be too; keep hbase.fs.tmp.dir, which all servers must share, and restore again");
+    }
+  }
+
   /** As {@link #load(TableName, CellCursor)}, but keeps the files for {@link #loadKeptFiles}. */
   Totals keepFiles(TableName name, CellCursor cells) throws IOException {
     return writeFiles(
         name,
         cells,
         (directory, layers) -> {
+          requireKeptMarker(name);
           if (!layers.isEmpty()
               && !getFileSystem().rename(directory, directory.suffix(KEPT_SUFFIX))) {
             throw new IOException("cannot rename " + directory);
@@ -159,6 +176,7 @@ public final class TableLoader {
       }
       BulkLoader.loadFiles(site, target, files, true);
     }
+    requireKeptMarker(name);
   }
 
   /** Uses complete files, whose {@code directory} has one subdirectory per layer. */

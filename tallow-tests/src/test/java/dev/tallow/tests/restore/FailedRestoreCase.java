@@ -24,6 +24,7 @@ import dev.tallow.storage.Storages;
 import dev.tallow.storage.store.FileObjectStore;
 import dev.tallow.tests.harness.FixedOwnership;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -31,15 +32,22 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
 
-/** A restore of two tables, run in this process, whose second load keeps failing. */
+/** A restore of three tables, run in this process, whose last load keeps failing. */
 final class FailedRestoreCase {
+  /** The first name is too long for a clone, so its files wait in the work directory. */
+  private static final List<String> TABLES = List.of("a".repeat(255), "b", "c");
+
   private final AtomicLong time = new AtomicLong(System.currentTimeMillis());
   private final HBaseSite site;
   private final String namespace;
@@ -54,7 +62,7 @@ final class FailedRestoreCase {
     this.namespace = namespace;
     Storage storage = Storages.open(new FileObjectStore(directory), () -> Ownership.VERSION);
     ChainBuilder chain = new ChainBuilder(storage, "acme");
-    for (String table : List.of("a", "b")) {
+    for (String table : TABLES) {
       chain.addTable(
           TableDescriptorBuilder.newBuilder(TableName.valueOf("acme", table))
               .setColumnFamily(ColumnFamilyDescriptorBuilder.of("f"))
@@ -91,14 +99,39 @@ final class FailedRestoreCase {
     runSteps();
 
     assertThat(restores.getJob(id).state()).isEqualTo(RestoreStatus.State.COMPLETE);
-    assertThat(loadCount).isEqualTo(2);
-    for (String table : List.of("a", "b")) {
+    assertThat(loadCount).isEqualTo(TABLES.size());
+    for (String table : TABLES) {
       assertThat(
               RestoreClient.scanCells(
                   site.getConnection(), TableName.valueOf(namespace, table), new Scan()))
           .containsExactly("r/f:q/1=" + table);
     }
     assertThat(hasStagingNamespace()).isFalse();
+  }
+
+  void checkDeletedWorkDirectory() throws IOException {
+    runUntilFailure();
+    failing = false;
+    FileSystem fileSystem = CommonFSUtils.getRootDirFileSystem(site.getConfiguration());
+    String pattern =
+        site.getConfiguration()
+                .get(
+                    HConstants.TEMPORARY_FS_DIRECTORY_KEY,
+                    HConstants.DEFAULT_TEMPORARY_HDFS_DIRECTORY)
+            + "/*"
+            + id
+            + "*";
+    FileStatus[] directories = fileSystem.globStatus(new org.apache.hadoop.fs.Path(pattern));
+    assertThat(directories).isNotEmpty();
+    for (FileStatus status : directories) {
+      fileSystem.delete(status.getPath(), true);
+    }
+
+    restores.resume(id);
+    runSteps();
+    runSteps();
+
+    assertThat(restores.getJob(id).error()).contains("marker is missing");
   }
 
   void checkCleanUp(boolean cancelled) throws IOException {
@@ -146,12 +179,16 @@ final class FailedRestoreCase {
         RestoreTarget.class,
         (proxy, method, arguments) -> {
           if (method.getName().equals("load")) {
-            if (failing && loadCount > 0) {
+            if (failing && loadCount == TABLES.size() - 1) {
               throw new IOException("injected");
             }
             loadCount++;
           }
-          return method.invoke(target, arguments);
+          try {
+            return method.invoke(target, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
         });
   }
 }

@@ -353,6 +353,11 @@ class RestoreJobIT {
     new FailedRestoreCase(client.getSite(), directory, "continued").checkResume();
   }
 
+  @Test
+  void jobFailsIfItsKeptFilesWereDeleted(@TempDir Path directory) throws IOException {
+    new FailedRestoreCase(client.getSite(), directory, "cleaned").checkDeletedWorkDirectory();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void failedJobIsCleanedUpAfterADayOrACancel(boolean cancelled, @TempDir Path directory)
