@@ -2,6 +2,7 @@ package dev.tallow.core.full;
 
 import dev.tallow.core.full.ChunkReply.Outcome;
 import dev.tallow.core.full.ChunkRequest.Step;
+import dev.tallow.core.image.MaskedCells;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.ObjectRef;
@@ -99,11 +100,11 @@ final class ChunkSender {
       List<Cell> newCells =
           holes.isEmpty()
               ? List.of()
-              : rows.getCells().stream()
+              : listCanonicalCells().stream()
                   .filter(cell -> holes.stream().anyMatch(hole -> hole.contains(cell.timestamp())))
                   .toList();
       if (!newCells.isEmpty()) {
-        if (newCells.size() == rows.getCells().size()) {
+        if (newCells.size() == listCanonicalCells().size()) {
           return false;
         }
         reply = sendRun(Step.CELLS, encode(newCells));
@@ -121,8 +122,13 @@ final class ChunkSender {
       return reply.outcome() == Outcome.STORED;
     }
 
+    /** The server would discard a masked cell that arrives without its row. */
+    private List<Cell> listCanonicalCells() {
+      return rows.getCells().stream().filter(cell -> !MaskedCells.isMarked(cell)).toList();
+    }
+
     private ChunkReply sendProbedCells() throws IOException, InterruptedException {
-      SequenceProbes probes = new SequenceProbes(rows.getCells());
+      SequenceProbes probes = new SequenceProbes(listCanonicalCells());
       ChunkReply reply = call(Step.PROBES, 0, probes.pack());
       List<Cell> missing = probes.selectMissingCells(reply.missing());
       return missing.isEmpty() ? reply : sendRun(Step.CELLS, encode(missing));

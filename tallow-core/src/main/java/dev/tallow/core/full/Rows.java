@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import com.google.common.hash.Hasher;
 import dev.tallow.core.image.CellResolver;
 import dev.tallow.core.image.LayeredHistory;
+import dev.tallow.core.image.MaskedCells;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
@@ -24,7 +25,8 @@ import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
 /**
- * Canonical cells in memory, with a hash of each row. Hashes leave out sequence ids, except layers.
+ * Canonical and {@link MaskedCells} in memory, with a hash of each row. Hashes leave out sequence
+ * ids, except layers.
  */
 final class Rows {
   private static final int DIGEST_LENGTH = 16;
@@ -85,7 +87,9 @@ final class Rows {
 
   static RunFormat.Encoded encode(RunFormat format, String table, List<Cell> cells) {
     RunFormat.Writer writer = format.newWriter(RunFormat.Effort.LINK);
-    cells.forEach(cell -> writer.append(table, CellResolver.clearPosition(cell)));
+    for (Cell cell : cells) {
+      writer.append(table, MaskedCells.isMarked(cell) ? cell : CellResolver.clearPosition(cell));
+    }
     RunFormat.Encoded run = writer.finish();
     ObjectRef object = run.object();
     // An HDFS directory holds 2^20 files by default, and 10 TB are 600,000 chunks per snapshot.

@@ -1,15 +1,17 @@
 package dev.tallow.core.full;
 
 import dev.tallow.core.image.CellResolver;
+import dev.tallow.core.image.MaskedCells;
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.CellCursor;
+import dev.tallow.core.model.CellCursors;
 import dev.tallow.core.model.KeyRange;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Reads any key range of a table's snapshot, across its regions. */
+/** Reads the canonical cells of any key range of a table's snapshot, across its regions. */
 public final class SnapshotReader implements CellCursor {
   private final RangeOpener opener;
   private final Iterator<KeyRange> ranges;
@@ -50,7 +52,8 @@ public final class SnapshotReader implements CellCursor {
     Cell cell = current.next();
     while (cell == null && ranges.hasNext()) {
       current.close();
-      current = opener.openRange(ranges.next());
+      current =
+          CellCursors.filter(opener.openRange(ranges.next()), next -> !MaskedCells.isMarked(next));
       cell = current.next();
     }
     return cell == null ? null : CellResolver.clearPosition(cell);

@@ -1,5 +1,6 @@
 package dev.tallow.core.full;
 
+import dev.tallow.core.image.MaskedCells;
 import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.NamespaceSettings;
@@ -31,8 +32,8 @@ public interface SnapshotSource {
       throws IOException, InterruptedException;
 
   /**
-   * Returns the canonical cells of {@code keys}, which lie inside one region, with their sequence
-   * ids.
+   * Returns the canonical and {@link MaskedCells} of {@code keys}, which lie inside one region,
+   * with their sequence ids.
    *
    * @throws FileNotFoundException here or from the cursor, if the snapshot or a file is missing
    */

@@ -25,10 +25,13 @@ import org.jspecify.annotations.Nullable;
  * families that are an exception to both.
  */
 public final class CellResolver implements CellCursor {
+  private static final long SNAPSHOT_END_TIME = Long.MAX_VALUE - 1;
+
   private final CellCursor input;
   private final Rules rules;
   private final @Nullable Predicate<Cell> scope;
   private final Map<byte[], FamilyResolver> resolvers = new TreeMap<>(Arrays::compareUnsigned);
+  private final @Nullable MaskedCells maskedCells;
   private @Nullable FamilyResolver resolver;
   private @Nullable Cell columnStart;
   private @Nullable Cell reset;
@@ -53,6 +56,10 @@ public final class CellResolver implements CellCursor {
     this.scope = scope;
     this.input = input;
     this.rules = rules;
+    this.maskedCells =
+        rules.endTime() == SNAPSHOT_END_TIME
+            ? new MaskedCells(rules.schema(), rules.ttlTime())
+            : null;
     for (TableSchema.Family family : rules.schema().families()) {
       resolvers.put(family.name(), createResolver(family, rules));
     }
@@ -94,11 +101,12 @@ public final class CellResolver implements CellCursor {
 
   /**
    * As {@link #resolve(CellCursor, TableSchema, long)}, but for a snapshot: puts keep their
-   * sequence ids, and {@code trackers} replace the rules of NEW_VERSION_BEHAVIOR.
+   * sequence ids, {@link MaskedCells} are added, and {@code trackers} replace the rules of
+   * NEW_VERSION_BEHAVIOR.
    */
   public static CellCursor resolveKeepingPositions(
       CellCursor raw, TableSchema schema, long ttlTime, VersionTracker.@Nullable Factory trackers) {
-    return resolveAll(raw, new Rules(schema, List.of(), ttlTime, Long.MAX_VALUE - 1, trackers));
+    return resolveAll(raw, new Rules(schema, List.of(), ttlTime, SNAPSHOT_END_TIME, trackers));
   }
 
   /** Returns the cells of {@code raw} that are canonical after {@code change} and not before it. */
@@ -127,7 +135,12 @@ public final class CellResolver implements CellCursor {
       if (cell.commitTime() >= rules.endTime() || (scope != null && !scope.test(cell))) {
         return cell;
       }
-      if (accept(cell)) {
+      boolean canonical = accept(cell);
+      if (maskedCells != null && (canonical || maskedCells.outlivesTombstones(cell))) {
+        maskedCells.trackCell(cell);
+        return canonical ? cell : MaskedCells.markCell(cell);
+      }
+      if (canonical) {
         return rules.endTime() == Long.MAX_VALUE && !(resolver instanceof KeptDeletesResolver)
             ? clearPosition(cell)
             : cell;
@@ -172,6 +185,9 @@ public final class CellResolver implements CellCursor {
     }
     columnStart = cell;
     reset = null;
+    if (maskedCells != null) {
+      maskedCells.startColumn(sameStore);
+    }
     if (!sameFamily) {
       resolver = resolvers.get(cell.family());
     }

@@ -2,6 +2,7 @@ package dev.tallow.core.image;
 
 import dev.tallow.core.model.Cell;
 import dev.tallow.core.model.FullManifest;
+import dev.tallow.core.model.Operation;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,6 +20,16 @@ final class CutoffIndex {
           .computeIfAbsent(cutoff.family(), family -> new TreeMap<>(Arrays::compareUnsigned))
           .put(cutoff.range().start(), cutoff);
     }
+  }
+
+  /** Whether the snapshot may hold cells of the store that the compaction did not read. */
+  boolean exceedsPurge(Operation.PurgeTombstones purge) {
+    return snapshot.cutoffs().stream()
+        .anyMatch(
+            cutoff ->
+                cutoff.maxSequenceId() > purge.maxSequenceId()
+                    && Arrays.equals(cutoff.family(), purge.family())
+                    && cutoff.range().overlaps(purge.range()));
   }
 
   boolean covers(Cell cell) {

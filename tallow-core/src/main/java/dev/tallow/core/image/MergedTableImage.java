@@ -6,6 +6,7 @@ import dev.tallow.core.model.CellCursors;
 import dev.tallow.core.model.FullManifest;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.ObjectRef;
+import dev.tallow.core.model.Operation;
 import dev.tallow.core.model.RefusedException;
 import dev.tallow.core.model.TableSchema;
 import dev.tallow.core.store.LogPart;
@@ -139,6 +140,14 @@ final class MergedTableImage implements TenantImage.TableImage {
       throws IOException {
     CellCursor raw = readRaw(range, KeyRange.ALL, new CutoffIndex(snapshot)::covers);
     return history.resolve(raw, snapshot.schema(), range, ttlTime);
+  }
+
+  @Override
+  public CellCursor readMaskedCells(Operation.PurgeTombstones purge, KeyRange range)
+      throws IOException {
+    return cutoffs != null && cutoffs.exceedsPurge(purge)
+        ? CellCursors.filter(chunks.read(range), MaskedCells::isMarked)
+        : () -> null;
   }
 
   private CellCursor readRaw(KeyRange range, KeyRange span, Predicate<Cell> logFilter)

@@ -4,6 +4,7 @@ import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.FullManifest;
 import dev.tallow.core.model.KeyRange;
 import dev.tallow.core.model.NamespaceSettings;
+import dev.tallow.core.model.Operation;
 import dev.tallow.core.model.TableSchema;
 import java.io.Closeable;
 import java.io.IOException;
@@ -66,5 +67,8 @@ public interface TenantImage extends Closeable {
      */
     CellCursor readAsOf(FullManifest.TableBaseline snapshot, KeyRange range, long ttlTime)
         throws IOException;
+
+    /** Returns the full's {@link MaskedCells}; none if {@code purge} covers its whole snapshot. */
+    CellCursor readMaskedCells(Operation.PurgeTombstones purge, KeyRange range) throws IOException;
   }
 }

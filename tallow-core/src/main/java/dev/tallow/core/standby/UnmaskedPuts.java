@@ -19,7 +19,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Repairs the rows in which a purge unmasks a put of an earlier step. The source's compaction did
- * not read that put, so it is in the log above the purge's sequence id.
+ * not read that put, so it is in the log above the purge's sequence id, or in the full if it
+ * precedes the log.
  */
 final class UnmaskedPuts {
   /** Bounds the difference between the clock errors of two commit times. */
@@ -47,8 +48,15 @@ final class UnmaskedPuts {
   void repairRows(
       TableWriter writer, KeyRange range, TableStep.ImageSource image, BooleanSupplier repaired)
       throws IOException {
-    try (LogRange log = openLog(findStartTime(), step.to());
-        CellCursor cells = CellCursors.filter(log.read(purge.table(), range), this::isUncovered)) {
+    Start start = findStart();
+    try (LogRange log = openLog(start.time(), step.to());
+        CellCursor cells =
+            CellCursors.filter(
+                CellCursors.merge(
+                    List.of(
+                        start.truncated() ? readMaskedCells(image, range) : () -> null,
+                        log.read(purge.table(), range))),
+                this::isUncovered)) {
       RowBatches batches = new RowBatches(cells, writer.getSchema());
       while (batches.hasNext()) {
         List<RowChange> changes = new ArrayList<>(batches.readBatch());
@@ -67,20 +75,38 @@ final class UnmaskedPuts {
     }
   }
 
-  /** Returns a time that precedes the region's cells above the purge's sequence id. */
-  private long findStartTime() throws IOException {
+  /**
+   * A standby that follows a log whose full has expired must not need a baseline for each purge.
+   */
+  private CellCursor readMaskedCells(TableStep.ImageSource image, KeyRange range)
+      throws IOException {
+    try {
+      return image.open().readMaskedCells(purge, range);
+    } catch (PinnedImage.UnavailableException e) {
+      return () -> null;
+    }
+  }
+
+  /**
+   * A time that precedes the region's logged cells above the purge's sequence id.
+   *
+   * @param truncated whether such cells may also lie in a gap or before the log
+   */
+  private record Start(long time, boolean truncated) {}
+
+  private Start findStart() throws IOException {
     Long ageMillis = purge.uncoveredAgeMillis();
     long earliest = ageMillis == null ? 0 : step.from() - ageMillis - CLOCK_MARGIN_MS;
     for (Segment segment : Lists.reverse(state.listSegments(earliest, step.from()))) {
       if (segment.gap() != null) {
-        return segment.to();
+        return new Start(segment.to(), true);
       }
       long time = segment.parts().isEmpty() ? 0 : findLastCoveredTime(segment);
       if (time > 0) {
-        return time - 1;
+        return new Start(time - 1, false);
       }
     }
-    return earliest;
+    return new Start(earliest, state.log().get(0).from() > earliest);
   }
 
   /** Returns zero if the segment has no cell of the region up to the purge's sequence id. */

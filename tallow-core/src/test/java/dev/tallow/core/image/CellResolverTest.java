@@ -205,6 +205,80 @@ class CellResolverTest {
         .isEqualTo(drain(CellResolver.resolve(sort(cells), schema, 0)));
   }
 
+  @Property(tries = 5000)
+  void snapshotContinuesLikeItsLogAfterAPurgeThatWasSelectedEarlier(@ForAll long seed)
+      throws IOException {
+    Random random = new Random(seed);
+    List<Cell> cells = generateHistory(random);
+    TableSchema schema = createSchema(100, false);
+    int cut = random.nextInt(cells.size());
+    var purge = new Operation.PurgeTombstones("t", KeyRange.ALL, NAME, random.nextInt(cut + 1));
+    List<Purge> purges = List.of(new Purge(cells.size(), purge));
+    List<Cell> files =
+        cells.stream().limit(cut).map(cell -> cell.withPosition(0, cell.sequenceId())).toList();
+    List<Cell> chain = new ArrayList<>(cells.subList(cut, cells.size()));
+    chain.addAll(drain(CellResolver.resolveKeepingPositions(sort(files), schema, 0, null)));
+    assertThat(describe(CellResolver.resolve(sort(chain), schema, purges, 0)))
+        .isEqualTo(describe(CellResolver.resolve(sort(cells), schema, purges, 0)));
+  }
+
+  @Test
+  void snapshotOmitsTheMaskedCellsThatPrecedeTheirTombstone() throws IOException {
+    add(PUT, 1).add(DELETE_VERSION, 2).add(DELETE_COLUMN, 9).add(PUT, 3).add(PUT, 3);
+    assertThat(
+            describe(
+                CellResolver.resolveKeepingPositions(
+                    sort(history), createSchema(3, false), 0, null)))
+        .containsExactly("DELETE_COLUMN@9#3", "PUT@3#5");
+  }
+
+  @Property(tries = 1000)
+  void snapshotResolvesEachRowAndFamilySeparately(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    var ordered = new TableSchema.Family(new byte[] {'o'}, 2, 0, FOREVER, KeepDeleted.FALSE, true);
+    TableSchema schema =
+        new TableSchema(
+            "t", Cell.EMPTY, List.of(createSchema(2, false).families().get(0), ordered));
+    List<Cell> files = new ArrayList<>();
+    List<Cell> expected = new ArrayList<>();
+    for (byte[] row : List.of(new byte[] {1}, new byte[] {2})) {
+      for (TableSchema.Family family : schema.families()) {
+        List<Cell> store =
+            generateHistory(random).stream()
+                .map(cell -> moveCell(cell, row, family.name(), cell.qualifier()))
+                .toList();
+        files.addAll(store);
+        expected.addAll(drain(CellResolver.resolveKeepingPositions(sort(store), schema, 0, null)));
+      }
+    }
+    assertThat(drain(CellResolver.resolveKeepingPositions(sort(files), schema, 0, null)))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void snapshotOmitsExpiredMaskedPutsAndTheExcessVersionsOfOtherColumns() throws IOException {
+    add(DELETE_COLUMN, 9).add(PUT, 1);
+    history.add(moveCell(createCell(PUT, 5, 3), NAME, NAME, new byte[] {'g'}));
+    history.add(moveCell(createCell(PUT, 6, 4), NAME, NAME, new byte[] {'g'}));
+    TableSchema schema =
+        createSchema(new TableSchema.Family(NAME, 1, 0, 1, KeepDeleted.FALSE, false));
+    assertThat(describe(CellResolver.resolveKeepingPositions(sort(history), schema, 1002, null)))
+        .containsExactly("DELETE_COLUMN@9#1", "PUT@6#4");
+  }
+
+  private static Cell moveCell(Cell cell, byte[] row, byte[] family, byte[] qualifier) {
+    return new Cell(
+        row,
+        family,
+        qualifier,
+        cell.timestamp(),
+        cell.type(),
+        cell.value(),
+        cell.tags(),
+        0,
+        cell.sequenceId());
+  }
+
   private static List<Cell> generateHistory(Random random) {
     List<CellType> types =
         List.of(

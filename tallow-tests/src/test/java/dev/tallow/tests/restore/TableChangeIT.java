@@ -313,7 +313,20 @@ class TableChangeIT extends BulkLoadCases {
 
   @Test
   void h6PurgeUnmasksAPutThatTheStandbyHasApplied() throws Exception {
-    ComparedTenant tenant = TENANTS.get("unmasked");
+    assertPurgeUnmasksPut(TENANTS.get("unmasked"));
+    TENANTS.get("unmasked").assertNoRebaseline();
+  }
+
+  @Test
+  void purgeUnmasksAPutThatOnlyAFullHas() throws Exception {
+    ComparedTenant tenant = new ComparedTenant(source, client, "unlogged", "t");
+    tenant.waitUntilCurrent();
+    FIXTURE.runJson("tenant", "pause", "unlogged");
+    assertPurgeUnmasksPut(tenant, "rebaseline", "resume");
+  }
+
+  private static void assertPurgeUnmasksPut(ComparedTenant tenant, String... commandsBeforeCommit)
+      throws Exception {
     TableName table = tenant.getTable("t");
     tenant.putCell("t", "kept", "a", 1);
     deleteRow(table, "row");
@@ -321,14 +334,15 @@ class TableChangeIT extends BulkLoadCases {
     startBlocked(
         Hook.COMPACTION_COMMIT, table, () -> admin.majorCompact(table, Bytes.toBytes("a")));
     tenant.putCell("t", "row", "a", 1);
+    for (String command : commandsBeforeCommit) {
+      FIXTURE.runJson("tenant", command, table.getNamespaceAsString());
+    }
     assertThat(tenant.recordSyncedCut().tables().get("t")).hasSize(1);
-
     endInterference(Hook.COMPACTION_COMMIT, table);
     await()
         .atMost(RestoreClient.TIMEOUT)
         .until(() -> tenant.recordCut().tables().get("t").size() == 2);
     tenant.assertCopiesEqualSource();
-    tenant.assertNoRebaseline();
   }
 
   @Test
