@@ -12,6 +12,7 @@ import dev.tallow.workload.history.HistoryWorkload;
 import dev.tallow.workload.traffic.Shape;
 import dev.tallow.workload.traffic.TrafficPlan;
 import dev.tallow.workload.traffic.TrafficWorkload;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,7 +21,11 @@ import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -31,6 +36,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  */
 class ReleasedRepositoryWriter {
   private static final String TENANT = ReleasedRepositoryCases.TENANT;
+  private static final byte[] KEY = {'k'};
   private static final Path OUTPUT = Path.of("target/released-repository").toAbsolutePath();
 
   @RegisterExtension
@@ -38,6 +44,7 @@ class ReleasedRepositoryWriter {
       new ClusterFixture(
           new ClusterSpec()
               .withRegionServers(1)
+              .withSetting("full.chunk-size", "8KiB")
               .withSetting("remote.repository", OUTPUT.resolve("repository").toUri().toString()));
 
   /**
@@ -57,6 +64,22 @@ class ReleasedRepositoryWriter {
     return restored;
   }
 
+  private static TableName createTableWithExcessVersion(Connection source, Admin admin)
+      throws IOException {
+    TableName name = TableName.valueOf(TENANT, "raised");
+    admin.createTable(
+        TableDescriptorBuilder.newBuilder(name)
+            .setColumnFamily(ColumnFamilyDescriptorBuilder.of(KEY))
+            .build());
+    try (Table table = source.getTable(name)) {
+      for (long timestamp = 1; timestamp <= 2; timestamp++) {
+        table.put(new Put(KEY).addColumn(KEY, KEY, timestamp, KEY));
+        admin.flush(name);
+      }
+    }
+    return name;
+  }
+
   @Test
   void writeRepository() throws Exception {
     TallowCli cli = new TallowCli(FIXTURE.getCluster().getConfigFile());
@@ -72,6 +95,7 @@ class ReleasedRepositoryWriter {
           traffic.preload(TENANT, 400_000);
         }
       }
+      TableName raised = createTableWithExcessVersion(source, admin);
       for (int round = 0; round < 3; round++) {
         history.start();
         cli.runIncremental(TENANT);
@@ -86,6 +110,8 @@ class ReleasedRepositoryWriter {
           cli.waitUntilCurrent(List.of(TENANT), System.currentTimeMillis(), Duration.ofMinutes(5));
           assertThat(cli.listBackups(TENANT)).anyMatch(backup -> backup.type().equals("table"));
         } else if (round == 2) {
+          admin.modifyColumnFamily(
+              raised, ColumnFamilyDescriptorBuilder.newBuilder(KEY).setMaxVersions(2).build());
           admin.disableTable(TableName.valueOf(TENANT, Shape.SERIES.name()));
           admin.truncateTable(TableName.valueOf(TENANT, Shape.SERIES.name()), true);
         }
