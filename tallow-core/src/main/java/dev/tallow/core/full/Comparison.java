@@ -45,9 +45,8 @@ final class Comparison {
   /**
    * Whether an unbroken chain would restore other puts than {@code snapshotRows} has. Cutoffs do
    * not say whether the snapshot holds a bulk load, so rows that the rest of its window changes are
-   * not checked. Nor are rows with kept deleted cells, which the source discards at any time. TTLs
-   * apply at {@code cut}: a flush in the window drops an expired tombstone, and the snapshot then
-   * has its put from an older file.
+   * not checked. Nor are {@link Rows#listUnstableRows}. TTLs apply at {@code cut}: a flush in the
+   * window drops an expired tombstone, and the snapshot then has its put from an older file.
    */
   boolean contradictsChain(Rows snapshotRows, TableSchema schema, long cut) throws IOException {
     if (!candidate.exact() || snapshotRows == candidate.rows()) {
@@ -60,8 +59,7 @@ final class Comparison {
                 .resolveCells(schema, cut)
                 .listRowsWithOtherPuts(snapshotRows.resolveCells(schema, cut)),
             Sets.union(
-                candidate.rows().listRowsWithKeptDeletes(schema),
-                snapshotRows.listRowsWithKeptDeletes(schema)));
+                candidate.rows().listUnstableRows(schema), snapshotRows.listUnstableRows(schema)));
     return !differing.isEmpty()
         && !candidate.rows().listRowsWithOtherPuts(rowsAtCut.read()).containsAll(differing);
   }

@@ -128,10 +128,16 @@ final class Rows {
         .collect(Collectors.toSet());
   }
 
-  /** Lists the rows that have a tombstone in a family with KEEP_DELETED_CELLS. */
-  Set<ByteBuffer> listRowsWithKeptDeletes(TableSchema schema) {
+  /**
+   * Lists the rows whose puts a compaction may change: those with {@link MaskedCells}, or with a
+   * tombstone in a family with KEEP_DELETED_CELLS.
+   */
+  Set<ByteBuffer> listUnstableRows(TableSchema schema) {
     return cells.stream()
-        .filter(cell -> cell.type() != CellType.PUT && schema.keepsDeletedCells(cell.family()))
+        .filter(
+            cell ->
+                MaskedCells.isMarked(cell)
+                    || (cell.type() != CellType.PUT && schema.keepsDeletedCells(cell.family())))
         .map(cell -> ByteBuffer.wrap(cell.row()))
         .collect(Collectors.toSet());
   }

@@ -2,7 +2,9 @@ package dev.tallow.core.full;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallow.core.image.CellResolver;
 import dev.tallow.core.model.Cell;
+import dev.tallow.core.model.CellCursor;
 import dev.tallow.core.model.CellType;
 import dev.tallow.core.model.TableSchema;
 import java.io.IOException;
@@ -56,6 +58,24 @@ class ComparisonTest {
 
     assertThat(comparison.contradictsChain(createRows("f"), oneSecondTtl, CUT)).isFalse();
     assertThat(comparison.contradictsChain(createRows("f"), oneSecondTtl, CUT - 1)).isTrue();
+  }
+
+  @Test
+  void maskedPutThatAPurgeInTheWindowUncoversIsNoMismatch() throws IOException {
+    Cell tombstone =
+        new Cell(NAME, NAME, NAME, 2, CellType.DELETE_COLUMN, Cell.EMPTY, Cell.EMPTY, 0, 1);
+    Cell put = new Cell(NAME, NAME, NAME, 1, CellType.PUT, NAME, Cell.EMPTY, 0, 2);
+    Rows snapshot =
+        Rows.read(
+            CellResolver.resolveKeepingPositions(
+                CellCursor.of(List.of(tombstone, put)), PLAIN, CUT, null),
+            Long.MAX_VALUE);
+    Rows chain = createRows("f");
+    Comparison comparison =
+        new Comparison(new CandidateSource.Candidate(chain, false, true, List.of()), () -> chain);
+
+    assertThat(comparison.contradictsChain(snapshot, PLAIN, CUT)).isFalse();
+    assertThat(comparison.contradictsChain(new Rows(List.of(tombstone)), PLAIN, CUT)).isTrue();
   }
 
   private static TableSchema createSchema(TableSchema.KeepDeleted keepDeleted) {
