@@ -32,3 +32,10 @@ source directory because `bin/tallow` builds with `maven.test.skip`, which build
 
 - HBase's ZooKeeper session of 8 s: no log had a slow `fsync` or a JVM pause, even under that load.
 - `ObjectStoreContractIT` takes 100 to 350 s, most of it in SeaweedFS's back-off on a contended key. It now starts early.
+
+## A breach that joined an older event
+
+In another run, `CapIT` saw no event after it lowered the cap. The state was not kept, so the cause is inferred: the
+previous test's gap still grew after its re-baseline was admitted, the tenant then stayed idle, and the eviction's gap
+extended that gap's event. A unit test reproduces this order. Stored events now merge only if their causes are equal, as
+those of the two sites already did. `CapIT` is unchanged.

@@ -13,10 +13,15 @@ public final class Events {
 
   private Events() {}
 
+  /** Returns the message without its sizes, times and file names. */
+  public static String getCause(Event event) {
+    return event.message().replaceAll("\\S*\\d\\S*", "");
+  }
+
   /**
    * Appends {@code event}. One that continues an earlier event's gap extends that event instead,
-   * unless a re-baseline started in between. An idle tenant seals no segment after its re-baseline,
-   * so its next gap starts at the end of the previous one.
+   * unless its cause differs or a re-baseline started in between. An idle tenant seals no segment
+   * after its re-baseline, so its next gap starts at the end of the previous one.
    */
   public static List<Event> append(List<Event> events, Event event) {
     List<Event> result = new ArrayList<>(events);
@@ -27,7 +32,8 @@ public final class Events {
       }
       if (earlier.type().equals(event.type())
           && Objects.equals(earlier.consumer(), event.consumer())
-          && Objects.equals(earlier.gapTo(), event.gapFrom())) {
+          && Objects.equals(earlier.gapTo(), event.gapFrom())
+          && getCause(earlier).equals(getCause(event))) {
         result.set(
             i,
             new Event(

@@ -33,7 +33,13 @@ public final class EventMerger {
         continue;
       }
       String key =
-          event.tenant() + "/" + event.consumer() + "/" + event.type() + "/" + getCause(event);
+          event.tenant()
+              + "/"
+              + event.consumer()
+              + "/"
+              + event.type()
+              + "/"
+              + Events.getCause(event);
       Event open = openGaps.put(key, event);
       if (open != null && isSameGap(open, event, all)) {
         openGaps.put(key, mergeGaps(open, event));
@@ -97,11 +103,6 @@ public final class EventMerger {
         .filter(event -> event.type().equals(Events.REBASELINE_STARTED))
         .filter(event -> Objects.equals(event.tenant(), later.tenant()))
         .noneMatch(event -> earlier.time() <= event.time() && event.time() <= later.time());
-  }
-
-  /** Returns the message without its sizes, times and file names. */
-  private static String getCause(Event event) {
-    return event.message().replaceAll("\\S*\\d\\S*", "");
   }
 
   private static Event mergeGaps(Event first, Event second) {

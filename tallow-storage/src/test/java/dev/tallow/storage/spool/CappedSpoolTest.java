@@ -291,14 +291,19 @@ class CappedSpoolTest {
     assertThat(measurePartBytes()).isZero();
   }
 
-  @Test
-  void loweredCapIsReportedAnewAfterTheRebaselineOfAnIdleTenant() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void loweredCapIsReportedAnewAfterTheRebaselineOfAnIdleTenant(boolean gapFollowsAdmission)
+      throws IOException {
     TenantSpool queue = spool.open("acme");
     TenantId tenant = queue.register().tenant();
     Gap dropped = new Gap(Gap.Cause.CAP_BREACH, "a batch was dropped");
+    queue.admitBaseline();
     queue.append(Segment.ofGap(0, time.addAndGet(1_000), dropped));
     queue.release(tenant, time.get());
-    queue.admitBaseline();
+    if (!gapFollowsAdmission) {
+      queue.admitBaseline();
+    }
     for (int i = 0; i < 100; i++) {
       seal(queue);
     }
