@@ -26,3 +26,13 @@ The lookahead scan did not help, because it starts only when a shard fills, and 
 
 Two tests in `BacklogWorkTest` fail without the change. With samples that count before they are read, the
 simulation violates P1 at its second seed.
+
+## Result
+
+One run before and one after, with the same seed. Other commits lie between them, and the first shared the machine with compilers.
+
+| | 32eeb6c | 5972f26 |
+| --- | --- | --- |
+| worst age during the faults | 266 s | 65 s |
+| worst p99 age in a period | 63 s | 44 s |
+| longest full | 252 s | 120 s |

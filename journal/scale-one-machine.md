@@ -32,10 +32,13 @@ Two differences hold in every completed comparison: the outdated report after a 
 goodput is higher. The others are within the spread. The old commit's first run waited 395 s in all for the
 host's CPUs, against at most 41 s for the others.
 
-## Open
+## A suspected regression
 
 At 800 Mbps the new commit was worse than the old in three places: 48 s against 27 s to recover after the agent resumed, at
 39% goodput; one full of 117 s; and a catch-up that had not ended at the limit of 550 s. Its earlier periods took 26 s longer
 than the old commit's, which fitted 82 s of catch-up and a check of all standbys into the rest. CPU use fell to 65% in its
 last minute, and the source's disk held 50 GB against 40 GB, with an unknown amount free. A full disk and a
 regression are both possible. The logs were not kept.
+
+A later run of that seed found [a stall](capture-trailing-streams.md) that both commits had, and that fits these symptoms.
+It depends on when a region splits. That run then exhausted the machine's memory after 555 s.
