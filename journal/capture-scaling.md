@@ -17,6 +17,12 @@ tenant on one vCPU, and 290 MB/s on four. The reference link carries 230 MB/s of
 | A shard encodes its slices as final parts | Slices of different shards straddle every segment boundary, and those must be encoded again. |
 | The owner asks other agents to encode parts, and stores them itself | Safe, and estimated at a factor of 4.7. It needs authenticated calls between agents, which do not exist. This is the one to build. |
 
+## Real agents and servers
+
+`PipelineScalingBenchmark` gives smaller factors for eight: 3.2 with Zipf tenants and 2.2 with a dominant one. Its 40
+tenants make the largest 23% of the log, for which Amdahl's law predicts 4.2, and about 3 s of its 14 s are fixed. The
+runs were not profiled. Counts ran in descending order on one cluster, so the smaller ones had warmer JVMs.
+
 ## 4,000 tenants, 1,000 servers, 3 TB/h
 
 One run of `CaptureBenchmark` with 12 agents in one process on 32 vCPUs did not keep up: 633 MB/s
