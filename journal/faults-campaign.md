@@ -67,3 +67,10 @@ regions moved and compacted two to three times as often, and they found the wron
   by hand, all six tenants got a `capture_loss` gap from their last recovery point, and baselines
   started. Those had not completed 50 s later, when the cluster was removed; the reason was not
   examined, and no restore was judged after it.
+
+## HBase's own recovery stalled
+
+Seed 32, on 224b1b0, ended after 263 faults because no tenant became current; its 46 checks until then found no wrong
+result. Thirteen source regions were offline for twelve minutes. The master had given two WAL splits to a server that was
+already dead, one of them of that server's own WAL, and never repeated them. All procedure workers were idle, and no thread of the master was in the plugin.
+Both splits ended within seconds after the master was killed by hand. The campaign still counts such a stall as a finding.
