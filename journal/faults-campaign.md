@@ -74,3 +74,8 @@ Seed 32, on 224b1b0, ended after 263 faults because no tenant became current; it
 result. Thirteen source regions were offline for twelve minutes. The master had given two WAL splits to a server that was
 already dead, one of them of that server's own WAL, and never repeated them. All procedure workers were idle, and no thread of the master was in the plugin.
 Both splits ended within seconds after the master was killed by hand. The campaign still counts such a stall as a finding.
+
+A second run of that seed ended after 737 faults, with 395 checks and no wrong result. One tenant's re-baseline after a
+repository rollback took no snapshot. A region of its table had been stuck in `CLOSING` on a former server since before the rollback,
+which is the probable cause; why HBase left it there was not traced. The rollback also revived finished restore jobs, which then
+failed each second on their missing staging tables.
