@@ -3,22 +3,24 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.tallow</groupId>
   <artifactId>tallow</artifactId>
-  <version>0.1.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>Backup and site sync for multi-tenant Apache HBase.</description>
 
   <modules>
-    <module>tallow-core</module>
-    <module>tallow-storage</module>
+    <module>tallow-common</module>
+    <module>tallow-source</module>
+    <module>tallow-remote</module>
+    <module>tallow-operations</module>
     <module>tallow-plugin</module>
     <module>tallow-hbase</module>
     <module>tallow-rpc</module>
     <module>tallow-agent</module>
     <module>tallow-server</module>
     <module>tallow-cli</module>
-    <module>tallow-workload</module>
-    <module>tallow-devcluster</module>
-    <module>tallow-bench</module>
+    <module>tools/tallow-workload</module>
+    <module>tools/tallow-devcluster</module>
+    <module>tools/tallow-bench</module>
     <module>tallow-dist</module>
     <module>tallow-tests</module>
   </modules>
@@ -72,12 +74,22 @@
       </dependency>
       <dependency>
         <groupId>dev.tallow</groupId>
-        <artifactId>tallow-core</artifactId>
+        <artifactId>tallow-common</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>dev.tallow</groupId>
-        <artifactId>tallow-storage</artifactId>
+        <artifactId>tallow-source</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tallow</groupId>
+        <artifactId>tallow-remote</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tallow</groupId>
+        <artifactId>tallow-operations</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -356,6 +368,7 @@
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
+            <skipITs>${skipTests}</skipITs>
             <argLine>${test.jvm.options}</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>

@@ -7,13 +7,14 @@
 
   <macrodef name="add-module">
     <attribute name="name"/>
+    <attribute name="parent" default="${checkout}"/>
     <sequential>
       <loadfile property="@{name}.dependencies"
-          srcFile="${checkout}/tallow-@{name}/target/runtime.classpath"/>
+          srcFile="@{parent}/tallow-@{name}/target/runtime.classpath"/>
       <path id="@{name}.path" path="${@{name}.dependencies}"/>
       <copy todir="${home}/lib" flatten="true">
         <path refid="@{name}.path"/>
-        <file file="${checkout}/tallow-@{name}/target/tallow-@{name}.jar"/>
+        <file file="@{parent}/tallow-@{name}/target/tallow-@{name}.jar"/>
       </copy>
       <pathconvert refid="@{name}.path" property="@{name}.names" pathsep=":">
         <flattenmapper/>
@@ -25,8 +26,8 @@
   <target name="archive">
     <delete dir="${home}"/>
     <add-module name="cli"/>
-    <add-module name="devcluster"/>
-    <add-module name="bench"/>
+    <add-module name="devcluster" parent="${checkout}/tools"/>
+    <add-module name="bench" parent="${checkout}/tools"/>
     <add-module name="plugin"/>
     <copy file="${home}/lib/tallow-plugin.jar" todir="${home}/plugin"/>
     <copy todir="${home}">

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tallow</groupId>
     <artifactId>tallow</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>tallow-hbase</artifactId>
   <description>WAL, snapshot, HFile, HDFS and standby adapters.</description>
@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tallow</groupId>
-      <artifactId>tallow-storage</artifactId>
+      <artifactId>tallow-operations</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.tallow</groupId>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tallow</groupId>
     <artifactId>tallow</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>tallow-rpc</artifactId>
   <description>The link protocol, process membership and the operator API types.</description>
@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tallow</groupId>
-      <artifactId>tallow-storage</artifactId>
+      <artifactId>tallow-operations</artifactId>
     </dependency>
     <dependency>
       <groupId>io.grpc</groupId>

@@ -6,24 +6,24 @@ import dev.tallow.agent.failover.FailoverService;
 import dev.tallow.agent.full.FullService;
 import dev.tallow.agent.link.LinkService;
 import dev.tallow.agent.spool.SpoolService;
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.core.config.LinkSettings;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.config.SiteSettings;
-import dev.tallow.core.config.SpoolSettings;
-import dev.tallow.core.spool.CapBudget;
-import dev.tallow.core.spool.CappedSpool;
-import dev.tallow.core.store.Storage;
-import dev.tallow.core.work.Ownership;
-import dev.tallow.core.work.TaskRunner;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.config.LinkSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.config.SettingsFile;
+import dev.tallow.common.config.SiteSettings;
+import dev.tallow.common.config.SpoolSettings;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Ownership;
+import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.store.ObjectStores;
 import dev.tallow.hbase.wal.HBaseWalSource;
 import dev.tallow.rpc.Daemon;
 import dev.tallow.rpc.membership.MemberGroup;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
-import dev.tallow.storage.Storages;
-import dev.tallow.storage.config.SettingsFile;
+import dev.tallow.source.spool.CapBudget;
+import dev.tallow.source.spool.CappedSpool;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -55,9 +55,7 @@ public final class Agent {
                 MemberGroup.ofAgents(
                     site.getZooKeeperQuorum(), site.getZooKeeperConfig(), site.getZooKeeperNode()),
                 settings));
-    Storage storage =
-        Storages.open(
-            ObjectStores.open(spoolUri, site.getConfiguration()), ownership::getLowestVersion);
+    Storage storage = Storages.open(ObjectStores.open(spoolUri, site.getConfiguration()));
     TaskRunner tasks = daemon.startTasks(file);
     CappedSpool spool = new CappedSpool(storage, file, clock);
     HBaseWalSource walSource = daemon.register(new HBaseWalSource(site, spoolUri));
@@ -69,14 +67,7 @@ public final class Agent {
         "held-file-budget",
         () -> BUDGET_INTERVAL,
         () -> walSource.publishBudget(new CapBudget(file.get().get(SpoolSettings.CAP))));
-    tasks.repeat(
-        "held-file-loan",
-        () -> BUDGET_INTERVAL,
-        () -> {
-          if (ownership.getLowestVersion() >= CappedSpool.LOAN_FORMAT_VERSION) {
-            spool.updateOffer();
-          }
-        });
+    tasks.repeat("held-file-loan", () -> BUDGET_INTERVAL, spool::updateOffer);
     CaptureService capture = CaptureService.start(context, walSource);
     LinkService link = daemon.register(LinkService.start(context));
     capture.startSealPolling(link.getClient());

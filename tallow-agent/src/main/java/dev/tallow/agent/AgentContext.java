@@ -1,11 +1,11 @@
 package dev.tallow.agent;
 
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.spool.Spool;
-import dev.tallow.core.store.Storage;
-import dev.tallow.core.work.Ownership;
-import dev.tallow.core.work.TaskRunner;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Ownership;
+import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
+import dev.tallow.source.spool.Spool;
 import java.time.InstantSource;
 import java.util.function.Supplier;
 

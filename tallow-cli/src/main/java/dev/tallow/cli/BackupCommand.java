@@ -1,7 +1,7 @@
 package dev.tallow.cli;
 
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.core.config.Units;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.config.Units;
 import dev.tallow.rpc.api.ApiClient;
 import dev.tallow.rpc.api.BackupView;
 import dev.tallow.rpc.api.RestoreView;

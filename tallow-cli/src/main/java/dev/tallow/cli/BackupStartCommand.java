@@ -1,9 +1,9 @@
 package dev.tallow.cli;
 
-import dev.tallow.core.catalog.Backup;
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.core.model.RefusedException;
-import dev.tallow.core.status.RemoteTenant;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.operations.status.RemoteTenant;
+import dev.tallow.remote.catalog.Backup;
 import dev.tallow.rpc.api.ApiClient;
 import dev.tallow.rpc.api.BackupView;
 import java.io.IOException;

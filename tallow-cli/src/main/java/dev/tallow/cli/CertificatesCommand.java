@@ -1,7 +1,7 @@
 package dev.tallow.cli;
 
-import dev.tallow.core.config.LinkSettings;
-import dev.tallow.core.model.RefusedException;
+import dev.tallow.common.config.LinkSettings;
+import dev.tallow.common.model.RefusedException;
 import dev.tallow.rpc.link.ApiCertificateDirectory;
 import dev.tallow.rpc.link.CertificateDirectory;
 import dev.tallow.rpc.link.CertificateRotation;

@@ -5,7 +5,7 @@ import dev.tallow.cli.install.Finding;
 import dev.tallow.cli.install.RemoteCheck;
 import dev.tallow.cli.install.SiteCheck;
 import dev.tallow.cli.install.SourceCheck;
-import dev.tallow.core.config.ConfigException;
+import dev.tallow.common.config.ConfigException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

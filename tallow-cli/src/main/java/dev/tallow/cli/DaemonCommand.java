@@ -1,6 +1,6 @@
 package dev.tallow.cli;
 
-import dev.tallow.storage.config.SettingsFile;
+import dev.tallow.common.config.SettingsFile;
 import java.io.Closeable;
 import java.io.IOException;
 import org.slf4j.Logger;

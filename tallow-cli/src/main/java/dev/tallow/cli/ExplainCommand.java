@@ -1,7 +1,7 @@
 package dev.tallow.cli;
 
-import dev.tallow.core.status.Status;
-import dev.tallow.core.status.Times;
+import dev.tallow.operations.status.Status;
+import dev.tallow.operations.status.Times;
 import dev.tallow.rpc.api.EventView;
 import dev.tallow.rpc.api.StatusReader;
 import java.io.IOException;

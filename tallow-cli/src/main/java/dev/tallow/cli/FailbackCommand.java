@@ -1,7 +1,7 @@
 package dev.tallow.cli;
 
-import dev.tallow.core.catalog.Failover;
-import dev.tallow.core.model.RefusedException;
+import dev.tallow.common.model.Failover;
+import dev.tallow.common.model.RefusedException;
 import dev.tallow.rpc.api.ApiClient;
 import dev.tallow.rpc.api.RecoveryViews;
 import java.io.IOException;

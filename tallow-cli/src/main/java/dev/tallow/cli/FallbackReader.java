@@ -1,8 +1,8 @@
 package dev.tallow.cli;
 
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.model.Event;
-import dev.tallow.core.status.SiteReader;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Event;
+import dev.tallow.operations.status.SiteReader;
 import dev.tallow.rpc.api.HttpSiteReader;
 import dev.tallow.rpc.api.StatusReader;
 import java.io.IOException;

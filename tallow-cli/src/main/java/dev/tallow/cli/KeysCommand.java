@@ -1,12 +1,12 @@
 package dev.tallow.cli;
 
-import dev.tallow.core.config.RepositorySettings;
-import dev.tallow.core.config.SiteSettings;
-import dev.tallow.core.model.RefusedException;
+import dev.tallow.common.config.RepositorySettings;
+import dev.tallow.common.config.SiteSettings;
+import dev.tallow.common.crypto.KeyHolders;
+import dev.tallow.common.crypto.MasterKeys;
+import dev.tallow.common.model.RefusedException;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.store.RepositoryStore;
-import dev.tallow.storage.crypto.KeyHolders;
-import dev.tallow.storage.crypto.MasterKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;

@@ -1,10 +1,10 @@
 package dev.tallow.cli;
 
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.core.config.Units;
-import dev.tallow.core.model.RefusedException;
-import dev.tallow.core.status.CapacityPlan;
-import dev.tallow.core.status.RemoteReport;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.config.Units;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.operations.status.CapacityPlan;
+import dev.tallow.operations.status.RemoteReport;
 import dev.tallow.rpc.api.HttpSiteReader;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package dev.tallow.cli;
 
-import dev.tallow.core.config.SiteSettings;
+import dev.tallow.common.config.SiteSettings;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.wal.PluginMonitor;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.tallow.cli;
 
-import dev.tallow.core.config.Units;
-import dev.tallow.core.status.Times;
+import dev.tallow.common.config.Units;
+import dev.tallow.operations.status.Times;
 import org.jspecify.annotations.Nullable;
 
 /** One line on standard error that is rewritten in place. Without a terminal it prints nothing. */

@@ -1,7 +1,7 @@
 package dev.tallow.cli;
 
-import dev.tallow.core.monitor.ComplianceReport;
-import dev.tallow.core.status.Times;
+import dev.tallow.operations.monitor.ComplianceReport;
+import dev.tallow.operations.status.Times;
 import dev.tallow.rpc.api.ApiClient;
 import java.io.IOException;
 import java.time.Instant;

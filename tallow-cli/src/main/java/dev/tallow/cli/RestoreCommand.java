@@ -1,6 +1,6 @@
 package dev.tallow.cli;
 
-import dev.tallow.core.status.Times;
+import dev.tallow.operations.status.Times;
 import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.RestoreView;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.tallow.cli;
 
-import dev.tallow.core.config.Units;
-import dev.tallow.core.restore.RestoreStatus;
+import dev.tallow.common.config.Units;
+import dev.tallow.remote.restore.RestoreStatus;
 import dev.tallow.rpc.api.ApiClient;
 import dev.tallow.rpc.api.RestoreView;
 import java.io.IOException;

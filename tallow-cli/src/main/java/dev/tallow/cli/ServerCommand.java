@@ -1,7 +1,7 @@
 package dev.tallow.cli;
 
+import dev.tallow.common.config.SettingsFile;
 import dev.tallow.server.Server;
-import dev.tallow.storage.config.SettingsFile;
 import java.io.Closeable;
 import java.io.IOException;
 import picocli.CommandLine.Command;

@@ -1,9 +1,9 @@
 package dev.tallow.cli;
 
 import com.google.common.base.Throwables;
-import dev.tallow.core.status.RemoteReport;
-import dev.tallow.core.status.Times;
-import dev.tallow.core.work.TaskRunner;
+import dev.tallow.common.work.TaskRunner;
+import dev.tallow.operations.status.RemoteReport;
+import dev.tallow.operations.status.Times;
 import dev.tallow.rpc.api.ApiClient;
 import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.HttpSiteReader;

@@ -1,8 +1,8 @@
 package dev.tallow.cli;
 
-import dev.tallow.core.config.Units;
-import dev.tallow.core.status.Status;
-import dev.tallow.core.status.Times;
+import dev.tallow.common.config.Units;
+import dev.tallow.operations.status.Status;
+import dev.tallow.operations.status.Times;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,7 +1,7 @@
 package dev.tallow.cli;
 
-import dev.tallow.core.config.ApiSettings;
-import dev.tallow.core.config.Settings;
+import dev.tallow.common.config.ApiSettings;
+import dev.tallow.common.config.Settings;
 import dev.tallow.rpc.api.ApiClient;
 import dev.tallow.rpc.api.ApiJson;
 import java.io.IOException;

@@ -1,11 +1,11 @@
 package dev.tallow.cli;
 
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.core.config.Units;
-import dev.tallow.core.model.RefusedException;
-import dev.tallow.core.status.Times;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.config.SettingsFile;
+import dev.tallow.common.config.Units;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.operations.status.Times;
 import dev.tallow.rpc.api.ApiException;
-import dev.tallow.storage.config.SettingsFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

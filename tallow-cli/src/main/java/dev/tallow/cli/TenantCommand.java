@@ -1,6 +1,6 @@
 package dev.tallow.cli;
 
-import dev.tallow.core.config.Units;
+import dev.tallow.common.config.Units;
 import dev.tallow.rpc.api.ApiClient;
 import dev.tallow.rpc.api.RecoveryViews;
 import dev.tallow.rpc.api.TenantChange;

@@ -1,9 +1,9 @@
 package dev.tallow.cli;
 
-import dev.tallow.core.config.ApiSettings;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.status.RemoteReport;
-import dev.tallow.core.status.RemoteTenant;
+import dev.tallow.common.config.ApiSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.operations.status.RemoteReport;
+import dev.tallow.operations.status.RemoteTenant;
 import dev.tallow.rpc.api.ApiClient;
 import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.HttpSiteReader;

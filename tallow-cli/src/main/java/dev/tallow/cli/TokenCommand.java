@@ -1,10 +1,10 @@
 package dev.tallow.cli;
 
-import dev.tallow.core.access.Actor;
-import dev.tallow.core.access.Tokens;
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.core.model.RefusedException;
-import dev.tallow.core.model.TenantId;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.operations.access.Actor;
+import dev.tallow.operations.access.Tokens;
 import dev.tallow.rpc.api.ApiClient;
 import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.TokenView;

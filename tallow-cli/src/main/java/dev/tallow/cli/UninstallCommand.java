@@ -1,8 +1,8 @@
 package dev.tallow.cli;
 
 import dev.tallow.cli.install.SourceCleanup;
-import dev.tallow.core.config.SiteSettings;
-import dev.tallow.core.config.Units;
+import dev.tallow.common.config.SiteSettings;
+import dev.tallow.common.config.Units;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.tallow.cli;
 
-import dev.tallow.core.config.Units;
-import dev.tallow.core.status.RemoteReport;
-import dev.tallow.core.status.RemoteTenant;
-import dev.tallow.core.work.TaskRunner;
+import dev.tallow.common.config.Units;
+import dev.tallow.common.work.TaskRunner;
+import dev.tallow.operations.status.RemoteReport;
+import dev.tallow.operations.status.RemoteTenant;
 import dev.tallow.rpc.api.ApiClient;
 import dev.tallow.rpc.api.HttpSiteReader;
 import dev.tallow.rpc.api.VerifyResult;

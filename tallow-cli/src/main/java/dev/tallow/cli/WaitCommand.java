@@ -1,10 +1,10 @@
 package dev.tallow.cli;
 
-import dev.tallow.core.catalog.StandbyState;
-import dev.tallow.core.link.SealRequests;
-import dev.tallow.core.model.RefusedException;
-import dev.tallow.core.status.RemoteTenant;
-import dev.tallow.core.status.Times;
+import dev.tallow.common.link.SealRequests;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.operations.status.RemoteTenant;
+import dev.tallow.operations.status.Times;
+import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.rpc.api.ApiClient;
 import dev.tallow.rpc.api.ApiException;
 import java.io.IOException;

@@ -2,12 +2,12 @@ package dev.tallow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallow.core.config.ApiSettings;
-import dev.tallow.core.config.PolicySettings;
-import dev.tallow.core.config.SelectionSettings;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.config.SpoolSettings;
-import dev.tallow.storage.config.SettingsFile;
+import dev.tallow.common.config.ApiSettings;
+import dev.tallow.common.config.PolicySettings;
+import dev.tallow.common.config.SelectionSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.config.SettingsFile;
+import dev.tallow.common.config.SpoolSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import dev.tallow.core.access.Tokens;
-import dev.tallow.core.config.Settings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.operations.access.Tokens;
 import dev.tallow.rpc.api.ApiJson;
 import java.io.IOException;
 import java.net.InetSocketAddress;

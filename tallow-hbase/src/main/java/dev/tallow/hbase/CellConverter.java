@@ -1,7 +1,7 @@
 package dev.tallow.hbase;
 
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellType;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellType;
 import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.PrivateCellUtil;

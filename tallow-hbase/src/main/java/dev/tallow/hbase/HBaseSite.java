@@ -1,8 +1,8 @@
 package dev.tallow.hbase;
 
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.core.config.Setting;
-import dev.tallow.core.config.Settings;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.config.Setting;
+import dev.tallow.common.config.Settings;
 import dev.tallow.hbase.store.HdfsClients;
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package dev.tallow.hbase;
 
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.core.config.KerberosSettings;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.work.TaskRunner;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.config.KerberosSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.work.TaskRunner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package dev.tallow.hbase;
 
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.NamespaceSettings;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.plugin.standby.Fence;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

@@ -1,6 +1,6 @@
 package dev.tallow.hbase;
 
-import dev.tallow.core.model.TableSchema;
+import dev.tallow.common.model.TableSchema;
 import java.io.IOException;
 import java.util.stream.Stream;
 import org.apache.hadoop.hbase.HConstants;

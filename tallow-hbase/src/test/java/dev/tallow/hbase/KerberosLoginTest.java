@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.config.SiteSettings;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.config.SiteSettings;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.AccessController;

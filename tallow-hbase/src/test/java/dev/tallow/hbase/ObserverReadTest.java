@@ -3,8 +3,8 @@ package dev.tallow.hbase;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.config.SiteSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.config.SiteSettings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;

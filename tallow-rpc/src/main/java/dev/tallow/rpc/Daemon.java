@@ -2,10 +2,10 @@ package dev.tallow.rpc;
 
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
-import dev.tallow.core.store.CorruptObjectException;
-import dev.tallow.core.store.NewerFormatException;
-import dev.tallow.core.work.TaskRunner;
-import dev.tallow.storage.config.SettingsFile;
+import dev.tallow.common.config.SettingsFile;
+import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.NewerFormatException;
+import dev.tallow.common.work.TaskRunner;
 import java.io.Closeable;
 import java.io.FileNotFoundException;
 import java.io.IOException;

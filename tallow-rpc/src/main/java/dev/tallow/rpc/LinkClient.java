@@ -1,6 +1,6 @@
 package dev.tallow.rpc;
 
-import dev.tallow.core.link.TrafficClass;
+import dev.tallow.common.link.TrafficClass;
 import java.io.IOException;
 import java.util.List;
 

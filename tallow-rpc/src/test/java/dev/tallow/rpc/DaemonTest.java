@@ -3,7 +3,7 @@ package dev.tallow.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tallow.storage.config.SettingsFile;
+import dev.tallow.common.config.SettingsFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;

@@ -1,18 +1,20 @@
 package dev.tallow.server;
 
-import dev.tallow.core.catalog.Repository;
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.core.config.RepositorySettings;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.config.SiteSettings;
-import dev.tallow.core.link.ReturnBudget;
-import dev.tallow.core.link.SealRequests;
-import dev.tallow.core.store.Storage;
-import dev.tallow.core.work.Ownership;
-import dev.tallow.core.work.TaskRunner;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.config.RepositorySettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.config.SettingsFile;
+import dev.tallow.common.config.SiteSettings;
+import dev.tallow.common.crypto.MasterKeys;
+import dev.tallow.common.link.ReturnBudget;
+import dev.tallow.common.link.SealRequests;
+import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Ownership;
+import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.hbase.store.RepositoryStore;
+import dev.tallow.remote.catalog.Repository;
 import dev.tallow.rpc.Daemon;
 import dev.tallow.rpc.LinkHandlers;
 import dev.tallow.rpc.api.Route;
@@ -27,15 +29,11 @@ import dev.tallow.server.recovery.BranchService;
 import dev.tallow.server.recovery.RecoveryService;
 import dev.tallow.server.restore.RestoreService;
 import dev.tallow.server.standby.StandbyService;
-import dev.tallow.storage.Storages;
-import dev.tallow.storage.config.SettingsFile;
-import dev.tallow.storage.crypto.MasterKeys;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.concurrent.atomic.LongAccumulator;
 
 /** The remote-site process: wires its services together and stops them. */
 public final class Server {
@@ -61,12 +59,8 @@ public final class Server {
             site.getZooKeeperNode(),
             settings.get(SiteSettings.REPOSITORY));
     Ownership ownership = daemon.register(new ZooKeeperOwnership(group, settings));
-    // The runs that an agent ships are stored as they are, in the agent's format version.
-    LongAccumulator agentVersion = new LongAccumulator(Math::max, 1);
-    Storage storage =
-        Storages.open(
-            store.storage().objects(),
-            () -> Math.max(ownership.getLowestVersion(), agentVersion.intValue()));
+
+    Storage storage = store.storage();
     TaskRunner tasks = daemon.startTasks(file);
     Repository repository = new Repository(storage, clock);
     ServerContext context =
@@ -81,8 +75,7 @@ public final class Server {
     HBaseStandby standby = daemon.register(StandbyService.start(context)).getCluster();
     ReturnBudget returnBudget = new ReturnBudget(file, () -> ownership.getMembers().size());
     RestoreService restores = daemon.register(RestoreService.start(context, returnBudget));
-    LinkHandlers handlers =
-        daemon.register(LinkServer.start(context, agentVersion::accumulate)).getHandlers();
+    LinkHandlers handlers = daemon.register(LinkServer.start(context)).getHandlers();
     SealRequests seals = new SealRequests();
     FullReceiver.start(context, handlers, seals);
     handlers.register(ServerLink.LIST_SEAL_REQUESTS, (poll, payload) -> seals.listTenants());

@@ -1,12 +1,12 @@
 package dev.tallow.server;
 
-import dev.tallow.core.catalog.Catalog;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.model.TenantId;
-import dev.tallow.core.store.Storage;
-import dev.tallow.core.work.Ownership;
-import dev.tallow.core.work.TaskRunner;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Ownership;
+import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
+import dev.tallow.remote.catalog.Catalog;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;

@@ -1,11 +1,11 @@
 package dev.tallow.agent.api;
 
-import dev.tallow.core.link.LinkStatus;
-import dev.tallow.core.status.SourceProbe;
-import dev.tallow.core.store.CachedValue;
-import dev.tallow.core.store.ObjectStore;
-import dev.tallow.core.store.Storage;
+import dev.tallow.common.link.LinkStatus;
+import dev.tallow.common.store.CachedValue;
+import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.Storage;
 import dev.tallow.hbase.wal.PluginMonitor;
+import dev.tallow.operations.status.SourceProbe;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;

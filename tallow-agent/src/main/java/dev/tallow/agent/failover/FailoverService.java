@@ -1,13 +1,13 @@
 package dev.tallow.agent.failover;
 
 import dev.tallow.agent.AgentContext;
-import dev.tallow.core.capture.CaptureClock;
-import dev.tallow.core.catalog.Failover;
-import dev.tallow.core.model.TenantId;
-import dev.tallow.core.work.Ownership;
+import dev.tallow.common.model.Failover;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.work.Ownership;
 import dev.tallow.hbase.wal.SourceFences;
 import dev.tallow.rpc.LinkClient;
 import dev.tallow.rpc.full.FailoverMethods;
+import dev.tallow.source.capture.CaptureClock;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;

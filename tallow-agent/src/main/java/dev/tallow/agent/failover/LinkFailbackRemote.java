@@ -1,9 +1,9 @@
 package dev.tallow.agent.failover;
 
-import dev.tallow.core.full.FailbackRemote;
-import dev.tallow.core.link.TrafficClass;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.TenantId;
+import dev.tallow.common.full.FailbackRemote;
+import dev.tallow.common.link.TrafficClass;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.rpc.LinkClient;
 import dev.tallow.rpc.RpcMethod;
 import dev.tallow.rpc.full.FailoverMethods;

@@ -1,10 +1,10 @@
 package dev.tallow.agent.full;
 
-import dev.tallow.core.full.ChunkReply;
-import dev.tallow.core.full.ChunkRequest;
-import dev.tallow.core.full.FullRemote;
-import dev.tallow.core.link.TrafficClass;
-import dev.tallow.core.model.Cell;
+import dev.tallow.common.full.ChunkReply;
+import dev.tallow.common.full.ChunkRequest;
+import dev.tallow.common.full.FullRemote;
+import dev.tallow.common.link.TrafficClass;
+import dev.tallow.common.model.Cell;
 import dev.tallow.rpc.LinkClient;
 import dev.tallow.rpc.RpcMethod;
 import dev.tallow.rpc.full.FullMethods;

@@ -1,15 +1,15 @@
 package dev.tallow.agent.link;
 
 import dev.tallow.agent.AgentContext;
-import dev.tallow.core.config.CaptureSettings;
-import dev.tallow.core.config.LinkSettings;
-import dev.tallow.core.link.AgentLinkReport;
-import dev.tallow.core.link.Priorities;
-import dev.tallow.core.link.Shipper;
-import dev.tallow.core.work.TaskRunner;
+import dev.tallow.common.config.CaptureSettings;
+import dev.tallow.common.config.LinkSettings;
+import dev.tallow.common.link.AgentLinkReport;
+import dev.tallow.common.link.Priorities;
+import dev.tallow.common.work.TaskRunner;
 import dev.tallow.rpc.LinkClient;
 import dev.tallow.rpc.link.AgentLink;
 import dev.tallow.rpc.link.LinkSender;
+import dev.tallow.source.ship.Shipper;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;

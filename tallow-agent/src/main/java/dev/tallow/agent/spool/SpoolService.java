@@ -1,11 +1,11 @@
 package dev.tallow.agent.spool;
 
 import dev.tallow.agent.AgentContext;
-import dev.tallow.core.config.SpoolSettings;
-import dev.tallow.core.spool.BacklogMerger;
-import dev.tallow.core.spool.CappedSpool;
-import dev.tallow.core.spool.SpoolCollector;
-import dev.tallow.core.work.TaskRunner;
+import dev.tallow.common.config.SpoolSettings;
+import dev.tallow.common.work.TaskRunner;
+import dev.tallow.source.spool.BacklogMerger;
+import dev.tallow.source.spool.CappedSpool;
+import dev.tallow.source.spool.SpoolCollector;
 import java.time.Duration;
 
 /** Merges the backlog and collects the leftovers of the tenants that this agent owns. */

@@ -1,8 +1,8 @@
 package dev.tallow.cli.install;
 
 import com.fasterxml.jackson.databind.node.TextNode;
-import dev.tallow.core.config.Setting;
-import dev.tallow.core.config.Settings;
+import dev.tallow.common.config.Setting;
+import dev.tallow.common.config.Settings;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,15 +1,15 @@
 package dev.tallow.cli.install;
 
-import dev.tallow.core.access.Tokens;
-import dev.tallow.core.config.ApiSettings;
-import dev.tallow.core.config.LinkSettings;
-import dev.tallow.core.config.RepositorySettings;
-import dev.tallow.core.config.Setting;
-import dev.tallow.core.config.Settings;
+import dev.tallow.common.config.ApiSettings;
+import dev.tallow.common.config.LinkSettings;
+import dev.tallow.common.config.RepositorySettings;
+import dev.tallow.common.config.Setting;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.config.SettingsFile;
+import dev.tallow.common.crypto.MasterKeys;
+import dev.tallow.operations.access.Tokens;
 import dev.tallow.rpc.link.ApiCertificateDirectory;
 import dev.tallow.rpc.link.Certificates;
-import dev.tallow.storage.config.SettingsFile;
-import dev.tallow.storage.crypto.MasterKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;

@@ -1,14 +1,14 @@
 package dev.tallow.cli.install;
 
 import com.google.common.base.Throwables;
-import dev.tallow.core.access.Tokens;
-import dev.tallow.core.config.ApiSettings;
-import dev.tallow.core.config.LinkSettings;
-import dev.tallow.core.config.Setting;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.store.CreateProbe;
-import dev.tallow.core.store.ObjectStore;
+import dev.tallow.common.config.ApiSettings;
+import dev.tallow.common.config.LinkSettings;
+import dev.tallow.common.config.Setting;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.store.CreateProbe;
+import dev.tallow.common.store.ObjectStore;
 import dev.tallow.hbase.HBaseSite;
+import dev.tallow.operations.access.Tokens;
 import dev.tallow.plugin.PluginSettings;
 import dev.tallow.rpc.link.CertificateDirectory;
 import java.io.IOException;

@@ -1,12 +1,12 @@
 package dev.tallow.cli.install;
 
-import dev.tallow.core.config.ApiSettings;
-import dev.tallow.core.config.LinkSettings;
-import dev.tallow.core.config.SelectionSettings;
-import dev.tallow.core.config.Setting;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.config.SiteSettings;
-import dev.tallow.core.config.SpoolSettings;
+import dev.tallow.common.config.ApiSettings;
+import dev.tallow.common.config.LinkSettings;
+import dev.tallow.common.config.SelectionSettings;
+import dev.tallow.common.config.Setting;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.config.SiteSettings;
+import dev.tallow.common.config.SpoolSettings;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.store.ObjectStores;
 import dev.tallow.hbase.wal.PluginMonitor;

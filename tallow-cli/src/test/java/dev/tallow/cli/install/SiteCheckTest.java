@@ -2,7 +2,7 @@ package dev.tallow.cli.install;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallow.core.config.Settings;
+import dev.tallow.common.config.Settings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

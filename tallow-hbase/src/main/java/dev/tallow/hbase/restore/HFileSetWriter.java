@@ -1,9 +1,9 @@
 package dev.tallow.hbase.restore;
 
 import com.google.common.io.Closer;
-import dev.tallow.core.link.ReturnBudget;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.KeyRange;
+import dev.tallow.common.link.ReturnBudget;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.KeyRange;
 import dev.tallow.hbase.CellConverter;
 import dev.tallow.hbase.store.HdfsClients;
 import java.io.Closeable;

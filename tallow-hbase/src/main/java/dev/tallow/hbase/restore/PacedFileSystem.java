@@ -1,6 +1,6 @@
 package dev.tallow.hbase.restore;
 
-import dev.tallow.core.link.ReturnBudget;
+import dev.tallow.common.link.ReturnBudget;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import org.apache.hadoop.fs.FSDataOutputStream;

@@ -1,14 +1,14 @@
 package dev.tallow.hbase.restore;
 
 import com.google.common.io.Closer;
-import dev.tallow.core.image.LayeredHistory;
-import dev.tallow.core.image.VisibleRowCounter;
-import dev.tallow.core.link.ReturnBudget;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellCursor;
-import dev.tallow.core.model.KeyRange;
-import dev.tallow.core.model.RefusedException;
-import dev.tallow.core.work.ParallelCalls;
+import dev.tallow.common.link.ReturnBudget;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.resolve.LayeredHistory;
+import dev.tallow.common.resolve.VisibleRowCounter;
+import dev.tallow.common.work.ParallelCalls;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import java.io.IOException;

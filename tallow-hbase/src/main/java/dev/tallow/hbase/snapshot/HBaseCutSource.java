@@ -1,14 +1,14 @@
 package dev.tallow.hbase.snapshot;
 
-import dev.tallow.core.config.FullSettings;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.full.CutSource;
-import dev.tallow.core.full.SnapshotReader;
-import dev.tallow.core.full.TableSnapshot;
-import dev.tallow.core.model.NamespaceSettings;
+import dev.tallow.common.config.FullSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.full.SnapshotReader;
+import dev.tallow.common.full.TableSnapshot;
+import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.plugin.standby.CutRequest;
 import dev.tallow.plugin.standby.CutRequest.Action;
+import dev.tallow.remote.full.CutSource;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;

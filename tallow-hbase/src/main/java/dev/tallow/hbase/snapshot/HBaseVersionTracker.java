@@ -1,9 +1,9 @@
 package dev.tallow.hbase.snapshot;
 
-import dev.tallow.core.image.VersionTracker;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellType;
-import dev.tallow.core.model.TableSchema;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.TableSchema;
+import dev.tallow.common.resolve.VersionTracker;
 import dev.tallow.hbase.CellConverter;
 import org.apache.hadoop.hbase.CellComparator;
 import org.apache.hadoop.hbase.KeyValue;

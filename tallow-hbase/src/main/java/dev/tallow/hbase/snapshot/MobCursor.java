@@ -1,7 +1,7 @@
 package dev.tallow.hbase.snapshot;
 
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellCursor;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
 import dev.tallow.hbase.CellConverter;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package dev.tallow.hbase.snapshot;
 
 import com.google.common.io.Closer;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellCursor;
-import dev.tallow.core.model.KeyRange;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.KeyRange;
 import dev.tallow.hbase.CellConverter;
 import java.io.IOException;
 import java.util.Comparator;

@@ -1,9 +1,9 @@
 package dev.tallow.hbase.snapshot;
 
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.KeyRange;
-import dev.tallow.core.model.Operation;
-import dev.tallow.core.model.TableSchema;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.TableSchema;
 import dev.tallow.hbase.SchemaConverter;
 import java.io.FileNotFoundException;
 import java.io.IOException;

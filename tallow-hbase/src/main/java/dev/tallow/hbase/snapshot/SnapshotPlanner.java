@@ -1,8 +1,8 @@
 package dev.tallow.hbase.snapshot;
 
-import dev.tallow.core.full.TableSnapshot;
-import dev.tallow.core.model.FullManifest;
-import dev.tallow.core.model.KeyRange;
+import dev.tallow.common.full.TableSnapshot;
+import dev.tallow.common.model.FullManifest;
+import dev.tallow.common.model.KeyRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,8 +1,8 @@
 package dev.tallow.hbase.snapshot;
 
-import dev.tallow.core.image.CellResolver;
-import dev.tallow.core.model.CellCursor;
-import dev.tallow.core.model.Operation;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.resolve.CellResolver;
 import java.io.IOException;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;

@@ -1,9 +1,9 @@
 package dev.tallow.hbase.standby;
 
 import com.google.common.base.Throwables;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellCursor;
-import dev.tallow.core.model.CellType;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellType;
 import dev.tallow.hbase.CellConverter;
 import dev.tallow.plugin.standby.Fence;
 import dev.tallow.plugin.standby.StandbyRegionObserver;

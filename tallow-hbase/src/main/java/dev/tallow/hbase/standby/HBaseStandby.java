@@ -1,11 +1,11 @@
 package dev.tallow.hbase.standby;
 
-import dev.tallow.core.model.TenantId;
-import dev.tallow.core.standby.StandbyCluster;
-import dev.tallow.core.standby.StandbyReplica;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.plugin.standby.Fence;
 import dev.tallow.plugin.standby.NamespaceRows;
+import dev.tallow.remote.standby.StandbyCluster;
+import dev.tallow.remote.standby.StandbyReplica;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Optional;

@@ -1,7 +1,7 @@
 package dev.tallow.hbase.standby;
 
-import dev.tallow.core.model.TenantId;
-import dev.tallow.core.standby.StandbyCluster;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.standby.StandbyCluster;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;

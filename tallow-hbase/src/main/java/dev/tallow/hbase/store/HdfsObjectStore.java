@@ -1,6 +1,6 @@
 package dev.tallow.hbase.store;
 
-import dev.tallow.storage.store.StagedObjectStore;
+import dev.tallow.common.objectstore.StagedObjectStore;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package dev.tallow.hbase.store;
 
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.core.store.ObjectStore;
-import dev.tallow.storage.log.RedundantLogStore;
-import dev.tallow.storage.store.FileObjectStore;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.log.RedundantLogStore;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.store.ObjectStore;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

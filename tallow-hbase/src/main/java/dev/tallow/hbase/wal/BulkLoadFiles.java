@@ -1,9 +1,9 @@
 package dev.tallow.hbase.wal;
 
 import com.google.common.io.Closer;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellCursor;
-import dev.tallow.core.model.CellCursors;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellCursors;
 import dev.tallow.hbase.CellConverter;
 import java.io.IOException;
 import java.util.ArrayList;

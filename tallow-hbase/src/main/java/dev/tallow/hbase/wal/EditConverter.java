@@ -1,8 +1,8 @@
 package dev.tallow.hbase.wal;
 
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellType;
-import dev.tallow.core.model.ColumnResets;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.ColumnResets;
 import dev.tallow.hbase.CellConverter;
 import dev.tallow.plugin.source.ColumnReset;
 import java.io.IOException;

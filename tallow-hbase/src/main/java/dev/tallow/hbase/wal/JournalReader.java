@@ -1,17 +1,17 @@
 package dev.tallow.hbase.wal;
 
-import dev.tallow.core.capture.RegionEpoch;
-import dev.tallow.core.capture.WalEntry;
-import dev.tallow.core.capture.WalPosition;
-import dev.tallow.core.capture.WalSource.Loss;
-import dev.tallow.core.capture.WalSource.Read;
-import dev.tallow.core.model.KeyRange;
-import dev.tallow.core.model.NamespaceSettings;
-import dev.tallow.core.model.Operation;
-import dev.tallow.core.model.TableSchema;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.TableSchema;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.plugin.source.JournalFiles;
 import dev.tallow.plugin.source.JournalRecord;
+import dev.tallow.source.capture.RegionEpoch;
+import dev.tallow.source.capture.WalEntry;
+import dev.tallow.source.capture.WalPosition;
+import dev.tallow.source.capture.WalSource.Loss;
+import dev.tallow.source.capture.WalSource.Read;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.tallow.hbase.wal;
 
-import dev.tallow.core.spool.Borrower;
+import dev.tallow.source.spool.Borrower;
 import java.io.IOException;
 
 /** Exchanges offers and borrowed bytes with the cleaners through marker files. */

@@ -1,7 +1,7 @@
 package dev.tallow.hbase.wal;
 
-import dev.tallow.core.model.Event;
-import dev.tallow.core.status.SourceProbe;
+import dev.tallow.common.model.Event;
+import dev.tallow.operations.status.SourceProbe;
 import dev.tallow.plugin.PluginSettings;
 import dev.tallow.plugin.source.LossRecord;
 import dev.tallow.plugin.source.ServerSample;

@@ -1,10 +1,10 @@
 package dev.tallow.hbase.wal;
 
-import dev.tallow.core.capture.RegionEpoch;
-import dev.tallow.core.model.KeyRange;
+import dev.tallow.common.model.KeyRange;
 import dev.tallow.plugin.source.RegionPresence;
 import dev.tallow.plugin.source.ServerRecords;
 import dev.tallow.plugin.source.WalOffset;
+import dev.tallow.source.capture.RegionEpoch;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;

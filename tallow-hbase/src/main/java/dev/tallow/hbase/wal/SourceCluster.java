@@ -1,11 +1,11 @@
 package dev.tallow.hbase.wal;
 
-import dev.tallow.core.capture.WalSource.Loss;
-import dev.tallow.core.model.Gap;
+import dev.tallow.common.model.Gap;
 import dev.tallow.plugin.source.ClusterFlags;
 import dev.tallow.plugin.source.ControlDirectory;
 import dev.tallow.plugin.source.ServerRecords;
 import dev.tallow.plugin.source.StoreMarker;
+import dev.tallow.source.capture.WalSource.Loss;
 import java.io.IOException;
 import java.net.URI;
 import java.util.Set;

@@ -1,6 +1,6 @@
 package dev.tallow.hbase.wal;
 
-import dev.tallow.core.model.TenantId;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.plugin.source.ClusterFlags;
 import java.io.IOException;
 import java.util.List;

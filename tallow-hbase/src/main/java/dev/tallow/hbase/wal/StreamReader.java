@@ -1,18 +1,18 @@
 package dev.tallow.hbase.wal;
 
-import dev.tallow.core.capture.RegionEpoch;
-import dev.tallow.core.capture.WalEntry;
-import dev.tallow.core.capture.WalPosition;
-import dev.tallow.core.capture.WalSource.Loss;
-import dev.tallow.core.capture.WalSource.Read;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.Operation;
-import dev.tallow.core.model.TableSchema;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.TableSchema;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.plugin.source.PurgeMarker;
 import dev.tallow.plugin.source.StoreMarker;
 import dev.tallow.plugin.source.WalFileName;
 import dev.tallow.plugin.source.WalOffset;
+import dev.tallow.source.capture.RegionEpoch;
+import dev.tallow.source.capture.WalEntry;
+import dev.tallow.source.capture.WalPosition;
+import dev.tallow.source.capture.WalSource.Loss;
+import dev.tallow.source.capture.WalSource.Read;
 import java.io.Closeable;
 import java.io.FileNotFoundException;
 import java.io.IOException;

@@ -2,13 +2,13 @@ package dev.tallow.hbase.restore;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tallow.core.full.FailbackRemote;
-import dev.tallow.core.full.FullRemote;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.NamespaceSettings;
-import dev.tallow.core.model.RefusedException;
-import dev.tallow.core.model.TableSchema;
-import dev.tallow.core.model.TenantId;
+import dev.tallow.common.full.FailbackRemote;
+import dev.tallow.common.full.FullRemote;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.TableSchema;
+import dev.tallow.common.model.TenantId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,10 +1,10 @@
 package dev.tallow.rpc.api;
 
-import dev.tallow.core.access.Actor;
-import dev.tallow.core.access.AuditLog;
-import dev.tallow.core.access.TokenStore;
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.core.config.Units;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.config.Units;
+import dev.tallow.operations.access.Actor;
+import dev.tallow.operations.access.AuditLog;
+import dev.tallow.operations.access.TokenStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;

@@ -1,11 +1,11 @@
 package dev.tallow.rpc.api;
 
-import dev.tallow.core.access.Tokens;
-import dev.tallow.core.config.ApiSettings;
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.core.config.Setting;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.link.AsyncTasks;
+import dev.tallow.common.config.ApiSettings;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.config.Setting;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.work.AsyncTasks;
+import dev.tallow.operations.access.Tokens;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

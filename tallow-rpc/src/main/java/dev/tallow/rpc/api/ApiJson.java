@@ -12,7 +12,7 @@ import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.deser.std.FromStringDeserializer;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
-import dev.tallow.core.status.Times;
+import dev.tallow.operations.status.Times;
 import java.io.IOException;
 import java.time.Instant;
 

@@ -2,10 +2,10 @@ package dev.tallow.rpc.api;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.core.config.Units;
-import dev.tallow.core.model.TenantId;
-import dev.tallow.core.status.Times;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.config.Units;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.operations.status.Times;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.time.Instant;

@@ -2,10 +2,10 @@ package dev.tallow.rpc.api;
 
 import com.google.common.net.InetAddresses;
 import com.sun.net.httpserver.HttpsConfigurator;
-import dev.tallow.core.config.ApiSettings;
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.work.TaskRunner;
+import dev.tallow.common.config.ApiSettings;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.work.TaskRunner;
 import io.grpc.util.AdvancedTlsX509KeyManager;
 import io.grpc.util.CertificateUtils;
 import java.io.File;

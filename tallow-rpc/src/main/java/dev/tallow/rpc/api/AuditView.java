@@ -1,7 +1,7 @@
 package dev.tallow.rpc.api;
 
-import dev.tallow.core.access.AuditLog;
-import dev.tallow.core.model.TenantId;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.operations.access.AuditLog;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package dev.tallow.rpc.api;
 
-import dev.tallow.core.catalog.Backup;
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.core.full.FullProgress;
-import dev.tallow.core.model.TenantId;
-import dev.tallow.core.status.Times;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.operations.status.Times;
+import dev.tallow.remote.catalog.Backup;
+import dev.tallow.remote.full.FullProgress;
 import java.time.Instant;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;

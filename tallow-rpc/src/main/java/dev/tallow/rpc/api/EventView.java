@@ -1,7 +1,7 @@
 package dev.tallow.rpc.api;
 
-import dev.tallow.core.model.Event;
-import dev.tallow.core.status.Times;
+import dev.tallow.common.model.Event;
+import dev.tallow.operations.status.Times;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 

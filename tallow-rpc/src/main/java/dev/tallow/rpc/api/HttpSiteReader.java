@@ -1,12 +1,12 @@
 package dev.tallow.rpc.api;
 
-import dev.tallow.core.access.Tokens;
-import dev.tallow.core.config.ApiSettings;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.model.Event;
-import dev.tallow.core.status.RemoteReport;
-import dev.tallow.core.status.SiteReader;
-import dev.tallow.core.status.SourceReport;
+import dev.tallow.common.config.ApiSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Event;
+import dev.tallow.operations.access.Tokens;
+import dev.tallow.operations.status.RemoteReport;
+import dev.tallow.operations.status.SiteReader;
+import dev.tallow.operations.status.SourceReport;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

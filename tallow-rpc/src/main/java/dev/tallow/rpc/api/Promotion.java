@@ -1,6 +1,6 @@
 package dev.tallow.rpc.api;
 
-import dev.tallow.core.status.Times;
+import dev.tallow.operations.status.Times;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 

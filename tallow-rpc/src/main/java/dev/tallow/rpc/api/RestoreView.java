@@ -1,9 +1,9 @@
 package dev.tallow.rpc.api;
 
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.core.restore.DestructiveOperation;
-import dev.tallow.core.restore.RestoreStatus;
-import dev.tallow.core.status.Times;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.operations.status.Times;
+import dev.tallow.remote.restore.DestructiveOperation;
+import dev.tallow.remote.restore.RestoreStatus;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;

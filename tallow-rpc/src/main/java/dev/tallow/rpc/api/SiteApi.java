@@ -1,11 +1,11 @@
 package dev.tallow.rpc.api;
 
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.monitor.AlertSource;
-import dev.tallow.core.store.Storage;
-import dev.tallow.core.work.Ownership;
-import dev.tallow.core.work.Task;
-import dev.tallow.core.work.TaskRunner;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Ownership;
+import dev.tallow.common.work.Task;
+import dev.tallow.common.work.TaskRunner;
+import dev.tallow.operations.monitor.AlertSource;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;

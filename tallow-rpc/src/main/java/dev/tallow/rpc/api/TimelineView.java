@@ -1,12 +1,12 @@
 package dev.tallow.rpc.api;
 
 import com.google.common.base.Ascii;
-import dev.tallow.core.catalog.Backup;
-import dev.tallow.core.catalog.CatalogState;
-import dev.tallow.core.catalog.Chains;
-import dev.tallow.core.model.Gap;
-import dev.tallow.core.model.Segment;
-import dev.tallow.core.status.Times;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.Segment;
+import dev.tallow.operations.status.Times;
+import dev.tallow.remote.catalog.Backup;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Chains;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

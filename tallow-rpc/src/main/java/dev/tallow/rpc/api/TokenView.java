@@ -1,9 +1,9 @@
 package dev.tallow.rpc.api;
 
-import dev.tallow.core.access.Actor;
-import dev.tallow.core.access.TokenStore;
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.core.model.TenantId;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.operations.access.Actor;
+import dev.tallow.operations.access.TokenStore;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 

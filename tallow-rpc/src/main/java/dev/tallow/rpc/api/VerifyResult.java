@@ -1,6 +1,6 @@
 package dev.tallow.rpc.api;
 
-import dev.tallow.core.catalog.Verifier;
+import dev.tallow.remote.catalog.Verifier;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;

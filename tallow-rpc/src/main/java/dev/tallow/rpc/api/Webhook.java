@@ -1,14 +1,14 @@
 package dev.tallow.rpc.api;
 
 import com.google.common.base.Suppliers;
-import dev.tallow.core.config.MonitoringSettings;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.monitor.Alert;
-import dev.tallow.core.monitor.AlertNotifier;
-import dev.tallow.core.monitor.AlertSource;
-import dev.tallow.core.store.Storage;
-import dev.tallow.core.work.Ownership;
-import dev.tallow.core.work.TaskRunner;
+import dev.tallow.common.config.MonitoringSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Ownership;
+import dev.tallow.common.work.TaskRunner;
+import dev.tallow.operations.monitor.Alert;
+import dev.tallow.operations.monitor.AlertNotifier;
+import dev.tallow.operations.monitor.AlertSource;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;

@@ -1,9 +1,9 @@
 package dev.tallow.rpc.full;
 
-import dev.tallow.core.catalog.Failover;
-import dev.tallow.core.full.FailbackRemote;
-import dev.tallow.core.full.FullRemote;
-import dev.tallow.core.model.TenantId;
+import dev.tallow.common.full.FailbackRemote;
+import dev.tallow.common.full.FullRemote;
+import dev.tallow.common.model.Failover;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.rpc.RpcMethod;
 import java.util.List;
 import java.util.Map;

@@ -1,13 +1,13 @@
 package dev.tallow.rpc.full;
 
-import dev.tallow.core.full.ChunkReply;
-import dev.tallow.core.full.ChunkRequest;
-import dev.tallow.core.full.FullRemote.MissingFile;
-import dev.tallow.core.full.FullRemote.Poll;
-import dev.tallow.core.full.FullRemote.SizeReport;
-import dev.tallow.core.full.FullRemote.SnapshotNames;
-import dev.tallow.core.full.FullRemote.Snapshots;
-import dev.tallow.core.full.FullRemote.Work;
+import dev.tallow.common.full.ChunkReply;
+import dev.tallow.common.full.ChunkRequest;
+import dev.tallow.common.full.FullRemote.MissingFile;
+import dev.tallow.common.full.FullRemote.Poll;
+import dev.tallow.common.full.FullRemote.SizeReport;
+import dev.tallow.common.full.FullRemote.SnapshotNames;
+import dev.tallow.common.full.FullRemote.Snapshots;
+import dev.tallow.common.full.FullRemote.Work;
 import dev.tallow.rpc.RpcMethod;
 
 /** The link requests of fulls. */

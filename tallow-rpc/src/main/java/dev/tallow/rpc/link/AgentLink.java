@@ -1,15 +1,15 @@
 package dev.tallow.rpc.link;
 
-import dev.tallow.core.link.AgentLinkReport;
-import dev.tallow.core.link.AsyncTasks;
-import dev.tallow.core.link.LogTransport;
-import dev.tallow.core.link.Shipment;
-import dev.tallow.core.link.TrafficClass;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.RefusedException;
-import dev.tallow.core.model.Segment;
-import dev.tallow.core.model.TenantId;
-import dev.tallow.core.store.DocumentFormat;
+import dev.tallow.common.link.AgentLinkReport;
+import dev.tallow.common.link.LogTransport;
+import dev.tallow.common.link.Shipment;
+import dev.tallow.common.link.TrafficClass;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.DocumentFormat;
+import dev.tallow.common.work.AsyncTasks;
 import dev.tallow.rpc.LinkClient;
 import dev.tallow.rpc.RpcMethod;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package dev.tallow.rpc.link;
 
-import dev.tallow.core.link.AsyncTasks;
-import dev.tallow.core.link.LinkArbiter;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.RefusedException;
-import dev.tallow.core.store.CorruptObjectException;
+import dev.tallow.common.link.LinkArbiter;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.work.AsyncTasks;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;

@@ -1,10 +1,10 @@
 package dev.tallow.rpc.link;
 
-import dev.tallow.core.config.ApiSettings;
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.core.config.Setting;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.model.RefusedException;
+import dev.tallow.common.config.ApiSettings;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.config.Setting;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.RefusedException;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

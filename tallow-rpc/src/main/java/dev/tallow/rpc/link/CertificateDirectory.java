@@ -1,6 +1,6 @@
 package dev.tallow.rpc.link;
 
-import dev.tallow.core.model.RefusedException;
+import dev.tallow.common.model.RefusedException;
 import io.grpc.util.CertificateUtils;
 import java.io.IOException;
 import java.io.InputStream;

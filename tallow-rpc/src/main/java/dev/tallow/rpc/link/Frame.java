@@ -1,7 +1,7 @@
 package dev.tallow.rpc.link;
 
-import dev.tallow.core.link.Lane;
-import dev.tallow.core.link.SenderReport;
+import dev.tallow.common.link.Lane;
+import dev.tallow.common.link.SenderReport;
 
 /**
  * A unit of the link protocol. An agent keeps one stream to each server, and each message of the

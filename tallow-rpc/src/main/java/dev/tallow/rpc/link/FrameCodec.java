@@ -1,10 +1,10 @@
 package dev.tallow.rpc.link;
 
-import dev.tallow.core.link.Lane;
-import dev.tallow.core.link.SenderReport;
-import dev.tallow.core.store.CorruptObjectException;
-import dev.tallow.storage.format.ByteInput;
-import dev.tallow.storage.format.ByteOutput;
+import dev.tallow.common.format.ByteInput;
+import dev.tallow.common.format.ByteOutput;
+import dev.tallow.common.link.Lane;
+import dev.tallow.common.link.SenderReport;
+import dev.tallow.common.store.CorruptObjectException;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.tallow.rpc.link;
 
-import dev.tallow.storage.format.ByteOutput;
+import dev.tallow.common.format.ByteOutput;
 import java.util.function.Consumer;
 
 /** Packs frames into messages. Not thread-safe. */

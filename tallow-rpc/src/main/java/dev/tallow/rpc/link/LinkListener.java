@@ -1,15 +1,14 @@
 package dev.tallow.rpc.link;
 
 import com.google.common.net.HostAndPort;
-import dev.tallow.core.config.LinkSettings;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.config.SiteSettings;
-import dev.tallow.core.link.AsyncTasks;
-import dev.tallow.core.link.Lane;
-import dev.tallow.core.link.LinkArbiter;
-import dev.tallow.core.model.RefusedException;
-import dev.tallow.core.work.Ownership;
-import dev.tallow.core.work.TaskRunner;
+import dev.tallow.common.config.LinkSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.config.SiteSettings;
+import dev.tallow.common.link.Lane;
+import dev.tallow.common.link.LinkArbiter;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.work.AsyncTasks;
+import dev.tallow.common.work.TaskRunner;
 import io.grpc.Server;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
@@ -24,7 +23,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -75,8 +73,8 @@ public final class LinkListener implements Closeable {
     }
   }
 
-  /** Binds {@code link.listen}, and returns the port. {@code agentVersions} sees every agent. */
-  public int start(IntConsumer agentVersions) throws IOException {
+  /** Binds {@code link.listen}, and returns the port. */
+  public int start() throws IOException {
     String name = settings.get().get(SiteSettings.NODE_NAME);
     HostAndPort address =
         LinkProtocol.parseAddress(LinkSettings.LISTEN, settings.get().get(LinkSettings.LISTEN));
@@ -85,8 +83,6 @@ public final class LinkListener implements Closeable {
             .addMethod(
                 LinkProtocol.STREAM,
                 (stream, headers) -> {
-                  agentVersions.accept(
-                      Math.min(LinkProtocol.readVersion(headers), Ownership.VERSION));
                   AgentSession session = new AgentSession(stream, this, clock);
                   session.start(name);
                   sessions.add(session);

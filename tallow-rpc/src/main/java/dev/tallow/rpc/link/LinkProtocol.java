@@ -2,9 +2,9 @@ package dev.tallow.rpc.link;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Ints;
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.core.config.Setting;
-import dev.tallow.core.work.Ownership;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.config.Setting;
+import dev.tallow.common.store.DocumentFormat;
 import io.grpc.KnownLength;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -46,11 +46,11 @@ final class LinkProtocol {
 
   static Metadata buildHeaders() {
     Metadata headers = new Metadata();
-    headers.put(VERSION_HEADER, Integer.toString(Ownership.VERSION));
+    headers.put(VERSION_HEADER, Integer.toString(DocumentFormat.VERSION));
     return headers;
   }
 
-  /** Returns the peer's {@link Ownership#VERSION}. Version 1 sends none. */
+  /** Returns the peer's {@link DocumentFormat#VERSION}. Version 1 sends none. */
   static int readVersion(Metadata headers) {
     return Optional.ofNullable(headers.get(VERSION_HEADER)).map(Ints::tryParse).orElse(1);
   }

@@ -1,9 +1,9 @@
 package dev.tallow.rpc.link;
 
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.core.config.LinkSettings;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.work.TaskRunner;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.config.LinkSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.work.TaskRunner;
 import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.InsecureServerCredentials;

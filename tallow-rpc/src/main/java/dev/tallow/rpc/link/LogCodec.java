@@ -1,16 +1,16 @@
 package dev.tallow.rpc.link;
 
-import dev.tallow.core.link.Shipment;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.Gap;
-import dev.tallow.core.model.ObjectRef;
-import dev.tallow.core.model.Segment;
-import dev.tallow.core.model.TenantId;
-import dev.tallow.core.model.TimedOperation;
-import dev.tallow.core.store.CorruptObjectException;
-import dev.tallow.core.store.DocumentFormat;
-import dev.tallow.storage.format.ByteInput;
-import dev.tallow.storage.format.ByteOutput;
+import dev.tallow.common.format.ByteInput;
+import dev.tallow.common.format.ByteOutput;
+import dev.tallow.common.link.Shipment;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.model.TimedOperation;
+import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.DocumentFormat;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package dev.tallow.rpc.link;
 
-import dev.tallow.core.link.SendQueue;
-import dev.tallow.core.link.TrafficClass;
-import dev.tallow.core.model.RefusedException;
+import dev.tallow.common.link.SendQueue;
+import dev.tallow.common.link.TrafficClass;
+import dev.tallow.common.model.RefusedException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -1,6 +1,6 @@
 package dev.tallow.rpc.link;
 
-import dev.tallow.core.store.Checksums;
+import dev.tallow.common.store.Checksums;
 
 /**
  * A request in its wire form.

@@ -1,8 +1,8 @@
 package dev.tallow.rpc.link;
 
 import com.google.common.base.Throwables;
-import dev.tallow.core.link.Lane;
-import dev.tallow.core.work.Ownership;
+import dev.tallow.common.link.Lane;
+import dev.tallow.common.store.DocumentFormat;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
@@ -169,7 +169,7 @@ final class ServerConnection extends ClientCall.Listener<byte[]> {
   /** An older server would store this agent's runs, and later take them for damaged. */
   @Override
   public void onHeaders(Metadata headers) {
-    if (LinkProtocol.readVersion(headers) < Ownership.VERSION) {
+    if (LinkProtocol.readVersion(headers) < DocumentFormat.VERSION) {
       close("it runs an older release than this agent; upgrade the servers first");
     }
   }

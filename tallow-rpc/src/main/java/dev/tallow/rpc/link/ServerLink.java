@@ -1,12 +1,12 @@
 package dev.tallow.rpc.link;
 
-import dev.tallow.core.link.AgentLinkReport;
-import dev.tallow.core.link.Lane;
-import dev.tallow.core.link.LogReceiver;
-import dev.tallow.core.link.SealRequests;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.store.DocumentFormat;
-import dev.tallow.core.store.Storage;
+import dev.tallow.common.link.AgentLinkReport;
+import dev.tallow.common.link.Lane;
+import dev.tallow.common.link.SealRequests;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.store.DocumentFormat;
+import dev.tallow.common.store.Storage;
+import dev.tallow.remote.receive.LogReceiver;
 import dev.tallow.rpc.LinkHandlers;
 import dev.tallow.rpc.RpcMethod;
 import java.time.InstantSource;

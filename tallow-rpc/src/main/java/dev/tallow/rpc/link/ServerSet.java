@@ -1,12 +1,12 @@
 package dev.tallow.rpc.link;
 
 import com.google.common.net.HostAndPort;
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.core.config.LinkSettings;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.config.SiteSettings;
-import dev.tallow.core.link.LinkDownException;
-import dev.tallow.core.work.Ownership;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.config.LinkSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.config.SiteSettings;
+import dev.tallow.common.link.LinkDownException;
+import dev.tallow.common.work.Ownership;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import java.time.InstantSource;

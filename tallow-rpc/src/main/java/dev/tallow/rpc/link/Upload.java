@@ -1,6 +1,6 @@
 package dev.tallow.rpc.link;
 
-import dev.tallow.core.store.CorruptObjectException;
+import dev.tallow.common.store.CorruptObjectException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package dev.tallow.rpc.link;
 
 import com.google.common.cache.CacheBuilder;
-import dev.tallow.core.config.LinkSettings;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.link.Lane;
+import dev.tallow.common.config.LinkSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.link.Lane;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

@@ -1,25 +1,25 @@
 package dev.tallow.rpc.membership;
 
 import com.google.common.hash.Hashing;
-import dev.tallow.core.work.Ownership;
+import dev.tallow.common.store.DocumentFormat;
 import java.net.URI;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.zookeeper.client.ZKClientConfig;
 
 /**
- * The agents or the servers of one installation. Each has a node {@code NAME#UUID.sSCOPE.vVERSION};
- * those of release 0.1.0 end after the UUID, and count as members of every scope.
+ * The agents or the servers of one installation. Each has a node {@code NAME#UUID.sSCOPE.vVERSION}.
+ * A process of another format version is no member, because it would stall the work that it owns.
  *
  * @param scope separates the installations that share a ZooKeeper ensemble
  */
 public record MemberGroup(String quorum, ZKClientConfig clientConfig, String name, String scope) {
   private static final Pattern MEMBER =
-      Pattern.compile("(?<name>.*)#[0-9a-f-]+(?:\\.s(?<scope>\\w+))?(?:\\.v(?<version>\\d{1,9}))?");
+      Pattern.compile("(?<name>.*)#[0-9a-f-]+\\.s(?<scope>\\w+)\\.v" + DocumentFormat.VERSION);
 
   /** The agents of the HBase cluster whose {@code zookeeper.znode.parent} is {@code hbaseNode}. */
   public static MemberGroup ofAgents(String quorum, ZKClientConfig clientConfig, String hbaseNode) {
@@ -53,21 +53,17 @@ public record MemberGroup(String quorum, ZKClientConfig clientConfig, String nam
         + ".s"
         + scope
         + ".v"
-        + Ownership.VERSION;
+        + DocumentFormat.VERSION;
   }
 
-  /** Returns the lowest version of each member among {@code nodeNames}, by its name. */
-  SortedMap<String, Integer> parseVersions(List<String> nodeNames) {
-    SortedMap<String, Integer> versions = new TreeMap<>();
+  SortedSet<String> parseNames(List<String> nodeNames) {
+    SortedSet<String> names = new TreeSet<>();
     for (String nodeName : nodeNames) {
       Matcher member = MEMBER.matcher(nodeName);
-      if (member.matches()
-          && (member.group("scope") == null || scope.equals(member.group("scope")))) {
-        String version = member.group("version");
-        versions.merge(
-            member.group("name"), version == null ? 1 : Integer.parseInt(version), Math::min);
+      if (member.matches() && scope.equals(member.group("scope"))) {
+        names.add(member.group("name"));
       }
     }
-    return versions;
+    return names;
   }
 }

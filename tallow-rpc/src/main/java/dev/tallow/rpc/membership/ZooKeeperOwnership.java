@@ -1,13 +1,12 @@
 package dev.tallow.rpc.membership;
 
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.config.SiteSettings;
-import dev.tallow.core.work.Ownership;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.config.SiteSettings;
+import dev.tallow.common.work.Ownership;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
@@ -41,7 +40,6 @@ public final class ZooKeeperOwnership implements Ownership, Closeable {
   private final PersistentNode node;
   private final Watcher watcher = this::processWatch;
   private volatile List<String> members;
-  private volatile int lowestVersion = 1;
 
   /** Joins {@code group} under the configured node name. */
   public ZooKeeperOwnership(MemberGroup group, Settings settings) throws InterruptedException {
@@ -85,8 +83,7 @@ public final class ZooKeeperOwnership implements Ownership, Closeable {
       throws IOException, InterruptedException {
     try (CuratorFramework reader = newClientBuilder(group, 0).build()) {
       reader.start();
-      return List.copyOf(
-          group.parseVersions(reader.getChildren().forPath(group.getPath())).keySet());
+      return List.copyOf(group.parseNames(reader.getChildren().forPath(group.getPath())));
     } catch (KeeperException.NoNodeException e) {
       return List.of();
     } catch (InterruptedException e) {
@@ -105,11 +102,6 @@ public final class ZooKeeperOwnership implements Ownership, Closeable {
   @Override
   public List<String> getMembers() {
     return members;
-  }
-
-  @Override
-  public int getLowestVersion() {
-    return lowestVersion;
   }
 
   private void processWatch(WatchedEvent event) {
@@ -131,10 +123,9 @@ public final class ZooKeeperOwnership implements Ownership, Closeable {
           .inBackground(
               (source, event) -> {
                 if (event.getResultCode() == KeeperException.Code.OK.intValue()) {
-                  Map<String, Integer> versions = group.parseVersions(event.getChildren());
-                  versions.merge(self, VERSION, Math::min);
-                  lowestVersion = Collections.min(versions.values());
-                  members = List.copyOf(versions.keySet());
+                  Set<String> names = group.parseNames(event.getChildren());
+                  names.add(self);
+                  members = List.copyOf(names);
                 }
               })
           .forPath(group.getPath());

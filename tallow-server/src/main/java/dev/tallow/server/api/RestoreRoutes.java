@@ -1,14 +1,14 @@
 package dev.tallow.server.api;
 
-import dev.tallow.core.access.AccessDeniedException;
-import dev.tallow.core.access.Actor;
-import dev.tallow.core.catalog.Catalog;
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.core.model.KeyRange;
-import dev.tallow.core.model.RefusedException;
-import dev.tallow.core.model.TenantId;
-import dev.tallow.core.restore.RestoreRequest;
-import dev.tallow.core.restore.RestoreStatus;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.operations.access.AccessDeniedException;
+import dev.tallow.operations.access.Actor;
+import dev.tallow.remote.catalog.Catalog;
+import dev.tallow.remote.restore.RestoreRequest;
+import dev.tallow.remote.restore.RestoreStatus;
 import dev.tallow.rpc.api.ApiRequest;
 import dev.tallow.rpc.api.RestoreView;
 import dev.tallow.rpc.api.Route;

@@ -1,11 +1,11 @@
 package dev.tallow.server.api;
 
-import dev.tallow.core.catalog.Repository;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.full.FullProgressReader;
-import dev.tallow.core.link.SealRequests;
-import dev.tallow.core.monitor.AlertSource;
-import dev.tallow.core.status.RemoteReporter;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.link.SealRequests;
+import dev.tallow.operations.monitor.AlertSource;
+import dev.tallow.operations.status.RemoteReporter;
+import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.full.FullProgressReader;
 import dev.tallow.rpc.api.AccessControl;
 import dev.tallow.rpc.api.ApiServer;
 import dev.tallow.rpc.api.HttpSiteReader;

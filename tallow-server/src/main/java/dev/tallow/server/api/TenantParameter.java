@@ -1,7 +1,7 @@
 package dev.tallow.server.api;
 
-import dev.tallow.core.catalog.Catalog;
-import dev.tallow.core.model.TenantId;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.catalog.Catalog;
 import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.ApiRequest;
 import java.io.IOException;

@@ -1,12 +1,12 @@
 package dev.tallow.server.chain;
 
-import dev.tallow.core.catalog.ChainScheduler;
-import dev.tallow.core.catalog.Collector;
-import dev.tallow.core.catalog.LogCompactor;
-import dev.tallow.core.catalog.PollLimiter;
-import dev.tallow.core.catalog.Repository;
-import dev.tallow.core.config.CatalogSettings;
-import dev.tallow.core.work.TaskRunner;
+import dev.tallow.common.config.CatalogSettings;
+import dev.tallow.common.work.TaskRunner;
+import dev.tallow.remote.catalog.ChainScheduler;
+import dev.tallow.remote.catalog.Collector;
+import dev.tallow.remote.catalog.LogCompactor;
+import dev.tallow.remote.catalog.PollLimiter;
+import dev.tallow.remote.catalog.Repository;
 import dev.tallow.server.ServerContext;
 import java.time.Duration;
 import java.util.function.Supplier;
@@ -21,8 +21,7 @@ public final class ChainService {
   public static void start(ServerContext context, Repository repository) {
     Supplier<Duration> interval =
         () -> context.settings().get().get(CatalogSettings.MAINTENANCE_INTERVAL);
-    ChainScheduler scheduler =
-        new ChainScheduler(repository, context.settings(), context.ownership()::getLowestVersion);
+    ChainScheduler scheduler = new ChainScheduler(repository, context.settings());
     Collector collector = new Collector(repository, context.settings(), context.clock());
     LogCompactor compactor = new LogCompactor(repository, context.settings());
     PollLimiter limiter = new PollLimiter(repository, context.clock());

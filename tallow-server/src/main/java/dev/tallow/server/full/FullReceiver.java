@@ -1,7 +1,7 @@
 package dev.tallow.server.full;
 
-import dev.tallow.core.full.FullServer;
-import dev.tallow.core.link.SealRequests;
+import dev.tallow.common.link.SealRequests;
+import dev.tallow.remote.full.FullServer;
 import dev.tallow.rpc.LinkHandlers;
 import dev.tallow.rpc.RpcMethod;
 import dev.tallow.rpc.full.FullMethods;

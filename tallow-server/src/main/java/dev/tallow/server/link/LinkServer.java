@@ -1,7 +1,7 @@
 package dev.tallow.server.link;
 
-import dev.tallow.core.link.LinkPresence;
-import dev.tallow.core.link.LogReceiver;
+import dev.tallow.common.link.LinkPresence;
+import dev.tallow.remote.receive.LogReceiver;
 import dev.tallow.rpc.LinkHandlers;
 import dev.tallow.rpc.link.LinkListener;
 import dev.tallow.rpc.link.ServerLink;
@@ -9,7 +9,6 @@ import dev.tallow.server.ServerContext;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.function.IntConsumer;
 
 /** Accepts agents and stores their log. Other services register their own link methods. */
 public final class LinkServer implements Closeable {
@@ -29,11 +28,9 @@ public final class LinkServer implements Closeable {
     link = new ServerLink(listener, receiver, context.storage(), context.clock());
   }
 
-  /** {@code agentVersions} receives the version of each agent before its first request. */
-  public static LinkServer start(ServerContext context, IntConsumer agentVersions)
-      throws IOException {
+  public static LinkServer start(ServerContext context) throws IOException {
     LinkServer server = new LinkServer(context);
-    server.listener.start(agentVersions);
+    server.listener.start();
     context
         .tasks()
         .repeat(

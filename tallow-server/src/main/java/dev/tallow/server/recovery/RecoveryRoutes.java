@@ -2,16 +2,16 @@ package dev.tallow.server.recovery;
 
 import static dev.tallow.server.api.TenantParameter.requireTenant;
 
-import dev.tallow.core.catalog.Backup;
-import dev.tallow.core.catalog.Branches;
-import dev.tallow.core.catalog.CatalogState;
-import dev.tallow.core.catalog.Controls;
-import dev.tallow.core.catalog.Eraser;
-import dev.tallow.core.catalog.Failover;
-import dev.tallow.core.catalog.Repository;
-import dev.tallow.core.model.TenantId;
-import dev.tallow.core.restore.DrillRunner;
-import dev.tallow.core.work.ParallelCalls;
+import dev.tallow.common.model.Failover;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.work.ParallelCalls;
+import dev.tallow.remote.catalog.Backup;
+import dev.tallow.remote.catalog.Branches;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Controls;
+import dev.tallow.remote.catalog.Eraser;
+import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.restore.DrillRunner;
 import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.ApiRequest;
 import dev.tallow.rpc.api.RecoveryViews;

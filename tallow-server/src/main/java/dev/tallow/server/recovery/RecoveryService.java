@@ -1,17 +1,17 @@
 package dev.tallow.server.recovery;
 
-import dev.tallow.core.catalog.Eraser;
-import dev.tallow.core.catalog.Repository;
-import dev.tallow.core.config.CatalogSettings;
-import dev.tallow.core.restore.DrillRunner;
-import dev.tallow.core.restore.Restores;
-import dev.tallow.core.work.TaskRunner;
+import dev.tallow.common.config.CatalogSettings;
+import dev.tallow.common.crypto.KeyRing;
+import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.restore.TableLoader;
 import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
 import dev.tallow.hbase.standby.HBaseStandby;
+import dev.tallow.remote.catalog.Eraser;
+import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.restore.DrillRunner;
+import dev.tallow.remote.restore.Restores;
 import dev.tallow.rpc.api.Route;
 import dev.tallow.server.ServerContext;
-import dev.tallow.storage.crypto.KeyRing;
 import java.time.Duration;
 import java.util.List;
 

@@ -1,12 +1,12 @@
 package dev.tallow.server.standby;
 
-import dev.tallow.core.catalog.PollLimiter;
-import dev.tallow.core.config.StandbySettings;
-import dev.tallow.core.model.TenantId;
-import dev.tallow.core.standby.StandbyApplier;
-import dev.tallow.core.standby.StandbyContext;
-import dev.tallow.core.standby.StandbyControl;
+import dev.tallow.common.config.StandbySettings;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.hbase.standby.HBaseStandby;
+import dev.tallow.remote.catalog.PollLimiter;
+import dev.tallow.remote.standby.StandbyApplier;
+import dev.tallow.remote.standby.StandbyContext;
+import dev.tallow.remote.standby.StandbyControl;
 import dev.tallow.server.ServerContext;
 import java.io.Closeable;
 import java.io.IOException;
@@ -113,8 +113,7 @@ public final class StandbyService implements Closeable {
             cluster,
             context.settings(),
             context.clock(),
-            loadExecutor,
-            context.ownership()::getLowestVersion));
+            loadExecutor));
   }
 
   @Override

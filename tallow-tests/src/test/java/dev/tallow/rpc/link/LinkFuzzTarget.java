@@ -1,12 +1,12 @@
 package dev.tallow.rpc.link;
 
-import dev.tallow.core.link.Lane;
-import dev.tallow.core.link.SenderReport;
-import dev.tallow.core.link.Shipment;
-import dev.tallow.core.model.Segment;
-import dev.tallow.core.model.TenantId;
-import dev.tallow.storage.format.ByteOutput;
-import dev.tallow.storage.format.CborDocumentFormat;
+import dev.tallow.common.format.ByteOutput;
+import dev.tallow.common.format.CborDocumentFormat;
+import dev.tallow.common.link.Lane;
+import dev.tallow.common.link.SenderReport;
+import dev.tallow.common.link.Shipment;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.tests.fuzz.RandomRecords;
 import dev.tallow.tests.fuzz.SelectingFuzzTarget;
 import java.util.HashMap;

@@ -24,8 +24,10 @@ class ArchitectureTest {
     LayeredArchitecture modules = layeredArchitecture().consideringOnlyDependenciesInLayers();
     for (String module :
         List.of(
-            "core",
-            "storage",
+            "common",
+            "source",
+            "remote",
+            "operations",
             "plugin",
             "hbase",
             "rpc",
@@ -37,41 +39,51 @@ class ArchitectureTest {
       modules = modules.layer(module).definedBy("dev.tallow." + module + "..");
     }
     modules
-        .whereLayer("core")
+        .whereLayer("common")
         .mayNotAccessAnyLayer()
         .whereLayer("plugin")
         .mayNotAccessAnyLayer()
         .whereLayer("workload")
         .mayNotAccessAnyLayer()
-        .whereLayer("storage")
-        .mayOnlyAccessLayers("core")
+        .whereLayer("source")
+        .mayOnlyAccessLayers("common")
+        .whereLayer("remote")
+        .mayOnlyAccessLayers("common")
+        .whereLayer("operations")
+        .mayOnlyAccessLayers("common", "source", "remote")
         .whereLayer("hbase")
-        .mayOnlyAccessLayers("core", "storage", "plugin")
+        .mayOnlyAccessLayers("common", "source", "remote", "operations", "plugin")
         .whereLayer("rpc")
-        .mayOnlyAccessLayers("core", "storage")
+        .mayOnlyAccessLayers("common", "source", "remote", "operations")
         .whereLayer("agent")
-        .mayOnlyAccessLayers("core", "storage", "hbase", "rpc")
+        .mayOnlyAccessLayers("common", "source", "remote", "operations", "hbase", "rpc")
         .whereLayer("server")
-        .mayOnlyAccessLayers("core", "storage", "hbase", "rpc")
+        .mayOnlyAccessLayers("common", "source", "remote", "operations", "hbase", "rpc")
         .whereLayer("devcluster")
         .mayNotBeAccessedByAnyLayer()
         .check(CLASSES);
   }
 
   @Test
-  void corePackagesHaveNoCycles() {
-    slices().matching("dev.tallow.core.(*)..").should().beFreeOfCycles().check(CLASSES);
+  void decisionPackagesHaveNoCycles() {
+    for (String module : List.of("common", "source", "remote", "operations")) {
+      slices().matching("dev.tallow." + module + ".(*)..").should().beFreeOfCycles().check(CLASSES);
+    }
   }
 
   @Test
-  void coreUsesNoHadoopOrNetworkTypes() {
+  void decisionModulesUseNoHadoopOrNetworkTypes() {
     noClasses()
         .that()
-        .resideInAPackage("dev.tallow.core..")
+        .resideInAnyPackage(
+            "dev.tallow.common..",
+            "dev.tallow.source..",
+            "dev.tallow.remote..",
+            "dev.tallow.operations..")
         .should()
         .dependOnClassesThat()
         .haveNameMatching(
-            "(org\\.apache\\.(hadoop|hbase|zookeeper|curator)|io\\.grpc|java\\.net\\.(?!URI$)).*")
+            "(org\\.apache\\.(hadoop|hbase|zookeeper|curator)|io\\.grpc|java\\.net\\.(?!(URI|URLEncoder|URLDecoder)$)).*")
         .check(CLASSES);
   }
 

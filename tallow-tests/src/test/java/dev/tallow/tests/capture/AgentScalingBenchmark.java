@@ -3,10 +3,10 @@ package dev.tallow.tests.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.work.Ownership;
-import dev.tallow.core.work.TaskRunner;
-import dev.tallow.storage.store.FileObjectStore;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.work.Ownership;
+import dev.tallow.common.work.TaskRunner;
 import dev.tallow.tests.harness.FixedOwnership;
 import dev.tallow.workload.Zipf;
 import java.io.BufferedReader;

@@ -1,6 +1,6 @@
 package dev.tallow.tests.capture;
 
-import dev.tallow.core.store.ObjectStore;
+import dev.tallow.common.store.ObjectStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;

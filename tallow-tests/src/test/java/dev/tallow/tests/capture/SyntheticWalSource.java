@@ -1,14 +1,14 @@
 package dev.tallow.tests.capture;
 
-import dev.tallow.core.capture.RegionEpoch;
-import dev.tallow.core.capture.WalEntry;
-import dev.tallow.core.capture.WalPosition;
-import dev.tallow.core.capture.WalSource;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellCursor;
-import dev.tallow.core.model.CellType;
-import dev.tallow.core.model.KeyRange;
-import dev.tallow.core.model.Operation;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.Operation;
+import dev.tallow.source.capture.RegionEpoch;
+import dev.tallow.source.capture.WalEntry;
+import dev.tallow.source.capture.WalPosition;
+import dev.tallow.source.capture.WalSource;
 import java.nio.charset.StandardCharsets;
 import java.time.InstantSource;
 import java.util.ArrayList;

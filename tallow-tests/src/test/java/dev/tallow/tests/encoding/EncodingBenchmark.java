@@ -1,10 +1,10 @@
 package dev.tallow.tests.encoding;
 
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellCursor;
-import dev.tallow.core.model.KeyRange;
-import dev.tallow.core.store.RunFormat;
-import dev.tallow.storage.format.ColumnarRunFormat;
+import dev.tallow.common.format.ColumnarRunFormat;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.store.RunFormat;
 import dev.tallow.workload.traffic.Shape;
 import dev.tallow.workload.traffic.ShapeSample;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.tallow.tests.encoding;
 
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellType;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellType;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;

@@ -1,39 +1,39 @@
 package dev.tallow.tests.full;
 
 import com.google.common.reflect.Reflection;
-import dev.tallow.core.capture.CaptureClock;
-import dev.tallow.core.catalog.Backup;
-import dev.tallow.core.catalog.ChainScheduler;
-import dev.tallow.core.catalog.Chains;
-import dev.tallow.core.catalog.Repository;
-import dev.tallow.core.catalog.RestorePlan;
-import dev.tallow.core.catalog.TenantCatalog;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.full.ChunkReply;
-import dev.tallow.core.full.ChunkRequest;
-import dev.tallow.core.full.FullAgentContext;
-import dev.tallow.core.full.FullRemote;
-import dev.tallow.core.full.FullServer;
-import dev.tallow.core.full.RangeSender;
-import dev.tallow.core.full.SnapshotCollector;
-import dev.tallow.core.full.WorkPoller;
-import dev.tallow.core.image.TenantImage;
-import dev.tallow.core.image.TenantImages;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellCursor;
-import dev.tallow.core.model.Gap;
-import dev.tallow.core.model.KeyRange;
-import dev.tallow.core.model.Operation;
-import dev.tallow.core.model.Segment;
-import dev.tallow.core.model.TenantId;
-import dev.tallow.core.model.TimedOperation;
-import dev.tallow.core.spool.CappedSpool;
-import dev.tallow.core.spool.Spool;
-import dev.tallow.core.store.DocumentFormat;
-import dev.tallow.core.store.Storage;
-import dev.tallow.core.work.Ownership;
-import dev.tallow.storage.Storages;
-import dev.tallow.storage.store.FileObjectStore;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.full.ChunkReply;
+import dev.tallow.common.full.ChunkRequest;
+import dev.tallow.common.full.FullRemote;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.model.TimedOperation;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.DocumentFormat;
+import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Ownership;
+import dev.tallow.remote.catalog.Backup;
+import dev.tallow.remote.catalog.ChainScheduler;
+import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.catalog.RestorePlan;
+import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.full.FullServer;
+import dev.tallow.remote.image.TenantImage;
+import dev.tallow.remote.image.TenantImages;
+import dev.tallow.source.capture.CaptureClock;
+import dev.tallow.source.full.FullAgentContext;
+import dev.tallow.source.full.RangeSender;
+import dev.tallow.source.full.SnapshotCollector;
+import dev.tallow.source.full.WorkPoller;
+import dev.tallow.source.spool.CappedSpool;
+import dev.tallow.source.spool.Spool;
 import dev.tallow.tests.harness.FixedOwnership;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -61,7 +61,7 @@ final class FullSimulation implements CaptureClock {
   final Random random;
   Runnable beforeResolvedTime = () -> {};
   double faultProbability;
-  int formatVersion = Ownership.VERSION;
+
   int chunkBudget = Integer.MAX_VALUE;
 
   /** Uploads that are acknowledged, and that the repository then lacks. */
@@ -84,8 +84,7 @@ final class FullSimulation implements CaptureClock {
     values.putAll(overrides);
     settings = new Settings(values);
     random = new Random(seed);
-    repositoryStorage =
-        Storages.open(new FileObjectStore(directory.resolve("repository")), () -> formatVersion);
+    repositoryStorage = Storages.open(new FileObjectStore(directory.resolve("repository")));
     repository = new Repository(repositoryStorage, clock);
     Storage spoolStorage = Storages.open(new FileObjectStore(directory.resolve("spool")));
     spool = new CappedSpool(spoolStorage, () -> settings, clock);
@@ -122,8 +121,7 @@ final class FullSimulation implements CaptureClock {
 
   /** Runs the full that the scheduler starts. */
   Backup runDueFull(TenantCatalog catalog) throws IOException, InterruptedException {
-    new ChainScheduler(repository, () -> settings, () -> Ownership.VERSION)
-        .runOnce(catalog.getTenant());
+    new ChainScheduler(repository, () -> settings).runOnce(catalog.getTenant());
     return runToEnd(catalog, catalog.refresh().findRunningFull().orElseThrow());
   }
 

@@ -3,23 +3,23 @@ package dev.tallow.tests.full;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Shorts;
-import dev.tallow.core.catalog.Backup;
-import dev.tallow.core.catalog.Chains;
-import dev.tallow.core.catalog.RestorePlan;
-import dev.tallow.core.catalog.TenantCatalog;
-import dev.tallow.core.catalog.Verifier;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.config.Units;
-import dev.tallow.core.full.CutSource;
-import dev.tallow.core.full.LocalFullWriter;
-import dev.tallow.core.image.TenantImage;
-import dev.tallow.core.image.TenantImages;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellType;
-import dev.tallow.core.model.FullManifest;
-import dev.tallow.core.model.KeyRange;
-import dev.tallow.core.model.NamespaceSettings;
-import dev.tallow.core.store.ChunkIndexes;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.config.Units;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.FullManifest;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.store.ChunkIndexes;
+import dev.tallow.remote.catalog.Backup;
+import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.RestorePlan;
+import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.catalog.Verifier;
+import dev.tallow.remote.full.CutSource;
+import dev.tallow.remote.full.LocalFullWriter;
+import dev.tallow.remote.image.TenantImage;
+import dev.tallow.remote.image.TenantImages;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -121,16 +121,6 @@ class LargeFullTest {
     Backup full = simulation.runToEnd(catalog, started);
     assertThat(readManifestChunks(full)).hasSize(1 + 12);
     assertThat(simulation.restoreTable(catalog, full, TABLE)).isEqualTo(cells);
-  }
-
-  @Test
-  void fullOfFormatVersion1HasNoIndex() throws Exception {
-    simulation = new FullSimulation(directory.resolve("v1"), 1, SETTINGS);
-    simulation.formatVersion = 1;
-    catalog = simulation.addTenant("acme");
-    simulation.source.getTable("acme", TABLE).addAll(cells.subList(0, 10));
-
-    assertThat(readManifestChunks(simulation.runFull(catalog))).hasSize(10);
   }
 
   @Test

@@ -1,14 +1,14 @@
 package dev.tallow.tests.full;
 
-import dev.tallow.core.full.SnapshotSource;
-import dev.tallow.core.full.TableSnapshot;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellCursor;
-import dev.tallow.core.model.CellCursors;
-import dev.tallow.core.model.FullManifest;
-import dev.tallow.core.model.KeyRange;
-import dev.tallow.core.model.NamespaceSettings;
-import dev.tallow.core.model.TableSchema;
+import dev.tallow.common.full.SnapshotSource;
+import dev.tallow.common.full.TableSnapshot;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellCursors;
+import dev.tallow.common.model.FullManifest;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.TableSchema;
 import java.io.FileNotFoundException;
 import java.util.Arrays;
 import java.util.Collection;

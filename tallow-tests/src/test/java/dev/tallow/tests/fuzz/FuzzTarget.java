@@ -1,7 +1,7 @@
 package dev.tallow.tests.fuzz;
 
-import dev.tallow.core.store.CorruptObjectException;
-import dev.tallow.core.store.NewerFormatException;
+import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.NewerFormatException;
 import java.io.IOException;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package dev.tallow.tests.fuzz;
 
-import dev.tallow.core.config.ConfigException;
-import dev.tallow.storage.config.SettingsFile;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.config.SettingsFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

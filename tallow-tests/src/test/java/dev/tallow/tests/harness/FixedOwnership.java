@@ -1,6 +1,6 @@
 package dev.tallow.tests.harness;
 
-import dev.tallow.core.work.Ownership;
+import dev.tallow.common.work.Ownership;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -1,7 +1,7 @@
 package dev.tallow.tests.harness;
 
 import com.google.common.reflect.Reflection;
-import dev.tallow.core.store.ObjectStore;
+import dev.tallow.common.store.ObjectStore;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.concurrent.atomic.AtomicLong;

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tallow.common.crypto.MasterKeys;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Installation;
 import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.wal.PluginMonitor;
-import dev.tallow.storage.crypto.MasterKeys;
 import dev.tallow.tests.harness.ClusterFixture;
 import dev.tallow.tests.store.S3Server;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package dev.tallow.tests.link;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import dev.tallow.core.catalog.Backup;
-import dev.tallow.core.link.TrafficClass;
+import dev.tallow.common.link.TrafficClass;
+import dev.tallow.remote.catalog.Backup;
 import dev.tallow.tests.harness.SlowStorage;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,9 +3,9 @@ package dev.tallow.tests.link;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tallow.core.catalog.Backup;
-import dev.tallow.core.link.TrafficClass;
-import dev.tallow.core.work.Ownership;
+import dev.tallow.common.link.TrafficClass;
+import dev.tallow.common.work.Ownership;
+import dev.tallow.remote.catalog.Backup;
 import dev.tallow.tests.harness.SlowStorage;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,15 +1,15 @@
 package dev.tallow.tests.link;
 
 import com.google.common.primitives.Ints;
-import dev.tallow.core.full.SnapshotSource;
-import dev.tallow.core.full.TableSnapshot;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellCursor;
-import dev.tallow.core.model.CellType;
-import dev.tallow.core.model.FullManifest;
-import dev.tallow.core.model.KeyRange;
-import dev.tallow.core.model.NamespaceSettings;
-import dev.tallow.core.model.TableSchema;
+import dev.tallow.common.full.SnapshotSource;
+import dev.tallow.common.full.TableSnapshot;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.FullManifest;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.TableSchema;
 import dev.tallow.tests.harness.SlowStorage;
 import java.util.Arrays;
 import java.util.List;

@@ -1,30 +1,30 @@
 package dev.tallow.tests.link;
 
 import com.google.common.io.Closer;
-import dev.tallow.core.catalog.Repository;
-import dev.tallow.core.catalog.TenantCatalog;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.link.LogReceiver;
-import dev.tallow.core.link.Priorities;
-import dev.tallow.core.link.Shipper;
-import dev.tallow.core.model.ObjectRef;
-import dev.tallow.core.model.Segment;
-import dev.tallow.core.spool.CappedSpool;
-import dev.tallow.core.spool.TenantSpool;
-import dev.tallow.core.store.Checksums;
-import dev.tallow.core.store.ObjectStore;
-import dev.tallow.core.store.RunFormat;
-import dev.tallow.core.store.Storage;
-import dev.tallow.core.work.TaskRunner;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.link.Priorities;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.Checksums;
+import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.RunFormat;
+import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.TaskRunner;
 import dev.tallow.devcluster.Bottleneck;
 import dev.tallow.devcluster.LinkProxy;
+import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.receive.LogReceiver;
 import dev.tallow.rpc.link.AgentLink;
 import dev.tallow.rpc.link.Certificates;
 import dev.tallow.rpc.link.LinkListener;
 import dev.tallow.rpc.link.LinkSender;
 import dev.tallow.rpc.link.ServerLink;
-import dev.tallow.storage.Storages;
-import dev.tallow.storage.store.FileObjectStore;
+import dev.tallow.source.ship.Shipper;
+import dev.tallow.source.spool.CappedSpool;
+import dev.tallow.source.spool.TenantSpool;
 import dev.tallow.tests.harness.FixedOwnership;
 import java.io.Closeable;
 import java.io.IOException;
@@ -164,7 +164,7 @@ final class LinkRig implements Closeable {
         new LogReceiver(new Repository(storage, CLOCK), CLOCK, tasks.newExecutor("receiver", 64));
     ServerLink link = new ServerLink(listener, receiver, storage, CLOCK);
     return resources.register(
-        new RigServer(name, listener.start(agentVersion -> {}), storage, tasks, listener, link));
+        new RigServer(name, listener.start(), storage, tasks, listener, link));
   }
 
   Repository openRepository() {

@@ -2,15 +2,15 @@ package dev.tallow.tests.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallow.core.catalog.Repository;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.model.Segment;
-import dev.tallow.core.model.TenantId;
-import dev.tallow.core.status.RemoteReport;
-import dev.tallow.core.status.RemoteReporter;
-import dev.tallow.core.store.Storage;
-import dev.tallow.storage.Storages;
-import dev.tallow.storage.store.FileObjectStore;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.Storage;
+import dev.tallow.operations.status.RemoteReport;
+import dev.tallow.operations.status.RemoteReporter;
+import dev.tallow.remote.catalog.Repository;
 import dev.tallow.tests.harness.FixedOwnership;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,12 +2,12 @@ package dev.tallow.tests.plugin;
 
 import static org.awaitility.Awaitility.await;
 
-import dev.tallow.core.capture.WalEntry;
-import dev.tallow.core.capture.WalPosition;
-import dev.tallow.core.capture.WalSource;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.Gap;
-import dev.tallow.core.model.Operation;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.Operation;
+import dev.tallow.source.capture.WalEntry;
+import dev.tallow.source.capture.WalPosition;
+import dev.tallow.source.capture.WalSource;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

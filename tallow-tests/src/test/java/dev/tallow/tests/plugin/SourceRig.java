@@ -1,14 +1,14 @@
 package dev.tallow.tests.plugin;
 
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.config.SiteSettings;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.spool.CapBudget;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.config.SettingsFile;
+import dev.tallow.common.config.SiteSettings;
+import dev.tallow.common.model.Cell;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.wal.HBaseWalSource;
 import dev.tallow.hbase.wal.PluginMonitor;
-import dev.tallow.storage.config.SettingsFile;
+import dev.tallow.source.spool.CapBudget;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;

@@ -5,23 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.MoreExecutors;
-import dev.tallow.core.catalog.Repository;
-import dev.tallow.core.config.SelectionSettings;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.model.KeyRange;
-import dev.tallow.core.model.NamespaceSettings;
-import dev.tallow.core.restore.RestoreContext;
-import dev.tallow.core.restore.RestoreRunner;
-import dev.tallow.core.restore.RestoreStatus;
-import dev.tallow.core.restore.RestoreStore;
-import dev.tallow.core.restore.RestoreTarget;
-import dev.tallow.core.restore.Restores;
-import dev.tallow.core.store.Storage;
-import dev.tallow.core.work.Ownership;
+import dev.tallow.common.config.SelectionSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.Storage;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.restore.HBaseRestoreTarget;
-import dev.tallow.storage.Storages;
-import dev.tallow.storage.store.FileObjectStore;
+import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.restore.RestoreContext;
+import dev.tallow.remote.restore.RestoreRunner;
+import dev.tallow.remote.restore.RestoreStatus;
+import dev.tallow.remote.restore.RestoreStore;
+import dev.tallow.remote.restore.RestoreTarget;
+import dev.tallow.remote.restore.Restores;
 import dev.tallow.tests.harness.FixedOwnership;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -60,7 +59,7 @@ final class FailedRestoreCase {
   FailedRestoreCase(HBaseSite site, Path directory, String namespace) throws IOException {
     this.site = site;
     this.namespace = namespace;
-    Storage storage = Storages.open(new FileObjectStore(directory), () -> Ownership.VERSION);
+    Storage storage = Storages.open(new FileObjectStore(directory));
     ChainBuilder chain = new ChainBuilder(storage, "acme");
     for (String table : TABLES) {
       chain.addTable(

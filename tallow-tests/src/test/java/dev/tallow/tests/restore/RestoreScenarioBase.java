@@ -1,10 +1,10 @@
 package dev.tallow.tests.restore;
 
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.config.SiteSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.config.SettingsFile;
+import dev.tallow.common.config.SiteSettings;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.hbase.HBaseSite;
-import dev.tallow.storage.config.SettingsFile;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
 import java.util.Map;

@@ -1,12 +1,12 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.core.catalog.CatalogState;
-import dev.tallow.core.config.SpoolSettings;
-import dev.tallow.core.model.Event;
-import dev.tallow.core.model.Gap;
-import dev.tallow.core.model.Segment;
-import dev.tallow.core.model.TenantId;
-import dev.tallow.core.spool.CapBudget;
+import dev.tallow.common.config.SpoolSettings;
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.source.spool.CapBudget;
 
 /**
  * P3: batches and segments stay within their shares of the cap after every write, and log is lost

@@ -2,16 +2,16 @@ package dev.tallow.tests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallow.core.capture.CaptureView;
-import dev.tallow.core.capture.Shards;
-import dev.tallow.core.catalog.CatalogState;
-import dev.tallow.core.catalog.Chains;
-import dev.tallow.core.catalog.Window;
-import dev.tallow.core.spool.CappedSpool;
-import dev.tallow.core.spool.Spool;
-import dev.tallow.core.spool.SpoolState;
-import dev.tallow.core.store.Storage;
-import dev.tallow.storage.Storages;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.Storage;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.Window;
+import dev.tallow.source.capture.CaptureView;
+import dev.tallow.source.capture.Shards;
+import dev.tallow.source.spool.CappedSpool;
+import dev.tallow.source.spool.Spool;
+import dev.tallow.source.spool.SpoolState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.InstantSource;

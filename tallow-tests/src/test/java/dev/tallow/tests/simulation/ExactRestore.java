@@ -1,15 +1,15 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.core.catalog.Backup;
-import dev.tallow.core.catalog.CatalogState;
-import dev.tallow.core.catalog.Chains;
-import dev.tallow.core.catalog.RestorePlan;
-import dev.tallow.core.catalog.Window;
-import dev.tallow.core.image.TenantImage;
-import dev.tallow.core.image.TenantImages;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.KeyRange;
-import dev.tallow.core.model.TenantId;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.catalog.Backup;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.RestorePlan;
+import dev.tallow.remote.catalog.Window;
+import dev.tallow.remote.image.TenantImage;
+import dev.tallow.remote.image.TenantImages;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.core.catalog.CatalogState;
-import dev.tallow.core.catalog.StandbyState;
-import dev.tallow.core.model.TenantId;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.StandbyState;
 import java.util.List;
 
 /** P4: between steps, the standby holds exactly a cut at its watermark. */

@@ -1,12 +1,12 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.core.catalog.Backup;
-import dev.tallow.core.catalog.CatalogState;
-import dev.tallow.core.catalog.Chains;
-import dev.tallow.core.catalog.TenantCatalog;
-import dev.tallow.core.catalog.Window;
-import dev.tallow.core.model.Segment;
-import dev.tallow.core.model.TenantId;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.catalog.Backup;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.catalog.Window;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;

@@ -1,10 +1,10 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.core.catalog.CatalogState;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellCursor;
-import dev.tallow.core.model.NamespaceSettings;
-import dev.tallow.core.model.TenantId;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.catalog.CatalogState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

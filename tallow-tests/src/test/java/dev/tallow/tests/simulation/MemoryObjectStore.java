@@ -1,6 +1,6 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.core.store.ObjectStore;
+import dev.tallow.common.store.ObjectStore;
 import java.io.FileNotFoundException;
 import java.util.ArrayList;
 import java.util.List;

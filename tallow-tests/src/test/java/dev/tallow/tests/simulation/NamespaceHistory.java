@@ -1,10 +1,10 @@
 package dev.tallow.tests.simulation;
 
 import com.google.common.primitives.Ints;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellType;
-import dev.tallow.core.model.NamespaceSettings;
-import dev.tallow.core.model.TableSchema;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.TableSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;

@@ -1,12 +1,12 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.core.catalog.CatalogState;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.KeyRange;
-import dev.tallow.core.model.ObjectRef;
-import dev.tallow.core.model.Segment;
-import dev.tallow.core.model.TenantId;
-import dev.tallow.core.store.RunFormat;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.RunFormat;
+import dev.tallow.remote.catalog.CatalogState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,13 +1,13 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.core.capture.WalEntry;
-import dev.tallow.core.capture.WalSource;
-import dev.tallow.core.catalog.Backup;
-import dev.tallow.core.catalog.CatalogState;
-import dev.tallow.core.catalog.Chains;
-import dev.tallow.core.catalog.RestorePlan;
-import dev.tallow.core.model.Operation;
-import dev.tallow.core.store.ObjectStore;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.store.ObjectStore;
+import dev.tallow.remote.catalog.Backup;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.RestorePlan;
+import dev.tallow.source.capture.WalEntry;
+import dev.tallow.source.capture.WalSource;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.core.work.Task;
+import dev.tallow.common.work.Task;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.ObjectRef;
-import dev.tallow.core.store.ObjectStore;
-import dev.tallow.core.store.RunFormat;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.RunFormat;
 import java.io.IOException;
 import java.util.Random;
 

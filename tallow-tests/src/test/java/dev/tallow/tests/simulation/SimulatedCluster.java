@@ -1,10 +1,10 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.core.capture.RegionEpoch;
-import dev.tallow.core.capture.WalEntry;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.KeyRange;
-import dev.tallow.core.model.Operation;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.Operation;
+import dev.tallow.source.capture.RegionEpoch;
+import dev.tallow.source.capture.WalEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

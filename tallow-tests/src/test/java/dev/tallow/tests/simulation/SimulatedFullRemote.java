@@ -1,10 +1,10 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.core.catalog.Backup;
-import dev.tallow.core.full.ChunkReply;
-import dev.tallow.core.full.ChunkRequest;
-import dev.tallow.core.full.FullRemote;
-import dev.tallow.core.full.FullServer;
+import dev.tallow.common.full.ChunkReply;
+import dev.tallow.common.full.ChunkRequest;
+import dev.tallow.common.full.FullRemote;
+import dev.tallow.remote.catalog.Backup;
+import dev.tallow.remote.full.FullServer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

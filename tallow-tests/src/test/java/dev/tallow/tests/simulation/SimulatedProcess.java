@@ -1,13 +1,13 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.core.model.RefusedException;
-import dev.tallow.core.store.ObjectStore;
-import dev.tallow.core.store.Storage;
-import dev.tallow.core.work.Ownership;
-import dev.tallow.core.work.Task;
-import dev.tallow.core.work.TaskRunner;
-import dev.tallow.storage.Storages;
-import dev.tallow.storage.format.ColumnarRunFormat;
+import dev.tallow.common.format.ColumnarRunFormat;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Ownership;
+import dev.tallow.common.work.Task;
+import dev.tallow.common.work.TaskRunner;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -167,9 +167,7 @@ final class SimulatedProcess implements Ownership, InstantSource {
         storage.objects(),
         storage.logs(),
         storage.documents(),
-        tenant ->
-            new SeededRunFormat(
-                new ColumnarRunFormat(() -> Ownership.VERSION, Runnable::run), scheduler.random));
+        tenant -> new SeededRunFormat(new ColumnarRunFormat(Runnable::run), scheduler.random));
   }
 
   @Override

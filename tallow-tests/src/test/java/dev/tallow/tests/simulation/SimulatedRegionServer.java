@@ -1,10 +1,10 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.core.capture.RegionEpoch;
-import dev.tallow.core.capture.WalEntry;
-import dev.tallow.core.capture.WalPosition;
-import dev.tallow.core.capture.WalSource;
-import dev.tallow.core.model.Gap;
+import dev.tallow.common.model.Gap;
+import dev.tallow.source.capture.RegionEpoch;
+import dev.tallow.source.capture.WalEntry;
+import dev.tallow.source.capture.WalPosition;
+import dev.tallow.source.capture.WalSource;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,19 +1,18 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.core.catalog.ChainScheduler;
-import dev.tallow.core.catalog.Collector;
-import dev.tallow.core.catalog.LogCompactor;
-import dev.tallow.core.catalog.Repository;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.full.FullServer;
-import dev.tallow.core.link.LogReceiver;
-import dev.tallow.core.model.TenantId;
-import dev.tallow.core.standby.StandbyApplier;
-import dev.tallow.core.standby.StandbyCluster;
-import dev.tallow.core.standby.StandbyContext;
-import dev.tallow.core.store.Storage;
-import dev.tallow.core.work.Ownership;
-import dev.tallow.core.work.TaskRunner;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.TaskRunner;
+import dev.tallow.remote.catalog.ChainScheduler;
+import dev.tallow.remote.catalog.Collector;
+import dev.tallow.remote.catalog.LogCompactor;
+import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.full.FullServer;
+import dev.tallow.remote.receive.LogReceiver;
+import dev.tallow.remote.standby.StandbyApplier;
+import dev.tallow.remote.standby.StandbyCluster;
+import dev.tallow.remote.standby.StandbyContext;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -33,7 +32,7 @@ final class SimulatedServer {
     this.repository = new Repository(storage, process);
     this.receiver = new LogReceiver(repository, process, Runnable::run);
     Supplier<Settings> settings = () -> simulation.settings;
-    repeatForOwned(3, new ChainScheduler(repository, settings, () -> Ownership.VERSION)::runOnce);
+    repeatForOwned(3, new ChainScheduler(repository, settings)::runOnce);
     double maintenanceTicks = simulation.getMaintenanceTicks();
     this.fulls = new FullServer(storage, repository, process, settings, process);
     process.repeat(
@@ -55,8 +54,7 @@ final class SimulatedServer {
                                 standby,
                                 settings,
                                 process,
-                                Runnable::run,
-                                () -> Ownership.VERSION)))
+                                Runnable::run)))
                 .runOnce());
     repeatForOwned(maintenanceTicks, new Collector(repository, settings, process)::runOnce);
     repeatForOwned(maintenanceTicks, new LogCompactor(repository, settings)::runOnce);

@@ -1,13 +1,13 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellCursor;
-import dev.tallow.core.model.KeyRange;
-import dev.tallow.core.model.NamespaceSettings;
-import dev.tallow.core.model.TableSchema;
-import dev.tallow.core.model.TenantId;
-import dev.tallow.core.standby.StandbyCluster;
-import dev.tallow.core.standby.StandbyReplica;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.TableSchema;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.standby.StandbyCluster;
+import dev.tallow.remote.standby.StandbyReplica;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

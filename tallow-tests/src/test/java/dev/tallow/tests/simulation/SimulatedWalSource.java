@@ -1,10 +1,10 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.core.capture.WalPosition;
-import dev.tallow.core.capture.WalSource;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellCursor;
-import dev.tallow.core.model.Operation;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.Operation;
+import dev.tallow.source.capture.WalPosition;
+import dev.tallow.source.capture.WalSource;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.List;

@@ -1,12 +1,12 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.core.catalog.Backup;
-import dev.tallow.core.catalog.CatalogState;
-import dev.tallow.core.catalog.Repository;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.model.TenantId;
-import dev.tallow.core.store.Storage;
-import dev.tallow.storage.Storages;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.Storage;
+import dev.tallow.remote.catalog.Backup;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Repository;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;

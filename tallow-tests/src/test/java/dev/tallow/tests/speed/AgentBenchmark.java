@@ -2,7 +2,7 @@ package dev.tallow.tests.speed;
 
 import static org.awaitility.Awaitility.await;
 
-import dev.tallow.core.work.Task;
+import dev.tallow.common.work.Task;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Node;

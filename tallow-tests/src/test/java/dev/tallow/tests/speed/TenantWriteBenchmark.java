@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.math.Quantiles;
 import com.google.common.util.concurrent.Futures;
-import dev.tallow.core.work.TaskRunner;
+import dev.tallow.common.work.TaskRunner;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.ClusterStatus;
 import dev.tallow.devcluster.Role;

@@ -1,8 +1,8 @@
 package dev.tallow.tests.standby;
 
-import dev.tallow.core.model.TenantId;
-import dev.tallow.core.standby.StandbyCluster;
-import dev.tallow.core.standby.StandbyReplica;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.standby.StandbyCluster;
+import dev.tallow.remote.standby.StandbyReplica;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;

@@ -2,41 +2,40 @@ package dev.tallow.tests.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallow.core.catalog.Backup;
-import dev.tallow.core.catalog.ChainScheduler;
-import dev.tallow.core.catalog.Chains;
-import dev.tallow.core.catalog.Repository;
-import dev.tallow.core.catalog.StandbyState;
-import dev.tallow.core.catalog.TenantCatalog;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.image.LayeredHistory;
-import dev.tallow.core.image.TenantImage;
-import dev.tallow.core.image.TenantImages;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellCursor;
-import dev.tallow.core.model.CellType;
-import dev.tallow.core.model.ColumnResets;
-import dev.tallow.core.model.Event;
-import dev.tallow.core.model.FullManifest;
-import dev.tallow.core.model.Gap;
-import dev.tallow.core.model.KeyRange;
-import dev.tallow.core.model.NamespaceSettings;
-import dev.tallow.core.model.ObjectRef;
-import dev.tallow.core.model.Operation;
-import dev.tallow.core.model.Segment;
-import dev.tallow.core.model.TenantId;
-import dev.tallow.core.model.TimedOperation;
-import dev.tallow.core.standby.StandbyApplier;
-import dev.tallow.core.standby.StandbyCluster;
-import dev.tallow.core.standby.StandbyContext;
-import dev.tallow.core.standby.StandbyStatus;
-import dev.tallow.core.store.RunFormat;
-import dev.tallow.core.store.Storage;
-import dev.tallow.core.work.Ownership;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.ColumnResets;
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.FullManifest;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.model.TimedOperation;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.resolve.LayeredHistory;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.RunFormat;
+import dev.tallow.common.store.Storage;
 import dev.tallow.hbase.CellConverter;
 import dev.tallow.hbase.SchemaConverter;
-import dev.tallow.storage.Storages;
-import dev.tallow.storage.store.FileObjectStore;
+import dev.tallow.remote.catalog.Backup;
+import dev.tallow.remote.catalog.ChainScheduler;
+import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.image.TenantImage;
+import dev.tallow.remote.image.TenantImages;
+import dev.tallow.remote.standby.StandbyApplier;
+import dev.tallow.remote.standby.StandbyCluster;
+import dev.tallow.remote.standby.StandbyContext;
+import dev.tallow.remote.standby.StandbyStatus;
 import dev.tallow.tests.harness.SlowStorage;
 import java.io.Closeable;
 import java.io.IOException;
@@ -99,8 +98,7 @@ final class ScriptedTenant implements Closeable {
                 cluster,
                 () -> new Settings(settings),
                 clock,
-                task -> new Thread(task).start(),
-                () -> Ownership.VERSION));
+                task -> new Thread(task).start()));
     sealSegment();
     completeFull();
   }
@@ -123,8 +121,7 @@ final class ScriptedTenant implements Closeable {
    */
   void completeTableFull(String... rows) throws IOException {
     sealSegment();
-    new ChainScheduler(repository, () -> new Settings(settings), () -> Ownership.VERSION)
-        .runOnce(id);
+    new ChainScheduler(repository, () -> new Settings(settings)).runOnce(id);
     String backupId = catalog.refresh().findRunningFull().orElseThrow().id();
     String directory = catalog.getFullDirectory(backupId);
     List<FullManifest.Chunk> chunks = new ArrayList<>();

@@ -1,20 +1,20 @@
 package dev.tallow.tests.standby;
 
-import static dev.tallow.core.model.CellType.DELETE_COLUMN;
-import static dev.tallow.core.model.CellType.PUT;
+import static dev.tallow.common.model.CellType.DELETE_COLUMN;
+import static dev.tallow.common.model.CellType.PUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
-import dev.tallow.core.catalog.StandbyState;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.config.SiteSettings;
-import dev.tallow.core.model.Operation;
-import dev.tallow.core.model.TenantId;
-import dev.tallow.core.standby.StandbyControl;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.config.SiteSettings;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.standby.HBaseStandby;
+import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.standby.StandbyControl;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.tallow.tests.standby;
 
-import static dev.tallow.core.model.CellType.PUT;
+import static dev.tallow.common.model.CellType.PUT;
 import static dev.tallow.tests.standby.ScriptedTenant.TABLE;
 import static dev.tallow.tests.standby.ScriptedTenant.formatCell;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,19 +8,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.tallow.core.catalog.StandbyState;
-import dev.tallow.core.catalog.StandbyState.Phase;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.model.Cell;
-import dev.tallow.core.model.CellCursor;
-import dev.tallow.core.model.NamespaceSettings;
-import dev.tallow.core.model.Operation;
-import dev.tallow.core.standby.StandbyControl;
-import dev.tallow.core.standby.StandbyReplica;
-import dev.tallow.core.standby.StandbyStatus;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.Operation;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.restore.TableLoader;
 import dev.tallow.hbase.standby.StandbyMarks;
+import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.catalog.StandbyState.Phase;
+import dev.tallow.remote.standby.StandbyControl;
+import dev.tallow.remote.standby.StandbyReplica;
+import dev.tallow.remote.standby.StandbyStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

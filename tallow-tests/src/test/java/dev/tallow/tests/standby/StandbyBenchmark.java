@@ -2,12 +2,12 @@ package dev.tallow.tests.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallow.core.config.Setting;
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.config.SiteSettings;
-import dev.tallow.core.model.Operation;
-import dev.tallow.core.model.TenantId;
-import dev.tallow.core.store.RunFormat;
+import dev.tallow.common.config.Setting;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.config.SiteSettings;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.RunFormat;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Role;
 import dev.tallow.devcluster.Site;

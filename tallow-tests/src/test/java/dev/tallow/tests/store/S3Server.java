@@ -2,9 +2,9 @@ package dev.tallow.tests.store;
 
 import static org.awaitility.Awaitility.await;
 
-import dev.tallow.core.config.Settings;
-import dev.tallow.core.store.ObjectStore;
-import dev.tallow.storage.store.S3ObjectStore;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.objectstore.S3ObjectStore;
+import dev.tallow.common.store.ObjectStore;
 import dev.tallow.tests.harness.ExternalProgram;
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,0 +1,26 @@
+package dev.tallow.common.config;
+
+import java.time.Duration;
+
+/** WAL capture and sequencing. */
+public final class CaptureSettings {
+  public static final Setting<Duration> INTERVAL =
+      Setting.ofDuration("capture.interval", "2s", "time between WAL samples");
+  public static final Setting<Integer> SHARDS =
+      new Setting<>(
+          "capture.shards",
+          null,
+          Units::parseCount,
+          "number of groups of RegionServers that agents share; fixed at first start; by default one per 200 GB of log.cap, from 8 to 24, or fewer under a log.cap of 2.7 GB");
+  public static final Setting<Duration> SEAL_INTERVAL =
+      Setting.ofDuration(
+          "log.seal-interval", "12s", "age at which a tenant's captured writes become a segment");
+
+  public static final Setting<Duration> STALL_TIMEOUT =
+      Setting.ofDuration(
+          "capture.stall-timeout",
+          "1m",
+          "how long a tenant that cannot be sealed may fill a capture shard before it gets a gap");
+
+  private CaptureSettings() {}
+}

@@ -1,0 +1,32 @@
+package dev.tallow.common.config;
+
+import java.time.Duration;
+
+/** Maintenance of the repository. */
+public final class CatalogSettings {
+  public static final Setting<Duration> MAINTENANCE_INTERVAL =
+      Setting.ofDuration(
+          "repository.maintenance-interval",
+          "30s",
+          "time between passes of expiry, compaction and collection");
+  public static final Setting<Integer> COMPACTION_THREADS =
+      Setting.ofCount(
+          "repository.compaction-threads", 2, "tenants whose log one server compacts at once");
+  public static final Setting<Long> COMPACTED_SEGMENT_SIZE =
+      Setting.ofSize(
+          "repository.compacted-segment-size",
+          "16GiB",
+          "raw size at which log compaction stops merging");
+  public static final Setting<Duration> ORPHAN_AGE =
+      Setting.ofDuration(
+          "repository.orphan-age", "6h", "age at which an object that no commit took is deleted");
+
+  public static final Setting<Duration> MINIMUM_RETENTION =
+      new Setting<>(
+          "repository.minimum-retention",
+          null,
+          Units::parseDuration,
+          "restorable window that no policy, expiry or erasure can shorten; read by servers only");
+
+  private CatalogSettings() {}
+}

@@ -1,0 +1,29 @@
+package dev.tallow.common.config;
+
+import java.time.Duration;
+
+/** Per-tenant policy. {@code tenants.NAME.KEY} overrides {@code policy.KEY}. */
+public final class PolicySettings {
+  public static final Setting<Duration> TARGET =
+      Setting.ofDuration("policy.target", "60m", "recovery-point target");
+  public static final Setting<Duration> INCREMENTAL_INTERVAL =
+      Setting.ofDuration("policy.incremental-interval", "15m", "time between incrementals");
+  public static final Setting<Duration> FULL_INTERVAL =
+      Setting.ofDuration(
+          "policy.full-interval", "7d", "time between fulls; tenants are spread over it");
+  public static final Setting<Duration> RETENTION =
+      Setting.ofDuration(
+          "policy.retention", "30d", "restorable window; the newest chain never expires");
+  public static final Setting<Long> LOG_CAP =
+      Setting.ofSize("policy.log-cap", null, "per-tenant cap on retained log, inside log.cap");
+  public static final Setting<Boolean> STANDBY =
+      Setting.ofBoolean("policy.standby", true, "keep the tenant on the standby");
+
+  public static final Setting<Boolean> DRILL =
+      Setting.ofBoolean("policy.drill", true, "run scheduled test restores");
+  public static final Setting<Duration> DRILL_INTERVAL =
+      Setting.ofDuration(
+          "policy.drill-interval", "30d", "time between drills; tenants are spread over it");
+
+  private PolicySettings() {}
+}

@@ -1,0 +1,57 @@
+package dev.tallow.common.crypto;
+
+import dev.tallow.common.store.ObjectStore;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Records in the repository which master keys each server has, so that no key is retired while a
+ * server lacks its successor. A record is a version line and one fingerprint per line.
+ */
+public final class KeyHolders {
+  private static final String DIRECTORY = "key-holders";
+  private static final String VERSION_LINE = "tallow-key-holder 1";
+
+  private final ObjectStore store;
+  private List<String> publishedFingerprints = List.of();
+
+  /** Uses {@code store} without encryption: a fingerprint reveals no key. */
+  public KeyHolders(ObjectStore store) {
+    this.store = store;
+  }
+
+  /** Writes the server's record, unless this object has already written the same one. */
+  public synchronized void publishKeys(String server, MasterKeys keys) throws IOException {
+    List<String> fingerprints = keys.listFingerprints();
+    if (!fingerprints.equals(publishedFingerprints)) {
+      String text = VERSION_LINE + "\n" + String.join("\n", fingerprints) + "\n";
+      store.replace(formatName(server), text.getBytes(StandardCharsets.UTF_8));
+      publishedFingerprints = fingerprints;
+    }
+  }
+
+  /** Lists the servers, running or not, whose last record lacks the first of {@code keys}. */
+  public List<String> listServersLackingFirst(MasterKeys keys) throws IOException {
+    List<String> servers = new ArrayList<>();
+    for (ObjectStore.Entry entry : store.list(DIRECTORY)) {
+      String text = new String(store.read(DIRECTORY + "/" + entry.name()), StandardCharsets.UTF_8);
+      if (text.lines().noneMatch(keys.listFingerprints().get(0)::equals)) {
+        servers.add(URLDecoder.decode(entry.name(), StandardCharsets.UTF_8));
+      }
+    }
+    return servers;
+  }
+
+  /** Deletes the record of a decommissioned server. */
+  public void deleteServer(String server) throws IOException {
+    store.delete(formatName(server));
+  }
+
+  private static String formatName(String server) {
+    return DIRECTORY + "/" + URLEncoder.encode(server, StandardCharsets.UTF_8).replace(".", "%2E");
+  }
+}

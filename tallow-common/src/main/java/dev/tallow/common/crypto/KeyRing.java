@@ -1,0 +1,199 @@
+package dev.tallow.common.crypto;
+
+import com.google.common.collect.Lists;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.CachedValue;
+import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.work.ParallelCalls;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/**
+ * One data key per tenant, and one for the objects that tenants share. Each is stored in the
+ * repository, wrapped by a master key, in two copies so that one damaged object loses nothing.
+ */
+public final class KeyRing {
+  static final String SHARED_SCOPE = "shared";
+  private static final String DIRECTORY = "keys";
+  private static final int COPY_COUNT = 2;
+  private static final Duration CACHE_AGE = Duration.ofSeconds(30);
+
+  private final ObjectStore store;
+  private final Supplier<MasterKeys> masterKeys;
+  private final Map<String, CachedValue<Optional<byte[]>>> keys = new ConcurrentHashMap<>();
+
+  /** Reads {@code masterKeys} again whenever a key is loaded, so they rotate without a restart. */
+  public KeyRing(ObjectStore store, Supplier<MasterKeys> masterKeys) {
+    this.store = store;
+    this.masterKeys = masterKeys;
+  }
+
+  /** Returns the scope's key; empty if it has none or was erased. */
+  Optional<byte[]> findKey(String scope) throws IOException {
+    CachedValue<Optional<byte[]>> cached =
+        keys.computeIfAbsent(
+            scope,
+            name -> new CachedValue<>(InstantSource.system(), CACHE_AGE, () -> loadKey(name)));
+    Optional<byte[]> key = cached.get();
+    return key.isPresent() ? key : cached.refresh();
+  }
+
+  /** Drops the cached key, and returns whether the stored one differs from {@code key}. */
+  boolean hasKeyChanged(String scope, byte[] key) throws IOException {
+    keys.remove(scope);
+    return findKey(scope).filter(stored -> !Arrays.equals(stored, key)).isPresent();
+  }
+
+  byte[] getOrCreateKey(String scope) throws IOException {
+    Optional<byte[]> existing = findKey(scope);
+    if (existing.isPresent()) {
+      return existing.get();
+    }
+    if (!scope.equals(SHARED_SCOPE)) {
+      // Proves that this process has the master key that the other processes use.
+      getOrCreateKey(SHARED_SCOPE);
+      requireNoLostKey(scope);
+    }
+    // Copy 0 elects the key. A stale creator loses to the copies with greater indexes.
+    MasterKeys activeKey = findActiveKey();
+    store.create(formatName(scope, 0), activeKey.wrap(MasterKeys.newKey(), scope));
+    byte[] key =
+        findKey(scope).orElseThrow(() -> new IOException("the key of " + scope + " was erased"));
+    store.create(formatName(scope, 1), activeKey.wrap(key, scope));
+    return key;
+  }
+
+  /** Under a second key, the tenant's intact objects would be taken for corrupt ones. */
+  private void requireNoLostKey(String scope) throws IOException {
+    // A key precedes its first commit, so it is read after the listing.
+    if (!store.list("tenants/" + scope + "/catalog").isEmpty() && listCopies(scope).isEmpty()) {
+      throw new IOException(
+          "tenant %s has a catalog, but no key; restore %s/%1$s from a copy of the repository"
+              .formatted(scope, DIRECTORY));
+    }
+  }
+
+  /**
+   * Returns the master key that wraps the shared key. A newer one in this process's file may not
+   * have reached the other servers yet.
+   */
+  private MasterKeys findActiveKey() throws IOException {
+    MasterKeys keys = masterKeys.get();
+    List<ObjectStore.Entry> copies = listCopies(SHARED_SCOPE);
+    for (ObjectStore.Entry copy : Lists.reverse(copies)) {
+      Optional<MasterKeys> key =
+          keys.findWrappingKey(
+              store.read(DIRECTORY + "/" + SHARED_SCOPE + "/" + copy.name()), SHARED_SCOPE);
+      if (key.isPresent()) {
+        return key.get();
+      }
+    }
+    if (!copies.isEmpty()) {
+      throw createUnwrapFailure(SHARED_SCOPE);
+    }
+    return keys;
+  }
+
+  /** Lists the scopes whose key the master keys cannot unwrap. */
+  public List<String> listUnreadableScopes() throws IOException {
+    return ParallelCalls.mapAll(
+            listScopes(),
+            scope -> isUnreadable(scope) ? Optional.of(scope) : Optional.<String>empty())
+        .stream()
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private List<String> listScopes() throws IOException {
+    return store.list(DIRECTORY).stream().map(ObjectStore.Entry::name).toList();
+  }
+
+  private boolean isUnreadable(String scope) throws IOException {
+    List<ObjectStore.Entry> copies = listCopies(scope);
+    return !copies.isEmpty() && unwrapNewest(scope, copies).isEmpty();
+  }
+
+  /**
+   * Wraps every key with the first master key, then deletes the older copies. Returns the count.
+   */
+  public int rewrapKeys() throws IOException {
+    // The shared key comes first, so that keys created from now on get the new master key.
+    int sharedKeyCount = rewrapKey(SHARED_SCOPE) ? 1 : 0;
+    List<String> tenantScopes =
+        listScopes().stream().filter(scope -> !scope.equals(SHARED_SCOPE)).toList();
+    return sharedKeyCount
+        + Collections.frequency(ParallelCalls.mapAll(tenantScopes, this::rewrapKey), true);
+  }
+
+  private boolean rewrapKey(String scope) throws IOException {
+    List<ObjectStore.Entry> copies = listCopies(scope);
+    Optional<byte[]> key = loadKey(scope);
+    if (copies.isEmpty() || key.isEmpty()) {
+      return false;
+    }
+    int newestIndex = Integer.parseInt(copies.get(copies.size() - 1).name());
+    for (int copy = 1; copy <= COPY_COUNT; copy++) {
+      if (!store.create(
+          formatName(scope, newestIndex + copy), masterKeys.get().wrap(key.get(), scope))) {
+        throw new IOException("another process is wrapping the key of " + scope + "; try again");
+      }
+    }
+    for (ObjectStore.Entry copy : copies) {
+      store.delete(DIRECTORY + "/" + scope + "/" + copy.name());
+    }
+    return true;
+  }
+
+  /** Deletes a tenant's key, which makes every object that it encrypted unreadable. */
+  public void eraseKey(TenantId tenant) throws IOException {
+    store.delete(DIRECTORY + "/" + tenant);
+    keys.remove(tenant.toString());
+  }
+
+  private Optional<byte[]> loadKey(String scope) throws IOException {
+    List<ObjectStore.Entry> copies = listCopies(scope);
+    Optional<byte[]> key = unwrapNewest(scope, copies);
+    if (key.isEmpty() && !copies.isEmpty()) {
+      throw createUnwrapFailure(scope);
+    }
+    return key;
+  }
+
+  private Optional<byte[]> unwrapNewest(String scope, List<ObjectStore.Entry> copies)
+      throws IOException {
+    for (int index = copies.size() - 1; index >= 0; index--) {
+      Optional<byte[]> key =
+          masterKeys
+              .get()
+              .unwrap(store.read(DIRECTORY + "/" + scope + "/" + copies.get(index).name()), scope);
+      if (key.isPresent()) {
+        return key;
+      }
+    }
+    return Optional.empty();
+  }
+
+  private List<ObjectStore.Entry> listCopies(String scope) throws IOException {
+    return store.list(DIRECTORY + "/" + scope);
+  }
+
+  private static String formatName(String scope, int index) {
+    return String.format(Locale.ROOT, "%s/%s/%06d", DIRECTORY, scope, index);
+  }
+
+  private static IOException createUnwrapFailure(String scope) {
+    return new IOException(
+        "no master key in repository.key-file unwraps the key of "
+            + scope
+            + "; add the repository's keys with 'tallow keys import'");
+  }
+}

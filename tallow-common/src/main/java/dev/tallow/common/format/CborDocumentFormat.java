@@ -1,0 +1,97 @@
+package dev.tallow.common.format;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.dataformat.cbor.CBORFactory;
+import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
+import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.DocumentFormat;
+import dev.tallow.common.store.NewerFormatException;
+import java.io.IOException;
+
+/** Documents as CBOR; docs/formats.md has the layout. */
+public final class CborDocumentFormat implements DocumentFormat {
+  static final int MAX_BYTES = 256 << 20;
+  private static final int MAX_NESTING_DEPTH = 64;
+  private static final int ZSTD_LEVEL = 3;
+
+  private static final ObjectMapper MAPPER =
+      CBORMapper.builder(
+              CBORFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
+                  .build())
+          .addModule(new RecordModule())
+          .defaultPropertyInclusion(
+              JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
+          .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .build();
+
+  static byte[] buildHeader() {
+    return new byte[] {'T', 'D', VERSION};
+  }
+
+  /** Returns the type {@code container<parameter>}, for documents that are generic records. */
+  public JavaType getGenericType(Class<?> container, Class<?> parameter) {
+    return MAPPER.getTypeFactory().constructParametricType(container, parameter);
+  }
+
+  @Override
+  public byte[] encode(Object document) {
+    return encode(document, MAPPER.writer());
+  }
+
+  public byte[] encode(Object document, JavaType type) {
+    return encode(document, MAPPER.writerFor(type));
+  }
+
+  private static byte[] encode(Object document, ObjectWriter writer) {
+    byte[] body;
+    try {
+      body = writer.writeValueAsBytes(document);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("cannot serialize " + document.getClass(), e);
+    }
+    if (body.length > MAX_BYTES) {
+      throw new IllegalArgumentException(
+          "%s serializes to %d bytes, over the limit %d"
+              .formatted(document.getClass(), body.length, MAX_BYTES));
+    }
+    ByteOutput output = new ByteOutput();
+    output.writeBytes(buildHeader());
+    ByteOutput stream = new ByteOutput(body.length);
+    stream.writeBytes(body);
+    StreamCodec.write(output, stream, ZSTD_LEVEL);
+    return Crc.seal(output);
+  }
+
+  @Override
+  public <T> T decode(String name, byte[] content, Class<T> type)
+      throws CorruptObjectException, NewerFormatException {
+    return decode(name, content, MAPPER.constructType(type));
+  }
+
+  public <T> T decode(String name, byte[] content, JavaType type)
+      throws CorruptObjectException, NewerFormatException {
+    ByteInput input = Crc.verify(name, "the document", content);
+    input.expectHeader(buildHeader(), "document");
+    ByteInput body = StreamCodec.read(input, MAX_BYTES);
+    T document;
+    try {
+      document = MAPPER.readValue(body.getBuffer(), body.getPosition(), body.getRemaining(), type);
+    } catch (IOException e) {
+      throw input.newError("it is not a valid " + type.toCanonical() + ": " + e.getMessage());
+    }
+    if (document == null) {
+      throw input.newError("it holds null instead of a " + type.toCanonical());
+    }
+    return document;
+  }
+}

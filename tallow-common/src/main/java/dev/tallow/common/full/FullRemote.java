@@ -1,0 +1,97 @@
+package dev.tallow.common.full;
+
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.TenantId;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The remote site's side of fulls, as agents see it. Every request is idempotent. A {@link
+ * RefusedException} means that the request is obsolete, and that the next poll tells what to do.
+ */
+public interface FullRemote {
+  /** Returns the work that each reachable server has for the polling agent. */
+  List<Work> poll(Poll poll) throws IOException, InterruptedException;
+
+  void reportSize(SizeReport report) throws IOException, InterruptedException;
+
+  void addSnapshots(Snapshots snapshots) throws IOException, InterruptedException;
+
+  /** Makes the full take the table's snapshot again. */
+  void reportMissingFile(MissingFile missing) throws IOException, InterruptedException;
+
+  /** Returns the snapshots that the tenant's running full has yet to read. */
+  SnapshotNames listNeededSnapshots(String tenant) throws IOException, InterruptedException;
+
+  ChunkReply sendChunk(ChunkRequest request, byte[] payload)
+      throws IOException, InterruptedException;
+
+  /** Names a running full. */
+  record FullId(TenantId tenant, String backupId) {}
+
+  /** Names one of a snapshot's ranges. */
+  record RangeId(FullId full, String snapshot, int index) {}
+
+  /**
+   * An agent's request for work.
+   *
+   * @param heldTenants the agent's tenants that are paused or removed
+   * @param knownChecksums of the work that the agent has; a server does not repeat it
+   */
+  record Poll(
+      String agent, List<String> agents, Set<String> heldTenants, Set<Long> knownChecksums) {}
+
+  /** One server's answer to a poll; {@code assignments} is null if the agent has them. */
+  record Work(long checksum, @Nullable Assignments assignments) {}
+
+  /** What one agent should do, most urgent first. */
+  record Assignments(
+      List<FullId> unmeasured, List<SnapshotRequest> snapshots, List<RangeTask> ranges) {}
+
+  /**
+   * Asks a tenant's owner for snapshots.
+   *
+   * @param generation identifies the request
+   * @param tables null for every table
+   * @param notBefore the least acceptable {@code logFrom}
+   */
+  record SnapshotRequest(
+      FullId full, int generation, @Nullable Set<String> tables, long notBefore) {}
+
+  /**
+   * The rows of one range that have yet to be stored.
+   *
+   * @param compare whether the server may have most of them
+   * @param remainingBytes of the whole full, rounded up to a power of two
+   * @param started when the full was started
+   */
+  record RangeTask(
+      RangeId id,
+      String table,
+      KeyRange keys,
+      long ttlTime,
+      boolean compare,
+      boolean baseline,
+      long remainingBytes,
+      long started) {}
+
+  /** The size of a queued full's tenant. */
+  record SizeReport(FullId full, long sourceBytes) {}
+
+  /** Snapshots that hold every change up to {@code logFrom} and none after {@code cut}. */
+  record Snapshots(
+      SnapshotRequest request,
+      long logFrom,
+      long cut,
+      NamespaceSettings settings,
+      List<TableSnapshot> tables) {}
+
+  /** A range that cannot be read. */
+  record MissingFile(RangeId range, String message) {}
+
+  /** Names of snapshots. */
+  record SnapshotNames(Set<String> names) {}
+}

@@ -1,0 +1,50 @@
+package dev.tallow.common.full;
+
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.resolve.MaskedCells;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The source cluster's snapshots. Implementations are thread-safe. */
+public interface SnapshotSource {
+  NamespaceSettings readSettings(String tenant) throws IOException;
+
+  /** Lists the names of the tenant's tables, disabled ones included. */
+  List<String> listTables(String tenant) throws IOException;
+
+  /** Returns the size of the tenant's store files. */
+  long measureTenantBytes(String tenant) throws IOException;
+
+  /** Returns a name that no snapshot has had, and that {@link #listSnapshots} recognizes. */
+  String newSnapshotName();
+
+  /**
+   * Takes a snapshot that holds every write completed before this call. After a failure the
+   * snapshot may exist or appear later.
+   *
+   * @return empty if the table does not exist
+   */
+  Optional<TableSnapshot> takeSnapshot(String tenant, String table, String snapshotName)
+      throws IOException, InterruptedException;
+
+  /**
+   * Returns the canonical and {@link MaskedCells} of {@code keys}, which lie inside one region,
+   * with their sequence ids.
+   *
+   * @throws FileNotFoundException here or from the cursor, if the snapshot or a file is missing
+   */
+  CellCursor readSnapshot(String snapshotName, KeyRange keys, long ttlTime) throws IOException;
+
+  /** Returns the tenant of each of Tallow's snapshots, by snapshot name. */
+  Map<String, String> listSnapshots() throws IOException;
+
+  /** Returns the size of the snapshot's files that its table no longer uses. */
+  long measurePinnedBytes(String snapshotName) throws IOException;
+
+  /** Deletes a snapshot. A missing snapshot is not an error. */
+  void deleteSnapshot(String snapshotName) throws IOException;
+}

@@ -1,0 +1,40 @@
+package dev.tallow.common.link;
+
+import dev.tallow.common.store.Storage;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.Map;
+
+/**
+ * One agent's view of the link, stored at both sites for {@link LinkStatus}. Rates are in bytes per
+ * second.
+ *
+ * @param expiresAt the report is ignored after this time, by the clock of the site that stores it
+ * @param sentBytes since the agent started
+ * @param liveWriteRate the rate at which caught-up tenants add log
+ * @param backlogs the other tenants, by namespace
+ */
+public record AgentLinkReport(
+    long expiresAt,
+    boolean up,
+    long bandwidth,
+    long sendRate,
+    Map<TrafficClass, Long> sentBytes,
+    long liveWriteRate,
+    Map<String, TenantLoad> backlogs) {
+  static final String DIRECTORY = "status/link";
+
+  /** A tenant's unsent log, which is zero if it is caught up, and the rate at which it grows. */
+  public record TenantLoad(long backlogBytes, long writeRate) {}
+
+  public AgentLinkReport withExpiry(long time) {
+    return new AgentLinkReport(time, up, bandwidth, sendRate, sentBytes, liveWriteRate, backlogs);
+  }
+
+  public void store(Storage storage, String agent) throws IOException {
+    // An agent's name is arbitrary text, and must stay one path component.
+    String name = HexFormat.of().formatHex(agent.getBytes(StandardCharsets.UTF_8));
+    storage.objects().replace(DIRECTORY + "/" + name, storage.documents().encode(this));
+  }
+}

@@ -1,0 +1,34 @@
+package dev.tallow.common.link;
+
+import dev.tallow.common.store.Storage;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.Map;
+
+/**
+ * Whether a server hears an agent. An {@link AgentLinkReport} in the repository cannot show an
+ * outage: no newer one arrives, and on a slow link it stays valid for up to 68 s.
+ */
+public record LinkPresence(long expiresAt, boolean connected) {
+  private static final String DIRECTORY = "status/presence";
+  private static final long LIFETIME_MILLIS = 8_000;
+
+  public static void publish(Storage repository, String server, boolean connected, long now)
+      throws IOException {
+    String name = HexFormat.of().formatHex(server.getBytes(StandardCharsets.UTF_8));
+    LinkPresence presence = new LinkPresence(now + LIFETIME_MILLIS, connected);
+    repository.objects().replace(DIRECTORY + "/" + name, repository.documents().encode(presence));
+  }
+
+  /** Reads the link's status at the remote site, where it is up only if a server hears an agent. */
+  public static LinkStatus readStatus(Storage repository, long now) throws IOException {
+    LinkStatus reported = LinkStatus.read(repository, now);
+    boolean isConnected =
+        LinkStatus.readAdvisory(repository, DIRECTORY, LinkPresence.class).values().stream()
+            .anyMatch(presence -> presence.connected() && presence.expiresAt() >= now);
+    return isConnected
+        ? reported
+        : new LinkStatus(false, reported.bandwidth(), 0, reported.sentBytes(), Map.of());
+  }
+}

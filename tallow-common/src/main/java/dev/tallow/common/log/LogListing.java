@@ -1,0 +1,92 @@
+package dev.tallow.common.log;
+
+import dev.tallow.common.store.ObjectStore;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One listing of a commit log's directory.
+ *
+ * <p>Trimming deletes only versions below a durable checkpoint. A name below the newest checkpoint
+ * may therefore have been created again by a stale writer, and is ignored; a name at or above it
+ * has never been deleted, so its content is the committed one.
+ */
+record LogListing(
+    NavigableMap<Long, ObjectStore.Entry> commits,
+    NavigableMap<Long, ObjectStore.Entry> checkpoints) {
+  static final String COMMIT = "commit";
+  static final String CHECKPOINT = "checkpoint";
+  private static final Pattern NAME = Pattern.compile("(\\d{16})\\.(commit|checkpoint)");
+
+  /** What a commit costs a reader besides its bytes. */
+  private static final int COMMIT_OVERHEAD_BYTES = 2 << 10;
+
+  private static final int MIN_CHECKPOINT_INTERVAL_BYTES = 32 << 10;
+
+  /** Keeps a listing within one page, which HDFS and S3 return atomically. */
+  private static final int MAX_COMMIT_COUNT = 256;
+
+  static LogListing read(ObjectStore store, String directory) throws IOException {
+    LogListing listing = new LogListing(new TreeMap<>(), new TreeMap<>());
+    for (ObjectStore.Entry entry : store.list(directory)) {
+      Matcher matcher = NAME.matcher(entry.name());
+      if (matcher.matches()) {
+        (matcher.group(2).equals(COMMIT) ? listing.commits : listing.checkpoints)
+            .put(Long.parseLong(matcher.group(1)), entry);
+      }
+    }
+    return listing;
+  }
+
+  static boolean isLogObject(String name) {
+    return NAME.matcher(name.substring(name.lastIndexOf('/') + 1)).matches();
+  }
+
+  static String formatName(String directory, long version, String kind) {
+    return String.format(Locale.ROOT, "%s/%016d.%s", directory, version, kind);
+  }
+
+  /** Returns the version of the newest checkpoint, or zero. */
+  long getFloor() {
+    return checkpoints.isEmpty() ? 0 : checkpoints.lastKey();
+  }
+
+  long getHeadVersion() {
+    return Math.max(getFloor(), commits.isEmpty() ? 0 : commits.lastKey());
+  }
+
+  /** Whether every commit between the floor and the head is listed. */
+  boolean isContiguous() {
+    return commits.tailMap(getFloor(), false).size() == getHeadVersion() - getFloor();
+  }
+
+  /** Returns the entry whose size and modification time identify the history up to a version. */
+  ObjectStore.@Nullable Entry findFingerprint(long version) {
+    return commits.getOrDefault(version, checkpoints.get(version));
+  }
+
+  /** Whether replaying the commits above the floor costs as much as reading a checkpoint. */
+  boolean isCheckpointDue() {
+    Collection<ObjectStore.Entry> pending = commits.tailMap(getFloor(), false).values();
+    long pendingBytes =
+        pending.stream().mapToLong(entry -> entry.size() + COMMIT_OVERHEAD_BYTES).sum();
+    long checkpointBytes = checkpoints.isEmpty() ? 0 : checkpoints.lastEntry().getValue().size();
+    return pending.size() >= MAX_COMMIT_COUNT
+        || pendingBytes >= Math.max(checkpointBytes, MIN_CHECKPOINT_INTERVAL_BYTES);
+  }
+
+  /** Returns the entries that a durable checkpoint at {@code floor} makes obsolete. */
+  List<ObjectStore.Entry> listObsolete(long floor) {
+    return Stream.concat(
+            commits.headMap(floor).values().stream(), checkpoints.headMap(floor).values().stream())
+        .toList();
+  }
+}

@@ -1,0 +1,61 @@
+package dev.tallow.common.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A tenant's log for the commit times {@code (from, to]}. It follows the segment that ends at
+ * {@code from}.
+ *
+ * @param parts runs whose key ranges may overlap. Cells with a commit time at or below {@code from}
+ *     belong to an earlier segment, and readers skip them.
+ * @param operations in commit order
+ * @param gap set if the log of this range is lost; there are then no parts or operations
+ */
+public record Segment(
+    long from, long to, List<ObjectRef> parts, List<TimedOperation> operations, @Nullable Gap gap) {
+
+  public Segment {
+    if (from >= to) {
+      throw new IllegalArgumentException("segment from=" + from + " must precede to=" + to);
+    }
+  }
+
+  /** A range in which the tenant changed nothing. */
+  public static Segment ofIdle(long from, long to) {
+    return new Segment(from, to, List.of(), List.of(), null);
+  }
+
+  public static Segment ofGap(long from, long to, Gap gap) {
+    return new Segment(from, to, List.of(), List.of(), gap);
+  }
+
+  /** Whether the range is known to hold no change. */
+  public boolean isIdle() {
+    return gap == null && parts.isEmpty() && operations.isEmpty();
+  }
+
+  /** Whether the namespace was dropped at the end of this segment. */
+  public boolean dropsNamespace() {
+    return operations.stream()
+        .anyMatch(timed -> timed.operation() instanceof Operation.DropNamespace);
+  }
+
+  /** Returns the part of this segment after {@code time}, which must precede {@link #to}. */
+  public Segment trimTo(long time) {
+    if (time <= from) {
+      return this;
+    }
+    List<TimedOperation> remaining =
+        operations.stream().filter(operation -> operation.commitTime() > time).toList();
+    return new Segment(time, to, parts, remaining, gap);
+  }
+
+  public long getStoredBytes() {
+    return parts.stream().mapToLong(ObjectRef::size).sum();
+  }
+
+  public long getRawBytes() {
+    return parts.stream().mapToLong(ObjectRef::rawBytes).sum();
+  }
+}

@@ -1,0 +1,164 @@
+package dev.tallow.common.objectstore;
+
+import java.io.EOFException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Objects as files on a POSIX file system. Any number of processes may share the root. */
+public final class FileObjectStore extends StagedObjectStore {
+  private final Path root;
+
+  public FileObjectStore(Path root) {
+    this.root = root.toAbsolutePath();
+  }
+
+  @Override
+  public boolean create(String name, byte[] content) throws IOException {
+    Path target = resolve(name);
+    Path staged = stage(content);
+    try {
+      syncPath(staged);
+      Path parent = createParent(target);
+      boolean created = tryLink(target, staged);
+      // Also when the name exists: its creator may not have synced the directory yet.
+      syncPath(parent);
+      return created;
+    } finally {
+      Files.deleteIfExists(staged);
+    }
+  }
+
+  /** Unlike rename(2), link(2) fails atomically if {@code target} exists. */
+  private static boolean tryLink(Path target, Path staged) throws IOException {
+    try {
+      Files.createLink(target, staged);
+      return true;
+    } catch (FileAlreadyExistsException e) {
+      return false;
+    }
+  }
+
+  @Override
+  public void replace(String name, byte[] content) throws IOException {
+    Path target = resolve(name);
+    createParent(target);
+    Files.move(stage(content), target, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private Path stage(byte[] content) throws IOException {
+    Path staged = resolve(newStagingName());
+    createParent(staged);
+    return Files.write(staged, content, StandardOpenOption.CREATE_NEW);
+  }
+
+  /** Durably creates the directory that holds {@code path}, and returns it. */
+  private static Path createParent(Path path) throws IOException {
+    Path parent = Objects.requireNonNull(path.getParent());
+    if (!Files.isDirectory(parent)) {
+      Path grandparent = createParent(parent);
+      Files.createDirectories(parent);
+      syncPath(grandparent);
+    }
+    return parent;
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public byte[] read(String name) throws IOException {
+    try {
+      return Files.readAllBytes(resolve(name));
+    } catch (NoSuchFileException e) {
+      throw newNotFound(name);
+    }
+  }
+
+  @Override
+  public byte[] readUpTo(String name, long offset, int maxLength) throws IOException {
+    try (FileChannel channel = FileChannel.open(resolve(name))) {
+      ByteBuffer buffer =
+          ByteBuffer.allocate((int) Math.max(0, Math.min(maxLength, channel.size() - offset)));
+      while (buffer.hasRemaining()) {
+        if (channel.read(buffer, offset + buffer.position()) < 0) {
+          throw new EOFException("object " + name + " was truncated while it was read");
+        }
+      }
+      return buffer.array();
+    } catch (NoSuchFileException e) {
+      throw newNotFound(name);
+    }
+  }
+
+  private FileNotFoundException newNotFound(String name) {
+    return new FileNotFoundException("object " + name + " does not exist in " + root);
+  }
+
+  @Override
+  protected List<Entry> listUnsorted(String directory) throws IOException {
+    List<Entry> entries = new ArrayList<>();
+    for (Path child : listChildren(directory.isEmpty() ? root : resolve(directory))) {
+      String name = String.valueOf(child.getFileName());
+      try {
+        BasicFileAttributes attributes = Files.readAttributes(child, BasicFileAttributes.class);
+        entries.add(
+            new Entry(
+                name,
+                attributes.isDirectory(),
+                attributes.isDirectory() ? 0 : attributes.size(),
+                attributes.lastModifiedTime().toMillis()));
+      } catch (NoSuchFileException e) {
+        // Deleted since the directory was read. Omitting it would return a set of names that
+        // never existed together, such as a commit log without its newest commits.
+        entries.add(new Entry(name, false, 0, System.currentTimeMillis()));
+      }
+    }
+    return entries;
+  }
+
+  private static List<Path> listChildren(Path directory) throws IOException {
+    try (Stream<Path> children = Files.list(directory)) {
+      return children.toList();
+    } catch (NoSuchFileException e) {
+      return List.of();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    deleteRecursively(resolve(name));
+  }
+
+  private static void deleteRecursively(Path path) throws IOException {
+    if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+      for (Path child : listChildren(path)) {
+        deleteRecursively(child);
+      }
+    }
+    Files.deleteIfExists(path);
+  }
+
+  private Path resolve(String name) {
+    return root.resolve(checkName(name));
+  }
+}

@@ -1,0 +1,258 @@
+package dev.tallow.common.objectstore;
+
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.config.RepositorySettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.store.ObjectStore;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
+
+/** Objects in an S3 bucket. Create-if-absent is a PUT with {@code If-None-Match: *}. */
+public final class S3ObjectStore implements ObjectStore {
+  private static final int CONFLICT = 409;
+  private static final int PRECONDITION_FAILED = 412;
+  private static final int RANGE_NOT_SATISFIABLE = 416;
+
+  private final S3Client client;
+  private final String bucket;
+  private final String prefix;
+
+  @FunctionalInterface
+  private interface Request<T> {
+    T send();
+  }
+
+  /** Opens {@code s3://BUCKET/PREFIX} with the configured credentials, region and endpoint only. */
+  public S3ObjectStore(URI uri, Settings settings) {
+    Path credentialsFile = Path.of(settings.get(RepositorySettings.S3_CREDENTIALS_FILE));
+    if (!Files.isReadable(credentialsFile)) {
+      throw new ConfigException(
+          RepositorySettings.S3_CREDENTIALS_FILE.key()
+              + " is "
+              + credentialsFile
+              + ", which is not readable");
+    }
+    ProfileFile credentials =
+        ProfileFile.builder().content(credentialsFile).type(ProfileFile.Type.CREDENTIALS).build();
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .httpClientBuilder(UrlConnectionHttpClient.builder())
+            .credentialsProvider(
+                ProfileCredentialsProvider.builder()
+                    .profileFile(credentials)
+                    .profileName("default")
+                    .build())
+            // A refusal that precedes the body leaves the JDK's client with an unusable connection.
+            .serviceConfiguration(s3 -> s3.expectContinueEnabled(false))
+            .overrideConfiguration(
+                overrides ->
+                    overrides.retryStrategy(
+                        retries -> retries.retryOnException(S3ObjectStore::isConflict)))
+            .region(Region.of(settings.get(RepositorySettings.S3_REGION)))
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
+    settings
+        .find(RepositorySettings.S3_ENDPOINT)
+        .ifPresent(endpoint -> builder.endpointOverride(endpoint).forcePathStyle(true));
+    client = builder.build();
+    bucket = uri.getAuthority();
+    prefix =
+        Stream.of(uri.getPath().split("/"))
+            .filter(component -> !component.isEmpty())
+            .map(component -> component + "/")
+            .collect(Collectors.joining());
+  }
+
+  @Override
+  public boolean create(String name, byte[] content) throws IOException {
+    return send(
+        name,
+        () -> {
+          try {
+            client.putObject(
+                newPutRequest(name, content).ifNoneMatch("*").build(),
+                RequestBody.fromBytes(content));
+            return true;
+          } catch (S3Exception e) {
+            if (e.statusCode() == PRECONDITION_FAILED) {
+              // After a retry, the object that exists may be the one that the first attempt wrote.
+              return Objects.requireNonNullElse(e.numAttempts(), 1) > 1
+                  && Arrays.equals(getContent(name, null), content);
+            }
+            throw e;
+          }
+        });
+  }
+
+  @Override
+  public void replace(String name, byte[] content) throws IOException {
+    send(
+        name,
+        () ->
+            client.putObject(newPutRequest(name, content).build(), RequestBody.fromBytes(content)));
+  }
+
+  /** The server refuses a body with another digest. A bucket with Object Lock requires one. */
+  private PutObjectRequest.Builder newPutRequest(String name, byte[] content) {
+    return PutObjectRequest.builder()
+        .bucket(bucket)
+        .key(toKey(name))
+        .contentMD5(Md5Utils.md5AsBase64(content));
+  }
+
+  /** S3 asks for a retry of a conditional PUT that overlaps another request for its key. */
+  private static boolean isConflict(Throwable failure) {
+    return failure instanceof S3Exception refusal && refusal.statusCode() == CONFLICT;
+  }
+
+  @Override
+  public byte[] read(String name) throws IOException {
+    return send(name, () -> getContent(name, null));
+  }
+
+  private byte[] getContent(String name, @Nullable String range) {
+    return client.getObject(
+        request -> request.bucket(bucket).key(toKey(name)).range(range), S3ObjectStore::readBody);
+  }
+
+  /**
+   * The JDK's client reports a closed connection as the end of a body that is not chunked. Callers
+   * take a short result for a truncated object, and record a gap.
+   */
+  private static byte[] readBody(GetObjectResponse response, InputStream body) {
+    byte[] content;
+    try {
+      content = body.readAllBytes();
+    } catch (IOException e) {
+      throw RetryableException.create("cannot read the response: " + e, e);
+    }
+    if (!Objects.equals(response.contentLength(), (long) content.length)
+        && response.sdkHttpResponse().firstMatchingHeader("Transfer-Encoding").isEmpty()) {
+      throw RetryableException.create(
+          "the connection closed after %d bytes of a response with Content-Length=%d"
+              .formatted(content.length, response.contentLength()));
+    }
+    return content;
+  }
+
+  @Override
+  public byte[] readUpTo(String name, long offset, int maxLength) throws IOException {
+    String range = "bytes=" + offset + "-" + (offset + Math.max(maxLength, 1) - 1);
+    return send(
+        name,
+        () -> {
+          try {
+            return ObjectStore.slice(getContent(name, range), 0, maxLength);
+          } catch (S3Exception e) {
+            if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
+              return new byte[0];
+            }
+            throw e;
+          }
+        });
+  }
+
+  @Override
+  public List<Entry> list(String directory) throws IOException {
+    String keyPrefix = directory.isEmpty() ? prefix : toKey(directory) + "/";
+    return send(
+        directory,
+        () -> {
+          List<Entry> entries = new ArrayList<>();
+          for (ListObjectsV2Response page :
+              client.listObjectsV2Paginator(
+                  request -> request.bucket(bucket).prefix(keyPrefix).delimiter("/"))) {
+            // The SDK parses a response without a body as a page without objects.
+            if (page.isTruncated() == null) {
+              throw SdkClientException.create("the response holds no listing");
+            }
+            page.commonPrefixes()
+                .forEach(
+                    child ->
+                        entries.add(
+                            new Entry(
+                                child
+                                    .prefix()
+                                    .substring(keyPrefix.length(), child.prefix().length() - 1),
+                                true,
+                                0,
+                                0)));
+            page.contents().stream()
+                .filter(object -> !object.key().equals(keyPrefix))
+                .forEach(
+                    object ->
+                        entries.add(
+                            new Entry(
+                                object.key().substring(keyPrefix.length()),
+                                false,
+                                object.size(),
+                                object.lastModified().toEpochMilli())));
+          }
+          entries.sort(Comparator.comparing(Entry::name));
+          return entries;
+        });
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    send(
+        name,
+        () -> {
+          for (S3Object object :
+              client
+                  .listObjectsV2Paginator(
+                      request -> request.bucket(bucket).prefix(toKey(name) + "/"))
+                  .contents()) {
+            client.deleteObject(request -> request.bucket(bucket).key(object.key()));
+          }
+          return client.deleteObject(request -> request.bucket(bucket).key(toKey(name)));
+        });
+  }
+
+  private String toKey(String name) {
+    return prefix + StagedObjectStore.checkName(name).replaceAll("/$", "");
+  }
+
+  private <T> T send(String name, Request<T> request) throws IOException {
+    try {
+      return request.send();
+    } catch (NoSuchKeyException e) {
+      throw new FileNotFoundException(
+          "object s3://" + bucket + "/" + prefix + name + " does not exist");
+    } catch (SdkException e) {
+      throw new IOException(
+          "a request for s3://" + bucket + "/" + prefix + name + " failed: " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package dev.tallow.common.store;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+
+/** The checksum of a whole object, as in its reference: XXH3-64. */
+public final class Checksums {
+  private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+  private Checksums() {}
+
+  public static long compute(byte[] content) {
+    return HASHER.hashBytesToLong(content);
+  }
+
+  public static long compute(byte[] content, int offset, int length) {
+    return HASHER.hashBytesToLong(content, offset, length);
+  }
+}

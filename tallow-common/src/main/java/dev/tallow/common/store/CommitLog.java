@@ -1,0 +1,51 @@
+package dev.tallow.common.store;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * An append-only log of changes that fold into an immutable state, extended by create-if-absent.
+ * Any number of processes may commit to one log. Implementations are thread-safe.
+ *
+ * @param <S> the state
+ * @param <C> a change
+ */
+public interface CommitLog<S, C> {
+  /** Returns a state that includes every commit completed before this call. */
+  Versioned<S> refresh() throws IOException;
+
+  /** Returns the newest state that this instance has seen; reads storage only on first use. */
+  Versioned<S> getCached() throws IOException;
+
+  /**
+   * Atomically commits the changes that {@code decision} derives from the current state. After a
+   * conflict, {@code decision} runs again on the newer state, so it must have no side effects. An
+   * empty list commits nothing. An empty list and an exception from {@code decision} count only
+   * when they were derived from a refreshed state.
+   *
+   * @return the state after the commit
+   * @throws IOException if the outcome is unknown; delete nothing that the changes refer to
+   */
+  Versioned<S> commit(Function<S, List<C>> decision) throws IOException;
+
+  /** A state and the number of commits that produced it. */
+  record Versioned<S>(long version, S state) {}
+
+  /** Defines one kind of log. States and changes are records that serialize with Jackson. */
+  interface StateMachine<S, C> {
+    Class<S> getStateType();
+
+    Class<C> getChangeType();
+
+    S getInitialState();
+
+    /** Applies a change without modifying {@code state}; throws on an illegal transition. */
+    S apply(S state, C change);
+  }
+
+  /** Opens the logs of one object store. */
+  interface Factory {
+    <S, C> CommitLog<S, C> open(String directory, StateMachine<S, C> machine);
+  }
+}

@@ -1,0 +1,74 @@
+package dev.tallow.common.store;
+
+import dev.tallow.common.work.TaskRunner;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+
+/** Tests whether a store's create-if-absent is atomic, which every commit depends on. */
+public final class CreateProbe {
+  private static final int WRITER_COUNT = 8;
+  private static final int ROUND_COUNT = 3;
+
+  private CreateProbe() {}
+
+  /** Writes and deletes objects under {@code probes/}. Returns the violation, if it saw one. */
+  public static Optional<String> findViolation(ObjectStore store) throws IOException {
+    String directory = "probes/" + UUID.randomUUID();
+    try (TaskRunner tasks = new TaskRunner()) {
+      Executor writers = tasks.newExecutor("create-probe", WRITER_COUNT);
+      Optional<String> violation = Optional.empty();
+      for (int round = 0; round < ROUND_COUNT && violation.isEmpty(); round++) {
+        violation = runRound(store, directory + "/" + round, writers);
+      }
+      store.delete(directory);
+      return violation;
+    }
+  }
+
+  private static Optional<String> runRound(ObjectStore store, String name, Executor writers)
+      throws IOException {
+    List<CompletableFuture<Boolean>> results =
+        IntStream.range(0, WRITER_COUNT)
+            .mapToObj(
+                writer ->
+                    CompletableFuture.supplyAsync(() -> createObject(store, name, writer), writers))
+            .toList();
+    List<Integer> winners;
+    try {
+      winners =
+          IntStream.range(0, WRITER_COUNT)
+              .filter(writer -> results.get(writer).join())
+              .boxed()
+              .toList();
+    } catch (CompletionException e) {
+      throw new IOException("cannot create " + name + ": " + e.getMessage(), e);
+    }
+    if (winners.size() != 1) {
+      return Optional.of(
+          "%d of %d concurrent creates of one name succeeded, expected 1"
+              .formatted(winners.size(), WRITER_COUNT));
+    }
+    if (createObject(store, name, WRITER_COUNT)) {
+      return Optional.of("a create of an existing name succeeded");
+    }
+    return Arrays.equals(store.read(name), new byte[] {winners.get(0).byteValue()})
+        ? Optional.empty()
+        : Optional.of("a create that failed replaced the object's content");
+  }
+
+  private static boolean createObject(ObjectStore store, String name, int writer) {
+    try {
+      return store.create(name, new byte[] {(byte) writer});
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

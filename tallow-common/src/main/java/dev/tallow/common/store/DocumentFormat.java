@@ -1,0 +1,13 @@
+package dev.tallow.common.store;
+
+/** Encodes records as versioned, checksummed bytes. Implementations are thread-safe. */
+public interface DocumentFormat {
+  /** The format version that this release writes, and the highest that it reads. */
+  int VERSION = 3;
+
+  byte[] encode(Object document);
+
+  /** Decodes {@code content}; {@code name} appears in error messages. */
+  <T> T decode(String name, byte[] content, Class<T> type)
+      throws CorruptObjectException, NewerFormatException;
+}

@@ -1,0 +1,58 @@
+package dev.tallow.common.store;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Immutable named objects with atomic create-if-absent. Names are relative, slash-separated paths.
+ * Implementations are thread-safe, and reads and listings see every completed write.
+ */
+public interface ObjectStore {
+  /**
+   * Creates an object, whole and synced to disk, unless the name exists.
+   *
+   * @return false if the name already exists
+   * @throws IOException if the outcome is unknown: the object may exist now or appear later
+   */
+  boolean create(String name, byte[] content) throws IOException;
+
+  /** Atomically replaces an advisory object, such as a status report. Not synced to disk. */
+  void replace(String name, byte[] content) throws IOException;
+
+  /** Reads a whole object, or throws {@link java.io.FileNotFoundException}. */
+  byte[] read(String name) throws IOException;
+
+  /** Reads exactly {@code length} bytes, or throws {@link EOFException}. */
+  default byte[] read(String name, long offset, int length) throws IOException {
+    byte[] content = readUpTo(name, offset, length);
+    if (content.length < length) {
+      throw new EOFException(
+          "object %s ends before offset=%d + length=%d".formatted(name, offset, length));
+    }
+    return content;
+  }
+
+  /** Reads {@code maxLength} bytes, or fewer if the object ends first. */
+  default byte[] readUpTo(String name, long offset, int maxLength) throws IOException {
+    return slice(read(name), offset, maxLength);
+  }
+
+  /** Returns the bytes of a range that {@code content} has, which may be {@code content} itself. */
+  static byte[] slice(byte[] content, long offset, int maxLength) {
+    int end = (int) Math.min(content.length, offset + maxLength);
+    return offset == 0 && end == content.length
+        ? content
+        : Arrays.copyOfRange(content, (int) Math.min(offset, end), end);
+  }
+
+  /** Lists the direct children of {@code directory} by name; empty if it does not exist. */
+  List<Entry> list(String directory) throws IOException;
+
+  /** Deletes an object, or a directory with its content. A missing name is not an error. */
+  void delete(String name) throws IOException;
+
+  /** A child of a directory; {@code name} is the last path component. */
+  record Entry(String name, boolean directory, long size, long modifiedTime) {}
+}

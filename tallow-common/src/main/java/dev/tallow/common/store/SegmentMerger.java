@@ -1,0 +1,79 @@
+package dev.tallow.common.store;
+
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellCursors;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TimedOperation;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Merges consecutive segments into one, whose parts have disjoint key ranges. Keeps every cell. */
+public final class SegmentMerger {
+  private final ObjectStore store;
+  private final String directory;
+  private final RunFormat format;
+
+  /** Stores a part of the merged segment, and returns its reference. */
+  @FunctionalInterface
+  public interface PartSink {
+    ObjectRef store(RunFormat.Encoded part) throws IOException;
+  }
+
+  /** Reads the segments' parts from {@code directory}. */
+  public SegmentMerger(ObjectStore store, String directory, RunFormat format) {
+    this.store = store;
+    this.directory = directory;
+    this.format = format;
+  }
+
+  /** Merges contiguous segments, none of them a gap, into parts of about {@code maxPartBytes}. */
+  public Segment merge(
+      List<Segment> segments, RunFormat.Effort effort, long maxPartBytes, PartSink sink)
+      throws IOException {
+    List<ObjectRef> parts = new ArrayList<>();
+    RunFormat.Writer writer = format.newWriter(effort);
+    for (Map.Entry<String, List<SortedRun.Piece>> table : listPiecesByTable(segments).entrySet()) {
+      List<CellCursor> cursors = new ArrayList<>();
+      for (SortedRun run : SortedRun.arrange(table.getValue())) {
+        cursors.add(run.read(KeyRange.ALL));
+      }
+      try (CellCursor cells = CellCursors.merge(cursors)) {
+        for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
+          writer.append(table.getKey(), cell);
+          if (writer.getRawBytes() >= maxPartBytes) {
+            parts.add(sink.store(writer.finish()));
+            writer = format.newWriter(effort);
+          }
+        }
+      }
+    }
+    if (writer.getRawBytes() > 0) {
+      parts.add(sink.store(writer.finish()));
+    }
+    List<TimedOperation> operations =
+        segments.stream().flatMap(segment -> segment.operations().stream()).toList();
+    return new Segment(
+        segments.get(0).from(), segments.get(segments.size() - 1).to(), parts, operations, null);
+  }
+
+  private Map<String, List<SortedRun.Piece>> listPiecesByTable(List<Segment> segments)
+      throws IOException {
+    Map<String, List<SortedRun.Piece>> inputs = new TreeMap<>();
+    for (Segment segment : segments) {
+      for (ObjectRef part : segment.parts()) {
+        for (LogPart table :
+            LogPart.splitByTable(
+                format.open(store, directory, part), segment.from(), segment.to())) {
+          inputs.computeIfAbsent(table.getTable(), key -> new ArrayList<>()).add(table.toPiece());
+        }
+      }
+    }
+    return inputs;
+  }
+}

@@ -1,0 +1,31 @@
+package dev.tallow.common.work;
+
+import com.google.common.hash.Hashing;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Spreads work over a site's live processes by rendezvous hashing. Two processes may both own a key
+ * for a while, so ownership gives efficiency and never safety.
+ */
+public interface Ownership {
+
+  String getSelf();
+
+  /** Returns the names of the live processes, this one included, in ascending order. */
+  List<String> getMembers();
+
+  default boolean owns(String key) {
+    return selectOwner(getMembers(), key).equals(getSelf());
+  }
+
+  /** Returns the owner of {@code key} among {@code members}, which must not be empty. */
+  static String selectOwner(Collection<String> members, String key) {
+    return Collections.max(
+        members,
+        Comparator.comparingLong(
+            member -> Hashing.murmur3_128().hashUnencodedChars(member + "/" + key).asLong()));
+  }
+}

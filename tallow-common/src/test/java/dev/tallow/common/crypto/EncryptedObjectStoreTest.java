@@ -1,0 +1,148 @@
+package dev.tallow.common.crypto;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.ObjectStore;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EncryptedObjectStoreTest {
+  private static final String NAME = "tenants/acme@1/log/part";
+  private static final byte[] SECRET = "card=4111111111111111".getBytes(StandardCharsets.UTF_8);
+
+  private final MasterKeys masterKeys = MasterKeys.generate();
+  @TempDir private Path directory;
+  private ObjectStore files;
+
+  @BeforeEach
+  void openFiles() throws IOException {
+    files = new FileObjectStore(directory);
+  }
+
+  private ObjectStore open(MasterKeys keys) {
+    return new EncryptedObjectStore(files, new KeyRing(files, () -> keys));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 32_767, 32_768, 32_769, 200_000})
+  void everyRangeReadsBack(int size) throws IOException {
+    Random random = new Random(size);
+    byte[] content = new byte[size];
+    random.nextBytes(content);
+    open(masterKeys).create(NAME, content);
+    ObjectStore store = open(masterKeys);
+
+    assertThat(store.read(NAME)).isEqualTo(content);
+    assertThat(store.list("tenants/acme@1/log").get(0).size()).isEqualTo(size);
+    for (int i = 0; i < 50; i++) {
+      int offset = random.nextInt(size + 1);
+      int length = random.nextInt(size - offset + 1);
+      assertThat(store.read(NAME, offset, length))
+          .isEqualTo(Arrays.copyOfRange(content, offset, offset + length));
+    }
+    assertThatThrownBy(() -> store.read(NAME, size, 1)).isInstanceOf(EOFException.class);
+  }
+
+  @Test
+  void changedMovedAndTruncatedObjectsAreCorrupt() throws IOException {
+    ObjectStore store = open(masterKeys);
+    store.create(NAME, new byte[100_000]);
+    byte[] stored = files.read(NAME);
+    files.create(NAME + "-moved", stored);
+    assertThatThrownBy(() -> store.read(NAME + "-moved"))
+        .isInstanceOf(CorruptObjectException.class);
+
+    files.replace(NAME, Arrays.copyOf(stored, FrameCipher.STORED_FRAME_BYTES));
+    assertThatThrownBy(() -> store.read(NAME)).isInstanceOf(CorruptObjectException.class);
+
+    stored[50_000] ^= 1;
+    files.replace(NAME, stored);
+    assertThatThrownBy(() -> store.read(NAME, 49_000, 10))
+        .isInstanceOf(CorruptObjectException.class);
+  }
+
+  @Test
+  void otherMasterKeyNeitherReadsNorWritesAndIsNotTakenForCorruption() throws IOException {
+    open(masterKeys).create(NAME, SECRET);
+    ObjectStore store = open(MasterKeys.generate());
+
+    assertThat(new String(files.read(NAME), StandardCharsets.ISO_8859_1)).doesNotContain("4111");
+    assertThatThrownBy(() -> store.read(NAME))
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageContaining("keys import");
+    assertThatThrownBy(() -> store.create("tenants/other@1/a", SECRET))
+        .hasMessageContaining("keys import");
+  }
+
+  @Test
+  void rotationRetiresTheOldMasterKeyAndSurvivesADamagedCopy() throws IOException {
+    open(masterKeys).create(NAME, SECRET);
+    MasterKeys rotated = MasterKeys.generate().concat(masterKeys);
+    assertThat(new KeyRing(files, () -> rotated).rewrapKeys()).isEqualTo(2);
+    rotated.retainFirst().write(directory.resolve("master.key"));
+    files.replace("keys/acme@1/000003", new byte[60]);
+
+    assertThat(open(MasterKeys.read(directory.resolve("master.key"))).read(NAME)).isEqualTo(SECRET);
+    assertThat(new KeyRing(files, () -> masterKeys).listUnreadableScopes())
+        .containsExactly("acme@1", "shared");
+  }
+
+  @Test
+  void erasingOneTenantsKeyLeavesTheOthersReadable() throws IOException {
+    open(masterKeys).create(NAME, SECRET);
+    open(masterKeys).create("tenants/other@1/a", SECRET);
+    new KeyRing(files, () -> masterKeys).eraseKey(new TenantId("acme", 1));
+
+    assertThatThrownBy(() -> open(masterKeys).read(NAME)).hasMessageContaining("no key");
+    assertThat(open(masterKeys).read("tenants/other@1/a")).isEqualTo(SECRET);
+  }
+
+  @Test
+  void aNewMasterKeyWrapsNothingUntilTheKeysAreRewrapped() throws IOException {
+    open(masterKeys).create(NAME, SECRET);
+    MasterKeys rotated = MasterKeys.generate().concat(masterKeys);
+
+    open(rotated).create("tenants/before@1/a", SECRET);
+    assertThat(open(masterKeys).read("tenants/before@1/a")).isEqualTo(SECRET);
+
+    new KeyRing(files, () -> rotated).rewrapKeys();
+    open(masterKeys.concat(rotated)).create("tenants/after@1/a", SECRET);
+    assertThat(new KeyRing(files, rotated::retainFirst).listUnreadableScopes()).isEmpty();
+  }
+
+  @Test
+  void aServerLacksTheNewKeyUntilItPublishesIt() throws IOException {
+    MasterKeys rotated = MasterKeys.generate().concat(masterKeys);
+    KeyHolders server = new KeyHolders(files);
+    server.publishKeys("backup1.example", masterKeys);
+    assertThat(server.listServersLackingFirst(rotated)).containsExactly("backup1.example");
+
+    server.publishKeys("backup1.example", masterKeys.merge(rotated));
+
+    assertThat(server.listServersLackingFirst(rotated)).isEmpty();
+    assertThat(rotated.merge(masterKeys).listFingerprints()).isEqualTo(rotated.listFingerprints());
+  }
+
+  @Test
+  void lostKeyOfATenantWithACatalogIsNotReplaced() throws IOException {
+    open(masterKeys).create("tenants/acme@1/catalog/1", SECRET);
+    files.delete("keys/acme@1");
+
+    assertThatThrownBy(() -> open(masterKeys).create(NAME, SECRET))
+        .hasMessageContaining("restore keys/acme@1");
+    assertThat(files.list("keys/acme@1")).isEmpty();
+  }
+}

@@ -1,0 +1,223 @@
+package dev.tallow.common.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.common.config.Settings;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The arbiter and agents' queues in simulated time, over a first-in, first-out link. */
+class LinkArbiterTest {
+  private static final long MEGABYTE = 1_000_000;
+  private static final long UNLIMITED = 1L << 40;
+  private static final int STEP_MILLIS = 10;
+  private static final int ONE_WAY_MILLIS = 40;
+
+  private long now = 1_000_000;
+  private long bandwidth = 10 * MEGABYTE;
+  private long linkRate = 100 * MEGABYTE;
+  private double linkIdleAt;
+  private boolean reportsLost;
+  private final InstantSource clock = () -> Instant.ofEpochMilli(now);
+  private final Settings settings = new Settings(Map.of("link.bandwidth", "10MB/s"));
+  private final LinkArbiter arbiter = new LinkArbiter(clock);
+  private final List<Agent> agents = List.of(new Agent(), new Agent(), new Agent());
+  private final PriorityQueue<Delivery> deliveries =
+      new PriorityQueue<>(Comparator.comparingDouble(Delivery::time));
+
+  private record Delivery(double time, Runnable action) {}
+
+  private final class Agent {
+    final Priorities priorities = new Priorities(() -> settings, clock);
+    final SendQueue queue = new SendQueue(priorities, clock);
+    final Map<Lane, Long> consumedBytes = new HashMap<>(Map.of(Lane.LOG, 0L, Lane.FULL, 0L));
+    final LinkArbiter.Sender sender =
+        new LinkArbiter.Sender(
+            (lane, total) ->
+                deliveries.add(new Delivery(now + ONE_WAY_MILLIS, () -> spendCredit(lane, total))));
+    long inFlightBytes;
+    long deliveredBytes;
+    long roundTripMillis = 2 * ONE_WAY_MILLIS;
+    boolean paused;
+
+    void spendCredit(Lane lane, long total) {
+      if (!paused) {
+        queue.spendCredit(lane, total - consumedBytes.put(lane, total));
+      }
+    }
+
+    void sendReport() {
+      Map<Lane, SenderReport.LaneReport> lanes = new HashMap<>();
+      consumedBytes.forEach(
+          (lane, bytes) ->
+              lanes.put(lane, new SenderReport.LaneReport(bytes, queue.listDemands(lane))));
+      SenderReport report =
+          new SenderReport(bandwidth, deliveredBytes, 0, inFlightBytes, roundTripMillis, lanes);
+      deliveredBytes = 0;
+      if (!reportsLost) {
+        transmit(40, 0, () -> arbiter.recordReport(sender, report));
+      }
+    }
+  }
+
+  private final class Flow implements SendQueue.Transfer {
+    final Agent agent;
+    final String tenant;
+    final TrafficClass trafficClass;
+    long unsentBytes;
+    long deliveredBytes;
+
+    Flow(int agentIndex, String tenant, TrafficClass trafficClass, long byteCount) {
+      this.agent = agents.get(agentIndex);
+      this.tenant = tenant;
+      this.trafficClass = trafficClass;
+      this.unsentBytes = byteCount;
+      agent.priorities.setBacklog(tenant, byteCount);
+      agent.queue.add(this);
+    }
+
+    @Override
+    public String getTenant() {
+      return tenant;
+    }
+
+    @Override
+    public TrafficClass getTrafficClass() {
+      return trafficClass;
+    }
+
+    @Override
+    public long getSendableBytes() {
+      return unsentBytes;
+    }
+
+    @Override
+    public void sendSlice(int byteCount) {
+      long sendTime = now;
+      unsentBytes -= byteCount;
+      agent.inFlightBytes += byteCount;
+      transmit(
+          byteCount,
+          ONE_WAY_MILLIS,
+          () -> {
+            deliveredBytes += byteCount;
+            agent.deliveredBytes += byteCount;
+            agent.inFlightBytes -= byteCount;
+            agent.roundTripMillis = now - sendTime;
+          });
+    }
+
+    @Override
+    public boolean isFinished() {
+      return unsentBytes == 0;
+    }
+  }
+
+  private void transmit(int byteCount, int returnMillis, Runnable action) {
+    linkIdleAt = Math.max(linkIdleAt, now) + byteCount * 1000.0 / linkRate;
+    deliveries.add(new Delivery(linkIdleAt + ONE_WAY_MILLIS + returnMillis, action));
+  }
+
+  /** Runs for {@code seconds}, and returns the rate at which {@code flows} were delivered. */
+  private double measureRate(int seconds, Flow... flows) {
+    long startBytes = Stream.of(flows).mapToLong(flow -> flow.deliveredBytes).sum();
+    for (long end = now + seconds * 1000L; now < end; now += STEP_MILLIS) {
+      while (!deliveries.isEmpty() && deliveries.peek().time() <= now) {
+        deliveries.remove().action().run();
+      }
+      if (now % 50 == 0) {
+        agents.stream().filter(agent -> !agent.paused).forEach(Agent::sendReport);
+      }
+      arbiter.runOnce();
+    }
+    long endBytes = Stream.of(flows).mapToLong(flow -> flow.deliveredBytes).sum();
+    return (double) (endBytes - startBytes) / seconds;
+  }
+
+  @Test
+  void agentsTogetherUseTheBudgetAndFollowItsChanges() {
+    Flow first = new Flow(0, "a", TrafficClass.FULL, UNLIMITED);
+    Flow second = new Flow(1, "b", TrafficClass.FULL, UNLIMITED);
+    for (long budget : new long[] {10 * MEGABYTE, MEGABYTE / 2, 80 * MEGABYTE}) {
+      bandwidth = budget;
+      measureRate(5);
+      assertThat(measureRate(20, first, second)).isBetween(0.98 * budget, 1.01 * budget);
+    }
+  }
+
+  @Test
+  void slowerLinkStaysFullWithAShortQueue() {
+    Flow backlog = new Flow(0, "a", TrafficClass.BACKLOG, UNLIMITED);
+    for (long rate : new long[] {5 * MEGABYTE, MEGABYTE / 4, 2 * MEGABYTE}) {
+      linkRate = rate;
+      measureRate(30);
+      assertThat(measureRate(30, backlog)).isGreaterThan(0.97 * rate);
+      assertThat(linkIdleAt - now).isLessThan(500);
+    }
+  }
+
+  @Test
+  void smallestBacklogGoesFirstAcrossAgentsAndFullsKeepTheirShare() {
+    Flow large = new Flow(0, "large", TrafficClass.BACKLOG, 900 * MEGABYTE);
+    Flow small = new Flow(1, "small", TrafficClass.BACKLOG, 300 * MEGABYTE);
+    Flow full = new Flow(2, "full", TrafficClass.FULL, UNLIMITED);
+    assertThat(measureRate(25, full)).isBetween(0.015 * bandwidth, 0.025 * bandwidth);
+    assertThat(small.deliveredBytes).isGreaterThan(220 * MEGABYTE);
+    assertThat(large.deliveredBytes).isZero();
+  }
+
+  @Test
+  void tenantThatUsesLessOvertakesOneWhoseQueueIsShorter() {
+    Flow heavy = new Flow(0, "heavy", TrafficClass.LIVE_LOG, UNLIMITED);
+    agents.get(0).priorities.setBacklog("heavy", MEGABYTE);
+    measureRate(20, heavy);
+    Flow light = new Flow(1, "light", TrafficClass.LIVE_LOG, 20 * MEGABYTE);
+    measureRate(3);
+    assertThat(light.deliveredBytes).isEqualTo(20 * MEGABYTE);
+  }
+
+  @Test
+  void baselineOutweighsAnotherFullWithoutStarvingIt() {
+    Flow baseline = new Flow(0, "new", TrafficClass.BASELINE, UNLIMITED);
+    Flow weekly = new Flow(1, "old", TrafficClass.FULL, UNLIMITED);
+    measureRate(120);
+    assertThat((double) baseline.deliveredBytes / weekly.deliveredBytes).isBetween(8.0, 24.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {90 * MEGABYTE, 100 * MEGABYTE})
+  void linkIsFullSoonAfterAnOutageSilencedEveryAgent(long rate) {
+    bandwidth = 100 * MEGABYTE;
+    linkRate = rate;
+    Flow[] flows =
+        IntStream.range(0, agents.size())
+            .mapToObj(index -> new Flow(index, "t" + index, TrafficClass.FULL, UNLIMITED))
+            .toArray(Flow[]::new);
+    measureRate(10);
+    reportsLost = true;
+    measureRate(60);
+    reportsLost = false;
+
+    assertThat(measureRate(3, flows)).isGreaterThan(0.65 * linkRate);
+  }
+
+  @Test
+  void pausedAgentDoesNotKeepTheLink() {
+    new Flow(0, "a", TrafficClass.BACKLOG, UNLIMITED);
+    Flow full = new Flow(1, "b", TrafficClass.FULL, UNLIMITED);
+    measureRate(5);
+    agents.get(0).paused = true;
+    measureRate(5);
+    assertThat(measureRate(5, full)).isGreaterThan(0.98 * bandwidth);
+  }
+}

@@ -1,0 +1,157 @@
+package dev.tallow.common.objectstore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.store.ObjectStore;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The responses of a failing S3 server or network, which a real server cannot be made to give. */
+class S3FaultTest {
+  private static final String CONTENT = "0123456789";
+  private static final HttpHandler NO_RESPONSE = exchange -> {};
+
+  @TempDir private Path directory;
+  private final List<Headers> requests = new CopyOnWriteArrayList<>();
+  private HttpServer server;
+
+  /** Opens a store whose server gives {@code responses} in order, and then repeats the last. */
+  private ObjectStore openStore(HttpHandler... responses) throws IOException {
+    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.getRequestBody().readAllBytes();
+            requests.add(exchange.getRequestHeaders());
+            exchange.getResponseHeaders().set("Connection", "close");
+            responses[Math.min(requests.size(), responses.length) - 1].handle(exchange);
+          }
+        });
+    server.start();
+    Path credentials =
+        Files.writeString(
+            directory.resolve("credentials"),
+            "[default]\naws_access_key_id=key\naws_secret_access_key=secret\n");
+    return new S3ObjectStore(
+        URI.create("s3://bucket"),
+        new Settings(
+            Map.of(
+                "repository.s3.endpoint",
+                "http://127.0.0.1:" + server.getAddress().getPort(),
+                "repository.s3.region",
+                "us-east-1",
+                "repository.s3.credentials-file",
+                credentials.toString())));
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.stop(0);
+  }
+
+  private static HttpHandler sendBody(int status, String body) {
+    return sendPrefix(status, body, body.length());
+  }
+
+  /** Announces all of {@code body}, and closes the connection after {@code sentLength} bytes. */
+  private static HttpHandler sendPrefix(int status, String body, int sentLength) {
+    return exchange -> {
+      exchange.sendResponseHeaders(status, body.isEmpty() ? -1 : body.length());
+      if (!body.isEmpty()) {
+        exchange.getResponseBody().write(body.getBytes(UTF_8), 0, sentLength);
+        exchange.getResponseBody().flush();
+      }
+    };
+  }
+
+  private static HttpHandler sendError(int status, String code) {
+    return sendBody(status, "<Error><Code>" + code + "</Code></Error>");
+  }
+
+  @Test
+  void connectionThatClosesInAnObjectIsNotReportedAsTruncation() throws IOException {
+    ObjectStore store = openStore(sendPrefix(200, CONTENT, 4));
+
+    assertThatThrownBy(() -> store.read("part")).isExactlyInstanceOf(IOException.class);
+    assertThatThrownBy(() -> store.read("part", 0, 10)).isExactlyInstanceOf(IOException.class);
+  }
+
+  @Test
+  void interruptedDownloadIsRetried() throws IOException {
+    ObjectStore store = openStore(sendPrefix(200, CONTENT, 4), sendBody(200, CONTENT));
+
+    assertThat(store.read("part")).asString(UTF_8).isEqualTo(CONTENT);
+  }
+
+  @Test
+  void connectionThatClosesBeforeAListingIsNotAnEmptyDirectory() throws IOException {
+    ObjectStore store = openStore(sendPrefix(200, "<ListBucketResult/>", 0));
+
+    assertThatThrownBy(() -> store.list("catalog")).isExactlyInstanceOf(IOException.class);
+  }
+
+  @Test
+  void responseWithoutABodyIsNotAnEmptyDirectory() throws IOException {
+    ObjectStore store = openStore(sendBody(200, ""));
+
+    assertThatThrownBy(() -> store.list("catalog")).isExactlyInstanceOf(IOException.class);
+  }
+
+  @Test
+  void missingBucketOrPermissionIsNotAMissingObject() throws IOException {
+    ObjectStore store =
+        openStore(
+            sendError(404, "NoSuchBucket"), sendError(403, "AccessDenied"), sendBody(404, ""));
+
+    for (int index = 0; index < 3; index++) {
+      assertThatThrownBy(() -> store.read("part")).isExactlyInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void conflictingCreateIsRetriedUntilItsOutcomeIsKnown() throws IOException {
+    ObjectStore store =
+        openStore(
+            sendError(409, "ConditionalRequestConflict"),
+            sendError(412, "PreconditionFailed"),
+            sendBody(200, "another writer's content"));
+
+    assertThat(store.create("commit", CONTENT.getBytes(UTF_8))).isFalse();
+  }
+
+  @Test
+  void createWhoseResponseIsLostRecognizesItsOwnObject() throws IOException {
+    ObjectStore store =
+        openStore(NO_RESPONSE, sendError(412, "PreconditionFailed"), sendBody(200, CONTENT));
+
+    assertThat(store.create("commit", CONTENT.getBytes(UTF_8))).isTrue();
+  }
+
+  @Test
+  void uploadsCarryADigestForTheServerToCheck() throws IOException {
+    ObjectStore store = openStore(sendBody(200, ""));
+
+    store.create("part", CONTENT.getBytes(UTF_8));
+    store.replace("report", CONTENT.getBytes(UTF_8));
+
+    assertThat(requests)
+        .extracting(headers -> headers.getFirst("Content-MD5"))
+        .containsExactly("eB5eJF1ptWaXm4bijSPyxw==", "eB5eJF1ptWaXm4bijSPyxw==");
+  }
+}

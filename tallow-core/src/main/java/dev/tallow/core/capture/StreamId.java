@@ -1,9 +1,0 @@
-package dev.tallow.core.capture;
-
-/** One WAL stream of a server. */
-record StreamId(String server, String stream) {
-  @Override
-  public String toString() {
-    return stream + " of " + server;
-  }
-}

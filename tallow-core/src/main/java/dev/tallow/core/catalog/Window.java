@@ -1,4 +1,0 @@
-package dev.tallow.core.catalog;
-
-/** The cuts in {@code [from, to]} are restorable. */
-public record Window(long from, long to) {}

@@ -1,7 +1,0 @@
-package dev.tallow.core.link;
-
-/** The two kinds of scheduled traffic. Each has its own queue and its own credit. */
-public enum Lane {
-  LOG,
-  FULL
-}

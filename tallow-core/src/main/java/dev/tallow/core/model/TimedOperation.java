@@ -1,4 +1,0 @@
-package dev.tallow.core.model;
-
-/** An operation at its commit time. It takes effect before cells with the same commit time. */
-public record TimedOperation(long commitTime, Operation operation) {}

@@ -1,0 +1,170 @@
+package dev.tallow.operations.monitor;
+
+import com.google.common.collect.Sets;
+import dev.tallow.common.config.MonitoringSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Event;
+import dev.tallow.common.store.CommitLog;
+import dev.tallow.common.store.Storage;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Delivers one site's alerts at least once. What was delivered is committed after each delivery, so
+ * a restart or a new owner repeats at most one alert. Not thread-safe.
+ */
+public final class AlertNotifier {
+  /** A webhook that is configured later is not sent the losses from before this. */
+  private static final Duration INITIAL_LOOKBACK = Duration.ofHours(1);
+
+  private final AlertSource source;
+  private final Sink sink;
+  private final Supplier<Settings> settings;
+  private final InstantSource clock;
+  private final CommitLog<Delivered, Delivered> log;
+
+  /** For each condition, since when it differs from what was delivered. */
+  private final Map<String, Long> changeTimes = new HashMap<>();
+
+  /** The receiver of alerts. */
+  @FunctionalInterface
+  public interface Sink {
+    void deliver(Alert alert) throws IOException, InterruptedException;
+  }
+
+  /**
+   * What the receiver has acknowledged. As a change, it replaces the state.
+   *
+   * @param lossTimes the time of the newest delivered event, by type and tenant
+   */
+  public record Delivered(long since, Set<String> firing, Map<String, Long> lossTimes) {}
+
+  public AlertNotifier(
+      AlertSource source,
+      Sink sink,
+      Storage storage,
+      Supplier<Settings> settings,
+      InstantSource clock) {
+    this.source = source;
+    this.sink = sink;
+    this.settings = settings;
+    this.clock = clock;
+    this.log = storage.logs().open("monitoring/alerts", new Machine());
+  }
+
+  public void runOnce() throws IOException, InterruptedException {
+    long since = clock.millis() - INITIAL_LOOKBACK.toMillis();
+    log.commit(
+        state ->
+            state.since() == 0 ? List.of(new Delivered(since, Set.of(), Map.of())) : List.of());
+    deliverLosses();
+    deliverConditions();
+  }
+
+  private void deliverLosses() throws IOException, InterruptedException {
+    Delivered delivered = log.getCached().state();
+    Map<String, List<Event>> eventsByType =
+        source.listLosses().stream()
+            .filter(
+                event ->
+                    event.time()
+                        > delivered.lossTimes().getOrDefault(getKey(event), delivered.since()))
+            .collect(Collectors.groupingBy(Event::type, TreeMap::new, Collectors.toList()));
+    for (List<Event> events : eventsByType.values()) {
+      List<String> tenants =
+          events.stream().map(Event::tenant).filter(Objects::nonNull).distinct().sorted().toList();
+      Event first = events.get(0);
+      String text =
+          "%s%s%s; run 'tallow events'"
+              .formatted(
+                  first.tenant() == null ? "" : "tenant " + first.tenant() + ": ",
+                  first.message(),
+                  events.size() == 1 ? "" : " (and " + (events.size() - 1) + " more)");
+      deliver(first.type(), Alert.State.FIRING, tenants, text);
+      log.commit(
+          state -> {
+            Map<String, Long> times = new TreeMap<>(state.lossTimes());
+            events.forEach(event -> times.merge(getKey(event), event.time(), Math::max));
+            return List.of(new Delivered(state.since(), state.firing(), times));
+          });
+    }
+  }
+
+  private void deliverConditions() throws IOException, InterruptedException {
+    Map<String, String> conditions = source.readConditions();
+    Set<String> changed =
+        new TreeSet<>(
+            Sets.symmetricDifference(conditions.keySet(), log.getCached().state().firing()));
+    changeTimes.keySet().retainAll(changed);
+    long now = clock.millis();
+    long delayMillis = settings.get().get(MonitoringSettings.ALERT_DELAY).toMillis();
+    for (String name : changed) {
+      if (now - changeTimes.computeIfAbsent(name, key -> now) < delayMillis) {
+        continue;
+      }
+      boolean isFiring = conditions.containsKey(name);
+      deliver(
+          name,
+          isFiring ? Alert.State.FIRING : Alert.State.RESOLVED,
+          List.of(),
+          conditions.getOrDefault(name, "resolved"));
+      log.commit(
+          state -> {
+            Set<String> firing =
+                isFiring
+                    ? Sets.union(state.firing(), Set.of(name))
+                    : Sets.difference(state.firing(), Set.of(name));
+            return List.of(new Delivered(state.since(), new TreeSet<>(firing), state.lossTimes()));
+          });
+      changeTimes.remove(name);
+    }
+  }
+
+  private void deliver(String name, Alert.State state, List<String> tenants, String text)
+      throws IOException, InterruptedException {
+    sink.deliver(
+        new Alert(
+            clock.instant(),
+            source.getSite(),
+            name,
+            state,
+            tenants,
+            "Tallow " + name + ": " + text));
+  }
+
+  private static String getKey(Event event) {
+    return event.type() + "/" + Objects.requireNonNullElse(event.tenant(), "");
+  }
+
+  private static final class Machine implements CommitLog.StateMachine<Delivered, Delivered> {
+    @Override
+    public Class<Delivered> getStateType() {
+      return Delivered.class;
+    }
+
+    @Override
+    public Class<Delivered> getChangeType() {
+      return Delivered.class;
+    }
+
+    @Override
+    public Delivered getInitialState() {
+      return new Delivered(0, Set.of(), Map.of());
+    }
+
+    @Override
+    public Delivered apply(Delivered state, Delivered change) {
+      return change;
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package dev.tallow.operations.monitor;
+
+import dev.tallow.common.config.MonitoringSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.config.Units;
+import dev.tallow.common.model.Event;
+import dev.tallow.operations.status.RemoteReport;
+import dev.tallow.operations.status.SiteReader;
+import dev.tallow.operations.status.SourceReport;
+import dev.tallow.operations.status.Times;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** What one site alerts on. It reads only that site, so it works with the link down. */
+public interface AlertSource {
+  String getSite();
+
+  /** Returns the description of each condition that holds now, by name. */
+  Map<String, String> readConditions() throws IOException, InterruptedException;
+
+  /** Lists the retained events that this site reports. */
+  List<Event> listLosses() throws IOException, InterruptedException;
+
+  /** The source site reports lost log, the link and the time until the cap. */
+  record Source(SiteReader<SourceReport> reader, Supplier<Settings> settings)
+      implements AlertSource {
+    @Override
+    public String getSite() {
+      return "source";
+    }
+
+    @Override
+    public Map<String, String> readConditions() throws IOException, InterruptedException {
+      SourceReport report = reader.readReport(null);
+      Map<String, String> conditions = new TreeMap<>();
+      if (!report.link().up()) {
+        conditions.put(
+            "link_down", "no agent reaches a server; check the link and the remote site");
+      }
+      Long seconds = report.isBacklogged() ? report.estimateSecondsUntilCap() : null;
+      if (seconds != null
+          && seconds < settings.get().get(MonitoringSettings.TIME_TO_CAP).toSeconds()) {
+        conditions.put(
+            "time_to_cap",
+            "the retained log is %s and reaches log.cap %s in %s; raise log.cap or link.bandwidth"
+                .formatted(
+                    Units.formatSize(report.retainedBytes()),
+                    Units.formatSize(report.capBytes()),
+                    Times.formatDuration(seconds)));
+      }
+      return conditions;
+    }
+
+    @Override
+    public List<Event> listLosses() throws IOException, InterruptedException {
+      return reader.readEvents(null, Integer.MAX_VALUE).stream()
+          .filter(event -> Set.of("cap_breach", "capture_loss").contains(event.type()))
+          .toList();
+    }
+  }
+
+  /** The remote site reports silence, and the losses that the source has not reported already. */
+  record Remote(SiteReader<RemoteReport> reader) implements AlertSource {
+    @Override
+    public String getSite() {
+      return "remote";
+    }
+
+    @Override
+    public Map<String, String> readConditions() throws IOException, InterruptedException {
+      return reader.readReport(null).link().up()
+          ? Map.of()
+          : Map.of("source_silent", "no server hears an agent; check the link and the source site");
+    }
+
+    @Override
+    public List<Event> listLosses() throws IOException, InterruptedException {
+      return reader.readEvents(null, Integer.MAX_VALUE).stream()
+          .filter(
+              event ->
+                  Set.of("corruption", "repository_loss").contains(event.type())
+                      || (event.type().equals("cap_breach") && "standby".equals(event.consumer())))
+          .toList();
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package dev.tallow.operations.status;
+
+import dev.tallow.common.link.LinkStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The remote site's half of the status.
+ *
+ * @param lastReceivedAt when any tenant's log last advanced; zero if never
+ */
+public record RemoteReport(
+    LinkStatus link, long lastReceivedAt, List<String> problems, List<RemoteTenant> tenants) {
+  public RemoteReport withProblem(String problem) {
+    return new RemoteReport(
+        link,
+        lastReceivedAt,
+        Stream.concat(Stream.of(problem), problems.stream()).toList(),
+        tenants);
+  }
+
+  /** Returns, by namespace, the id that holds the tenant's current data. */
+  public Map<String, RemoteTenant> selectCurrentTenants() {
+    Map<String, RemoteTenant> current = new TreeMap<>();
+    for (RemoteTenant tenant : tenants) {
+      current.merge(
+          tenant.getId().name(),
+          tenant,
+          (older, newer) ->
+              older.controls().isActiveBranch()
+                      || (newer.controls().failover() != null && !newer.controls().isActiveBranch())
+                  ? older
+                  : newer);
+    }
+    return current;
+  }
+}

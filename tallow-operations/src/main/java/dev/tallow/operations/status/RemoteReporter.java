@@ -1,0 +1,158 @@
+package dev.tallow.operations.status;
+
+import dev.tallow.common.config.PolicySettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.link.LinkPresence;
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Ownership;
+import dev.tallow.remote.catalog.Backup;
+import dev.tallow.remote.catalog.Catalog;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.catalog.Window;
+import dev.tallow.remote.standby.StandbyStatus;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reports on the repository. */
+public final class RemoteReporter implements SiteReader<RemoteReport> {
+  private static final long USAGE_SPAN_MILLIS = 3_600_000;
+
+  private final Storage storage;
+  private final InstantSource clock;
+  private final TenantReports<RemoteTenant> reports;
+
+  public RemoteReporter(
+      Storage storage,
+      Catalog catalog,
+      Supplier<Settings> settings,
+      InstantSource clock,
+      Executor executor) {
+    this.storage = storage;
+    this.clock = clock;
+    this.reports =
+        new TenantReports<>(
+            storage, clock, executor, new CatalogReporter(catalog, settings, clock));
+  }
+
+  public void publish(Ownership ownership) throws IOException {
+    reports.publish(ownership);
+  }
+
+  /** Reports on each id of {@code tenant}, or on all tenants if it is null, ordered by id. */
+  @Override
+  public RemoteReport readReport(@Nullable String tenant) throws IOException, InterruptedException {
+    TenantReports.Result<RemoteTenant> all = reports.collect(tenant);
+    return new RemoteReport(
+        LinkPresence.readStatus(storage, clock.millis()),
+        all.reports().stream().mapToLong(report -> report.logEnd().advancedAt()).max().orElse(0),
+        all.problems(),
+        all.reports().stream()
+            .filter(report -> reports.matches(report.key(), tenant))
+            .map(report -> Map.entry(report.getId(), report))
+            .sorted(Map.Entry.comparingByKey())
+            .map(Map.Entry::getValue)
+            .toList());
+  }
+
+  /** Lists the newest {@code limit} events, oldest first. */
+  @Override
+  public List<Event> readEvents(@Nullable String tenant, int limit)
+      throws IOException, InterruptedException {
+    return EventMerger.mergeEvents(reports.listEvents(tenant, limit), List.of(), limit);
+  }
+
+  private record CatalogReporter(Catalog catalog, Supplier<Settings> settings, InstantSource clock)
+      implements TenantReports.Reporter<RemoteTenant> {
+    @Override
+    public Class<RemoteTenant[]> getArrayType() {
+      return RemoteTenant[].class;
+    }
+
+    @Override
+    public List<String> listKeys() throws IOException {
+      return catalog.listTenants().stream().map(TenantId::toString).toList();
+    }
+
+    @Override
+    public String getNamespace(String key) {
+      return key.substring(0, key.lastIndexOf('@'));
+    }
+
+    @Override
+    public List<Event> readEvents(String key) throws IOException {
+      return catalog.open(TenantId.parse(key)).refresh().events();
+    }
+
+    @Override
+    public RemoteTenant buildReport(String key, @Nullable RemoteTenant previous, boolean refresh)
+        throws IOException {
+      TenantId id = TenantId.parse(key);
+      CatalogState state = refresh ? catalog.open(id).refresh() : catalog.open(id).getState();
+      long now = clock.millis();
+      Window window = Chains.findNewestWindow(state).orElse(null);
+      Gap lastGap = state.log().isEmpty() ? null : state.log().get(state.log().size() - 1).gap();
+      return new RemoteTenant(
+          key,
+          now,
+          TenantReports.findNewestTime(state.events()),
+          state.dropped(),
+          lastGap != null && lastGap.cause() == Gap.Cause.TENANT_REMOVED,
+          window,
+          window != null && window.to() == state.logEnd(),
+          state.findRunningFull().map(Backup::id).orElse(null),
+          RemoteTenant.Position.of(
+              state.logEnd(), previous == null ? null : previous.logEnd(), now),
+          settings.get().get(PolicySettings.STANDBY, id.name())
+              ? describeStandby(state, previous == null ? null : previous.standby(), now)
+              : null,
+          measureUsage(id, state),
+          state.controls());
+    }
+
+    private static RemoteTenant.Standby describeStandby(
+        CatalogState state, RemoteTenant.@Nullable Standby previous, long now) {
+      StandbyState standby = state.standby();
+      StandbyStatus status = StandbyStatus.compute(state);
+      return new RemoteTenant.Standby(
+          standby.phase(),
+          RemoteTenant.Position.of(
+              status.syncPoint(), previous == null ? null : previous.watermark(), now),
+          status.retainedBytes(),
+          standby.error());
+    }
+
+    private static RemoteTenant.Usage measureUsage(TenantId id, CatalogState state) {
+      long from = Math.max(id.incarnation(), state.logEnd() - USAGE_SPAN_MILLIS);
+      long rawBytes = 0;
+      long storedBytes = 0;
+      long millis = 0;
+      for (Segment segment : state.listSegments(from, state.logEnd())) {
+        if (segment.gap() == null) {
+          rawBytes += segment.getRawBytes();
+          storedBytes += segment.getStoredBytes();
+          millis +=
+              segment.to() - Math.max(segment.from(), segment.isIdle() ? from : id.incarnation());
+        }
+      }
+      double seconds = Math.max(1, millis / 1000.0);
+      long fullBytes =
+          state.backups().stream()
+              .filter(backup -> backup.isFull() && backup.state() == Backup.State.COMPLETE)
+              .filter(backup -> !backup.isTableFull())
+              .mapToLong(Backup::storedBytes)
+              .reduce(0, (older, newer) -> newer);
+      return new RemoteTenant.Usage(rawBytes / seconds, storedBytes / seconds, fullBytes);
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package dev.tallow.operations.status;
+
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.source.spool.SpoolState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A tenant's queue at the source.
+ *
+ * @param key the namespace
+ * @param id null before registration and after the namespace was dropped
+ * @param loss why log is missing, until the remote site has the gap and new log is kept again
+ * @param growthBytesPerSecond the smoothed change of {@code retainedBytes}
+ */
+public record SourceTenant(
+    String key,
+    long reportedAt,
+    long newestEventTime,
+    @Nullable TenantId id,
+    SpoolState.Mode mode,
+    @Nullable Gap loss,
+    long capturedTo,
+    @Nullable String blockingServer,
+    long releasedTo,
+    long retainedBytes,
+    double growthBytesPerSecond)
+    implements TenantReport {}

@@ -1,0 +1,77 @@
+package dev.tallow.operations.status;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The output of {@code tallow status}. A value that is unknown or does not exist yet is null.
+ *
+ * @param secondsUntilCap until the first eviction, while the retained log grows during an outage or
+ *     a backlog
+ * @param snapshotBytes archived files that running fulls keep at the source, outside the cap
+ * @param tenants worst first
+ */
+public record Status(
+    Instant time,
+    @Nullable Long retainedBytes,
+    @Nullable Long capBytes,
+    @Nullable Long secondsUntilCap,
+    @Nullable Long snapshotBytes,
+    Link link,
+    boolean sourceReachable,
+    boolean remoteReachable,
+    List<String> problems,
+    List<Tenant> tenants) {
+
+  /** The states of a consumer, worst first. */
+  public enum State {
+    NEEDS_REBASELINE,
+    STALLED,
+    CATCHING_UP,
+    BASELINING,
+    PAUSED,
+    HEALTHY;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** The link between the sites. */
+  public record Link(boolean up, long sentBytesPerSecond) {}
+
+  /**
+   * One tenant.
+   *
+   * @param cause why the state is not healthy
+   * @param nextStep what the operator can do about it
+   * @param catchUpSeconds until the backlog is shipped, at the current rates
+   */
+  public record Tenant(
+      String name,
+      State state,
+      @Nullable Instant restorableFrom,
+      @Nullable Instant restorableTo,
+      @Nullable Double recoveryPointAgeSeconds,
+      long targetSeconds,
+      @Nullable Instant syncPoint,
+      @Nullable Long retainedBytes,
+      List<Consumer> consumers,
+      @Nullable String id,
+      @Nullable String cause,
+      @Nullable String nextStep,
+      @Nullable Long catchUpSeconds,
+      boolean held,
+      boolean promoted) {
+    public boolean missesTarget() {
+      return recoveryPointAgeSeconds != null && recoveryPointAgeSeconds > targetSeconds;
+    }
+  }
+
+  /** {@code backup} retains log at the source, and {@code standby} in the repository. */
+  public record Consumer(
+      String name, State state, @Nullable Instant watermark, @Nullable Long retainedBytes) {}
+}

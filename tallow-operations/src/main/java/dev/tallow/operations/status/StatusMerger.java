@@ -1,0 +1,121 @@
+package dev.tallow.operations.status;
+
+import com.google.common.collect.Sets;
+import dev.tallow.common.config.CaptureSettings;
+import dev.tallow.common.config.PolicySettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.config.SpoolSettings;
+import dev.tallow.common.link.LinkStatus;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Combines the reports of the two sites, either of which may be missing. */
+public final class StatusMerger {
+  private static final long LAG_ALLOWANCE_MILLIS = 10_000;
+
+  private StatusMerger() {}
+
+  /**
+   * Builds the status from at least one report.
+   *
+   * @param requestedTenant if null, dropped and removed tenants are omitted
+   * @param accessProblems why a report is missing, or was not made by a running process
+   */
+  public static Status mergeReports(
+      @Nullable SourceReport source,
+      @Nullable RemoteReport remote,
+      @Nullable String requestedTenant,
+      List<String> accessProblems,
+      Settings settings,
+      long now) {
+    long maxLagMillis = getMaxLagMillis(settings);
+    LinkStatus link = source != null ? source.link() : Objects.requireNonNull(remote).link();
+    List<String> problems = new ArrayList<>(accessProblems);
+    Map<String, SourceTenant> queues = new HashMap<>();
+    Map<String, RemoteTenant> catalogs = new HashMap<>();
+    if (source != null) {
+      problems.addAll(source.problems());
+      source.tenants().forEach(tenant -> queues.put(tenant.key(), tenant));
+    }
+    if (remote != null) {
+      problems.addAll(remote.problems());
+      catalogs.putAll(remote.selectCurrentTenants());
+    }
+    List<Status.Tenant> tenants = new ArrayList<>();
+    for (String name : Sets.union(queues.keySet(), catalogs.keySet())) {
+      SourceTenant queue = queues.get(name);
+      RemoteTenant catalog = catalogs.get(name);
+      if (queue != null
+          && queue.id() != null
+          && catalog != null
+          && catalog.controls().failover() == null
+          && !queue.id().equals(catalog.getId())) {
+        // The namespace was created again, and the two reports describe different tenants.
+        if (catalog.key().equals(requestedTenant)) {
+          queue = null;
+        } else {
+          catalog = null;
+        }
+      }
+      TenantView view =
+          new TenantView(
+              name,
+              queue,
+              catalog,
+              remote != null,
+              remote != null && now - remote.lastReceivedAt() <= maxLagMillis,
+              link,
+              source == null ? List.of() : source.coverageFaults(),
+              now,
+              maxLagMillis,
+              settings.get(PolicySettings.TARGET, name));
+      if (requestedTenant != null || !(view.isDropped() || view.isRemoved())) {
+        tenants.add(view.buildStatus());
+      }
+    }
+    tenants.sort(
+        Comparator.comparing(Status.Tenant::state)
+            .thenComparing(
+                Comparator.comparingDouble(StatusMerger::getUsedTargetFraction).reversed())
+            .thenComparing(Status.Tenant::name));
+    boolean isBacklogged =
+        !link.up()
+            || tenants.stream()
+                .anyMatch(
+                    tenant ->
+                        tenant.state() != Status.State.HEALTHY
+                            && tenant.state() != Status.State.BASELINING);
+    return new Status(
+        Instant.ofEpochMilli(now),
+        source == null ? null : source.retainedBytes(),
+        source == null ? settings.find(SpoolSettings.CAP).orElse(null) : (Long) source.capBytes(),
+        source != null && isBacklogged ? source.estimateSecondsUntilCap() : null,
+        source == null ? null : source.snapshotBytes(),
+        new Status.Link(link.up(), link.sendRate()),
+        source != null,
+        remote != null,
+        problems,
+        tenants);
+  }
+
+  /** Allows for three rounds of capture and sealing, and for shipping. */
+  static long getMaxLagMillis(Settings settings) {
+    return 3
+            * settings
+                .get(CaptureSettings.INTERVAL)
+                .plus(settings.get(CaptureSettings.SEAL_INTERVAL))
+                .toMillis()
+        + LAG_ALLOWANCE_MILLIS;
+  }
+
+  private static double getUsedTargetFraction(Status.Tenant tenant) {
+    Double ageSeconds = tenant.recoveryPointAgeSeconds();
+    return ageSeconds == null ? Double.MAX_VALUE : ageSeconds / Math.max(1, tenant.targetSeconds());
+  }
+}

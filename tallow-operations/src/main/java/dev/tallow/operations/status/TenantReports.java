@@ -1,0 +1,205 @@
+package dev.tallow.operations.status;
+
+import com.google.common.net.UrlEscapers;
+import dev.tallow.common.model.Event;
+import dev.tallow.common.store.CachedValue;
+import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Ownership;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reports on all tenants of a site without reading every commit log. Each process publishes the
+ * reports of the tenants that it owns; a reader rebuilds those that are missing or outdated.
+ */
+public final class TenantReports<T extends TenantReport> {
+  /** Up to this many tenants, reading every commit log is quick, so nothing cached is returned. */
+  static final int MAX_UNCACHED_TENANTS = 64;
+
+  static final long MAX_REPORT_AGE_MILLIS = 10_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(TenantReports.class);
+  private static final String DIRECTORY = "status/tenants";
+
+  private static final long MAX_FILE_AGE_MILLIS = 600_000;
+
+  /** A longer time between two reports means that this process was paused. */
+  private static final long MIN_PAUSE_MILLIS = 5_000;
+
+  private final Storage storage;
+  private final InstantSource clock;
+  private final Executor executor;
+  private final Reporter<T> reporter;
+  private final CachedValue<Map<String, T>> published;
+
+  /**
+   * The tenants that this process has owned without a pause since it last refreshed them. The
+   * cached state of any other may be older than the report that it would replace.
+   */
+  private final Set<String> refreshedKeys = new HashSet<>();
+
+  private long lastBuildTime;
+
+  /** Reads one site's tenants. */
+  interface Reporter<T> {
+    Class<T[]> getArrayType();
+
+    List<String> listKeys() throws IOException;
+
+    String getNamespace(String key);
+
+    /** Reads a tenant; unless {@code refresh} is set, from what this process has seen. */
+    T buildReport(String key, @Nullable T previous, boolean refresh) throws IOException;
+
+    List<Event> readEvents(String key) throws IOException;
+  }
+
+  /** The reports that could be built, and one problem for each tenant that is unreadable. */
+  record Result<T>(List<T> reports, List<String> problems) {}
+
+  TenantReports(Storage storage, InstantSource clock, Executor executor, Reporter<T> reporter) {
+    this.storage = storage;
+    this.clock = clock;
+    this.executor = executor;
+    this.reporter = reporter;
+    this.published = new CachedValue<>(clock, Duration.ofMillis(300), this::readPublished);
+  }
+
+  /** Replaces this process's published reports. */
+  public synchronized void publish(Ownership ownership) throws IOException {
+    Map<String, T> previous = published.get();
+    List<T> reports = new ArrayList<>();
+    for (String key : reporter.listKeys()) {
+      if (!ownership.owns(reporter.getNamespace(key))) {
+        refreshedKeys.remove(key);
+        continue;
+      }
+      if (Math.abs(clock.millis() - lastBuildTime) > MIN_PAUSE_MILLIS) {
+        refreshedKeys.clear();
+      }
+      try {
+        reports.add(reporter.buildReport(key, previous.get(key), !refreshedKeys.contains(key)));
+        refreshedKeys.add(key);
+      } catch (IOException e) {
+        LOG.debug("tenant {} is left for readers to report", key, e);
+      }
+      lastBuildTime = clock.millis();
+    }
+    String name = UrlEscapers.urlFormParameterEscaper().escape(ownership.getSelf());
+    storage.objects().replace(DIRECTORY + "/" + name, storage.documents().encode(reports));
+    for (ObjectStore.Entry entry : storage.objects().list(DIRECTORY)) {
+      if (clock.millis() - entry.modifiedTime() > MAX_FILE_AGE_MILLIS) {
+        storage.objects().delete(DIRECTORY + "/" + entry.name());
+      }
+    }
+  }
+
+  /** Reports on every tenant. If {@code tenant} is set, it alone is read again. */
+  Result<T> collect(@Nullable String tenant) throws IOException, InterruptedException {
+    Map<String, T> known = published.get();
+    List<String> keys = reporter.listKeys();
+    long oldestValidTime = clock.millis() - MAX_REPORT_AGE_MILLIS;
+    List<T> reports = new ArrayList<>();
+    Map<String, Future<T>> pending = new LinkedHashMap<>();
+    for (String key : keys) {
+      T report = known.get(key);
+      boolean isOutdated = report == null || report.reportedAt() < oldestValidTime;
+      if (tenant != null
+          ? matches(key, tenant)
+          : isOutdated || keys.size() <= MAX_UNCACHED_TENANTS) {
+        pending.put(key, submit(() -> reporter.buildReport(key, report, true)));
+      } else if (report != null) {
+        reports.add(report);
+      }
+    }
+    Result<T> rebuilt = waitForAll(pending);
+    reports.addAll(rebuilt.reports());
+    return new Result<>(reports, rebuilt.problems());
+  }
+
+  /** Whether {@code key} belongs to {@code tenant}, which is a namespace or a tenant id. */
+  boolean matches(String key, @Nullable String tenant) {
+    return tenant == null || key.equals(tenant) || reporter.getNamespace(key).equals(tenant);
+  }
+
+  /** Lists at least the newest {@code limit} events, in no order. */
+  List<Event> listEvents(@Nullable String tenant, int limit)
+      throws IOException, InterruptedException {
+    Result<T> all = collect(tenant);
+    Map<String, Future<List<Event>>> pending = new LinkedHashMap<>();
+    all.reports().stream()
+        .filter(report -> report.newestEventTime() > 0 && matches(report.key(), tenant))
+        .sorted(Comparator.comparingLong(TenantReport::newestEventTime).reversed())
+        .limit(limit)
+        .forEach(
+            report -> pending.put(report.key(), submit(() -> reporter.readEvents(report.key()))));
+    Result<List<Event>> read = waitForAll(pending);
+    List<Event> events = new ArrayList<>();
+    read.reports().forEach(events::addAll);
+    Stream.concat(all.problems().stream(), read.problems().stream())
+        .forEach(
+            problem ->
+                events.add(
+                    new Event(clock.millis(), "unreadable", null, null, null, null, problem)));
+    return events;
+  }
+
+  static long findNewestTime(List<Event> events) {
+    return events.stream().mapToLong(Event::time).max().orElse(0);
+  }
+
+  private <V> Future<V> submit(Callable<V> task) {
+    FutureTask<V> future = new FutureTask<>(task);
+    executor.execute(future);
+    return future;
+  }
+
+  private static <V> Result<V> waitForAll(Map<String, Future<V>> pending)
+      throws InterruptedException {
+    Result<V> result = new Result<>(new ArrayList<>(), new ArrayList<>());
+    for (Map.Entry<String, Future<V>> entry : pending.entrySet()) {
+      try {
+        result.reports().add(entry.getValue().get());
+      } catch (ExecutionException e) {
+        result
+            .problems()
+            .add("the commit log of tenant " + entry.getKey() + " is unreadable: " + e.getCause());
+      }
+    }
+    return result;
+  }
+
+  private Map<String, T> readPublished() throws IOException {
+    Map<String, T> reports = new HashMap<>();
+    for (ObjectStore.Entry entry : storage.objects().list(DIRECTORY)) {
+      try {
+        for (T report :
+            storage.readDocument(DIRECTORY + "/" + entry.name(), reporter.getArrayType())) {
+          reports.merge(report.key(), report, (a, b) -> a.reportedAt() >= b.reportedAt() ? a : b);
+        }
+      } catch (IOException e) {
+        LOG.debug("skipping the advisory object {}", entry.name(), e);
+      }
+    }
+    return reports;
+  }
+}

@@ -1,0 +1,311 @@
+package dev.tallow.operations.status;
+
+import dev.tallow.common.config.Units;
+import dev.tallow.common.link.LinkStatus;
+import dev.tallow.common.model.Failover;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.operations.status.Status.State;
+import dev.tallow.remote.catalog.Controls;
+import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.catalog.Window;
+import dev.tallow.source.spool.SpoolState;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives one tenant's status from the reports of the two sites. A tenant is healthy only on
+ * evidence: a live chain whose end is recent.
+ *
+ * @param source null if the source is unreachable or does not know the tenant; likewise {@code
+ *     remote}
+ * @param remoteReceiving whether any tenant's log has advanced within {@code maxLagMillis}
+ * @param maxLagMillis the greatest lag of a working pipeline, and the time without progress after
+ *     which a consumer is stalled
+ */
+record TenantView(
+    String name,
+    @Nullable SourceTenant source,
+    @Nullable RemoteTenant remote,
+    boolean remoteReachable,
+    boolean remoteReceiving,
+    LinkStatus link,
+    List<String> coverageFaults,
+    long now,
+    long maxLagMillis,
+    Duration target) {
+
+  boolean isDropped() {
+    if (getControls().isActiveBranch()) {
+      return false;
+    }
+    return source != null
+        ? source.id() == null && source.capturedTo() > 0 && remoteIsAbsentOrDropped()
+        : remote != null && remote.dropped();
+  }
+
+  private boolean remoteIsAbsentOrDropped() {
+    return remote == null || remote.dropped();
+  }
+
+  boolean isRemoved() {
+    if (getControls().isActiveBranch()) {
+      return false;
+    }
+    return source != null ? !source.mode().isProtected() : remote != null && remote.removed();
+  }
+
+  Status.Tenant buildStatus() {
+    Diagnosis backup = diagnoseBackup();
+    Window window = remote == null ? null : remote.window();
+    Long retainedBytes = source == null ? null : source.retainedBytes();
+    long watermark =
+        remote != null ? remote.logEnd().time() : source != null ? source.releasedTo() : 0;
+    List<Status.Consumer> consumers = new ArrayList<>();
+    consumers.add(
+        new Status.Consumer("backup", backup.state(), Times.toInstant(watermark), retainedBytes));
+    Diagnosis overall = backup;
+    Instant syncPoint = null;
+    if (remote != null && remote.standby() != null) {
+      Diagnosis standby = diagnoseStandby(remote.standby(), remote.logEnd().time(), backup);
+      syncPoint = Times.toInstant(remote.standby().watermark().time());
+      consumers.add(
+          new Status.Consumer(
+              "standby", standby.state(), syncPoint, remote.standby().retainedBytes()));
+      if (backup.state() == State.HEALTHY && standby.state() == State.STALLED) {
+        overall = standby;
+      }
+    }
+    Controls.Hold hold = getControls().hold();
+    if (hold != null && overall.state() == State.HEALTHY) {
+      overall =
+          new Diagnosis(
+              State.HEALTHY,
+              "on hold since " + Instant.ofEpochMilli(hold.time()) + ": " + hold.reason(),
+              "tallow release " + name);
+    }
+    TenantId id = getId();
+    return new Status.Tenant(
+        name,
+        overall.state(),
+        window == null ? null : Instant.ofEpochMilli(window.from()),
+        window == null ? null : Instant.ofEpochMilli(window.to()),
+        window == null ? null : Math.max(0, now - window.to()) / 1000.0,
+        target.toSeconds(),
+        syncPoint,
+        retainedBytes,
+        consumers,
+        id == null ? null : id.toString(),
+        overall.cause(),
+        overall.nextStep(),
+        Optional.ofNullable(link.backlogs().get(name))
+            .map(LinkStatus.Backlog::etaSeconds)
+            .orElse(null),
+        getControls().hold() != null,
+        getControls().isActiveBranch());
+  }
+
+  private Controls getControls() {
+    return remote == null ? Controls.NONE : remote.controls();
+  }
+
+  private Diagnosis diagnoseBranch(Failover failover, @Nullable Window window) {
+    String failback = "tallow standby failback " + name;
+    if (failover.phase() != Failover.Phase.PROMOTED) {
+      return new Diagnosis(
+          State.PAUSED,
+          "the failback is in phase "
+              + failover.phase()
+              + (failover.error() == null ? "" : ": " + failover.error()),
+          failback);
+    }
+    if (window == null) {
+      return new Diagnosis(
+          State.BASELINING,
+          "the first full of the promoted copy is running",
+          "tallow backup list " + name);
+    }
+    return now - window.to() > target.toMillis()
+        ? new Diagnosis(
+            State.STALLED,
+            "the promoted copy's newest full is outside the target",
+            "read the servers' logs")
+        : new Diagnosis(State.HEALTHY, "the tenant runs on its promoted copy", failback);
+  }
+
+  private @Nullable TenantId getId() {
+    return remote != null ? remote.getId() : source != null ? source.id() : null;
+  }
+
+  private Diagnosis diagnoseBackup() {
+    Failover failover = getControls().failover();
+    if (remote != null && failover != null) {
+      return diagnoseBranch(failover, remote.window());
+    }
+    String resume = "tallow tenant resume " + name;
+    if (isDropped()) {
+      return new Diagnosis(
+          State.PAUSED,
+          "the namespace was dropped; its newest chain stays until the tenant is erased",
+          "tallow backup list " + name);
+    }
+    if (isRemoved()) {
+      return new Diagnosis(
+          State.PAUSED, "an operator removed the tenant; its log is not kept", resume);
+    }
+    if (source != null && source.loss() != null) {
+      boolean isPaused = source.mode() == SpoolState.Mode.PAUSED;
+      return new Diagnosis(
+          State.NEEDS_REBASELINE,
+          source.loss().message(),
+          isPaused ? resume : "tallow events --tenant " + name);
+    }
+    if (source != null && source.mode() == SpoolState.Mode.PAUSED) {
+      return new Diagnosis(
+          State.PAUSED, "an operator paused the tenant; its log is kept under the cap", resume);
+    }
+    if (remote != null
+        && !remote.live()
+        && remote.window() != null
+        && remote.runningFull() == null) {
+      return new Diagnosis(
+          State.NEEDS_REBASELINE,
+          "no chain reaches the end of the log",
+          "tallow events --tenant " + name);
+    }
+    return applyCoverageFaults(diagnoseProgress());
+  }
+
+  /**
+   * Regions move, so a fault that a plugin reports endangers every tenant. A process that does not
+   * answer already holds back the tenants that it hosts, so it explains only their stall.
+   */
+  private Diagnosis applyCoverageFaults(Diagnosis progress) {
+    if (!link.up()) {
+      return progress;
+    }
+    return coverageFaults.stream()
+        .filter(
+            fault ->
+                !fault.contains(SourceProbe.NO_ANSWER)
+                    || (source != null
+                        && source.blockingServer() != null
+                        && progress.state() == State.STALLED
+                        && fault.startsWith(source.blockingServer())))
+        .findFirst()
+        .map(
+            fault ->
+                new Diagnosis(
+                    State.STALLED, "capture is not covered: " + fault, "see docs/plugin.md"))
+        .orElse(progress);
+  }
+
+  private Diagnosis diagnoseProgress() {
+    if (!link.up()) {
+      return new Diagnosis(
+          State.STALLED,
+          "no log is crossing the link",
+          "check the link, the agents and the servers");
+    }
+    if (!remoteReachable) {
+      return new Diagnosis(
+          State.STALLED,
+          "the remote site's API is unreachable, so the recovery point is unknown",
+          "check api.remote");
+    }
+    TenantId id = getId();
+    long logEnd = remote == null ? 0 : remote.logEnd().time();
+    long lagMillis = now - (logEnd > 0 ? logEnd : id != null ? id.incarnation() : now);
+    if (lagMillis > maxLagMillis
+        && (remote == null || now - remote.logEnd().advancedAt() > maxLagMillis)) {
+      return diagnoseStall();
+    }
+    if (remote == null || !remote.live()) {
+      String full = remote == null ? null : remote.runningFull();
+      return new Diagnosis(
+          State.BASELINING,
+          full == null
+              ? "the first full has not started yet"
+              : "the baseline " + full + " is running",
+          "tallow backup list " + name);
+    }
+    return lagMillis > Math.min(maxLagMillis, target.toMillis())
+        ? new Diagnosis(
+            State.CATCHING_UP,
+            "the received log is "
+                + Times.formatDuration(lagMillis / 1000.0)
+                + " old and advancing",
+            "tallow wait " + name + " --time now")
+        : Diagnosis.HEALTHY;
+  }
+
+  /** The smallest backlog is shipped first, so it alone has no reason to wait. */
+  private Diagnosis diagnoseStall() {
+    LinkStatus.Backlog backlog = link.backlogs().get(name);
+    if (backlog != null
+        && remoteReceiving
+        && link.backlogs().values().stream().anyMatch(other -> other.bytes() < backlog.bytes())) {
+      return new Diagnosis(
+          State.CATCHING_UP,
+          Units.formatSize(backlog.bytes()) + " of log is queued behind smaller backlogs",
+          "tallow wait " + name + " --time now");
+    }
+    if (backlog != null && backlog.etaSeconds() == null && link.isSaturated()) {
+      return new Diagnosis(
+          State.STALLED,
+          "the tenant writes more than the link can carry; "
+              + Units.formatSize(backlog.bytes())
+              + " of log is queued",
+          "raise link.bandwidth, or lower the tenant's writes");
+    }
+    if (source != null && source.retainedBytes() > 0) {
+      return new Diagnosis(
+          State.STALLED,
+          Units.formatSize(source.retainedBytes()) + " of log is not being shipped",
+          "read the logs of the agents and the servers");
+    }
+    if (source != null && source.blockingServer() != null) {
+      return new Diagnosis(
+          State.STALLED,
+          "capture is waiting for the WAL of " + source.blockingServer(),
+          "check that RegionServer");
+    }
+    return new Diagnosis(
+        State.STALLED, "no new log has arrived", "check the agents and the source cluster");
+  }
+
+  private Diagnosis diagnoseStandby(RemoteTenant.Standby standby, long logEnd, Diagnosis backup) {
+    if (getControls().hold() != null) {
+      return new Diagnosis(State.PAUSED, null, null);
+    }
+    RemoteTenant.Position watermark = standby.watermark();
+    if (standby.error() != null
+        && (standby.phase() == StandbyState.Phase.FOLLOWING || watermark.time() == 0)) {
+      return new Diagnosis(
+          State.STALLED,
+          "the standby fails: " + standby.error(),
+          "check the remote HBase cluster and the servers' logs");
+    }
+    if (standby.phase() == StandbyState.Phase.NEEDS_BASELINE
+        || standby.phase() == StandbyState.Phase.BASELINING) {
+      return new Diagnosis(
+          watermark.time() == 0 ? State.BASELINING : State.NEEDS_REBASELINE, null, null);
+    }
+    if (standby.phase() != StandbyState.Phase.FOLLOWING) {
+      return new Diagnosis(State.PAUSED, null, null);
+    }
+    // A table that awaits its full holds the sync point too.
+    if (logEnd - watermark.time() <= maxLagMillis || backup.state() == State.BASELINING) {
+      return backup;
+    }
+    return now - watermark.advancedAt() <= maxLagMillis
+        ? new Diagnosis(State.CATCHING_UP, null, null)
+        : new Diagnosis(
+            State.STALLED,
+            "the standby is not applying log; backups are current",
+            "check the remote HBase cluster and the servers' logs");
+  }
+}

@@ -1,0 +1,84 @@
+package dev.tallow.operations.monitor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Event;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AlertNotifierTest {
+  @TempDir Path directory;
+  private final FakeRemoteSite site = new FakeRemoteSite();
+  private final List<Alert> alerts = new ArrayList<>();
+  private long now = 1_800_000_000_000L;
+  private boolean isReceiverDown;
+
+  @Test
+  void outageIsOneAlertAcrossARestartAndAShortOneIsNone() throws Exception {
+    AlertNotifier notifier = newNotifier();
+    site.setLinkUp(false);
+    runForSeconds(notifier, 40);
+    site.setLinkUp(true);
+    runForSeconds(notifier, 40);
+    assertThat(alerts).isEmpty();
+
+    site.setLinkUp(false);
+    runForSeconds(notifier, 200);
+    AlertNotifier restarted = newNotifier();
+    runForSeconds(restarted, 200);
+    site.setLinkUp(true);
+    runForSeconds(restarted, 200);
+
+    assertThat(alerts)
+        .extracting(alert -> alert.alert() + " " + alert.state())
+        .containsExactly("source_silent FIRING", "source_silent RESOLVED");
+  }
+
+  @Test
+  void lossesOfManyTenantsAreOneAlertThatOutlastsAFailingReceiver() throws Exception {
+    IntStream.range(0, 400)
+        .forEach(i -> site.events.add(Event.of(now, "corruption", "t" + i, "damaged")));
+    isReceiverDown = true;
+    assertThatThrownBy(newNotifier()::runOnce).isInstanceOf(IOException.class);
+    now += Duration.ofDays(1).toMillis();
+    isReceiverDown = false;
+    runForSeconds(newNotifier(), 30);
+    site.events.add(Event.of(now, "corruption", "t7", "damaged again"));
+    runForSeconds(newNotifier(), 30);
+
+    assertThat(alerts).extracting(alert -> alert.tenants().size()).containsExactly(400, 1);
+  }
+
+  private AlertNotifier newNotifier() throws IOException {
+    Settings settings = new Settings(Map.of());
+    return new AlertNotifier(
+        new AlertSource.Remote(site),
+        alert -> {
+          if (isReceiverDown) {
+            throw new IOException("connection refused");
+          }
+          alerts.add(alert);
+        },
+        Storages.open(new FileObjectStore(directory)),
+        () -> settings,
+        () -> Instant.ofEpochMilli(now));
+  }
+
+  private void runForSeconds(AlertNotifier notifier, int seconds) throws Exception {
+    for (long end = now + seconds * 1000L; now < end; now += 10_000) {
+      notifier.runOnce();
+    }
+  }
+}

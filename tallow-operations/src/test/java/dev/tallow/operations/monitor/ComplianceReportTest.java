@@ -1,0 +1,115 @@
+package dev.tallow.operations.monitor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.operations.status.RemoteReport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ComplianceReportTest {
+  private static final long START = 1_800_000_000_000L;
+  private static final long MINUTE = 60_000;
+  private static final long HOUR = 60 * MINUTE;
+  private static final Settings SETTINGS =
+      new Settings(Map.of("monitoring.interval", "1m", "monitoring.retention", "2d"));
+
+  @TempDir Path directory;
+  private final FakeRemoteSite site = new FakeRemoteSite();
+  private HistoryStore store;
+  private long now = START;
+
+  @BeforeEach
+  void openStore() throws IOException {
+    store = new HistoryStore(Storages.open(new FileObjectStore(directory)));
+  }
+
+  @Test
+  void downtimeOfEveryServerCountsFromTheLastRecoveryPointPlusTheTarget() throws Exception {
+    recordCurrentSamples(newRecorder(), 90);
+    long lastSampleTime = now;
+    now += 36 * HOUR - MINUTE;
+    recordCurrentSamples(newRecorder(), 30);
+
+    ComplianceReport.Tenant tenant = computeTenant(START, now);
+    assertThat(tenant.misses())
+        .containsExactly(
+            new ComplianceReport.Miss(
+                Instant.ofEpochMilli(lastSampleTime + HOUR),
+                Instant.ofEpochMilli(lastSampleTime + 36 * HOUR)));
+    assertThat(tenant.worstAgeSeconds()).isEqualTo(36 * 3600);
+    assertThat(tenant.observedSeconds()).isEqualTo((now - START - MINUTE) / 1000.0);
+    assertThat(computeTenant(lastSampleTime, lastSampleTime + 4 * HOUR).compliancePercent())
+        .isEqualTo(25);
+    assertThat(computeTenant(START, lastSampleTime + HOUR).compliancePercent()).isEqualTo(100);
+  }
+
+  @Test
+  void twoRecordersCountNothingTwiceAndAPausedOneInventsNoMiss() throws Exception {
+    HistoryRecorder first = newRecorder();
+    HistoryRecorder second = newRecorder();
+    for (int i = 0; i < 70; i++) {
+      recordCurrentSamples(first, 1);
+      recordCurrentSamples(second, 1);
+    }
+    recordCurrentSamples(second, 70);
+    recordCurrentSamples(first, 1);
+
+    ComplianceReport.Tenant tenant = computeTenant(START, now);
+    assertThat(tenant.observedSeconds()).isEqualTo(210 * 60);
+    assertThat(tenant.misses()).isEmpty();
+  }
+
+  @Test
+  void unreadableTenantKeepsAgeingAndADroppedOneDoesNot() throws Exception {
+    HistoryRecorder recorder = newRecorder();
+    recordCurrentSamples(recorder, 1);
+    site.report =
+        new RemoteReport(FakeRemoteSite.newLink(true), 0, List.of("unreadable"), List.of());
+    now += HOUR;
+    recorder.runOnce();
+    now += HOUR;
+    site.setTenant(now, true);
+    recorder.runOnce();
+    now += 5 * HOUR;
+    recorder.runOnce();
+
+    assertThat(computeTenant(START, now).missedSeconds()).isEqualTo(3600);
+    assertThat(computeTenant(START, now).observedSeconds()).isEqualTo(7200);
+  }
+
+  @Test
+  void periodsOlderThanTheRetentionAreDeleted() throws Exception {
+    HistoryRecorder recorder = newRecorder();
+    for (int hour = 0; hour < 60; hour++) {
+      now += HOUR;
+      recordCurrentSamples(recorder, 1);
+    }
+
+    assertThat(store.storage().objects().list("monitoring/history")).hasSize(48);
+  }
+
+  private HistoryRecorder newRecorder() {
+    return new HistoryRecorder(store, site, () -> SETTINGS, () -> Instant.ofEpochMilli(now));
+  }
+
+  private void recordCurrentSamples(HistoryRecorder recorder, int sampleCount) throws Exception {
+    for (int i = 0; i < sampleCount; i++) {
+      now += MINUTE;
+      site.setTenant(now, false);
+      recorder.runOnce();
+    }
+  }
+
+  private ComplianceReport.Tenant computeTenant(long from, long to) throws IOException {
+    return ComplianceReport.compute(store, from, to, "acme").tenants().get(0);
+  }
+}

@@ -1,0 +1,250 @@
+package dev.tallow.operations.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.link.LinkStatus;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.operations.status.RemoteTenant.Position;
+import dev.tallow.operations.status.Status.State;
+import dev.tallow.remote.catalog.Controls;
+import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.catalog.Window;
+import dev.tallow.source.spool.CapBudget;
+import dev.tallow.source.spool.SpoolState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class StatusMergerTest {
+  private static final long NOW = 100_000_000;
+  private static final long RECENT = NOW - 2_000;
+  private static final long OLD = NOW - 600_000;
+  private static final Settings SETTINGS =
+      new Settings(Map.of("log.cap", "10TB", "link.bandwidth", "800Mbps"));
+  private static final RemoteTenant.Usage USAGE =
+      new RemoteTenant.Usage(80e6, 40e6, 1_000_000_000_000L);
+
+  @Test
+  void onlyARecentLiveChainIsHealthyAndTheWorstTenantIsFirst() {
+    Status status =
+        merge(
+            newSource(
+                true,
+                newQueue("current", null),
+                newQueue("behind", null),
+                newQueue("stuck", null),
+                newQueue("evicted", new Gap(Gap.Cause.CAP_BREACH, "over the cap"))),
+            newCatalog("current", RECENT, RECENT, null),
+            newCatalog("behind", OLD, RECENT, null),
+            newCatalog("stuck", OLD, OLD, null),
+            newCatalog("evicted", RECENT, RECENT, null));
+
+    assertThat(status.tenants())
+        .extracting(Status.Tenant::name, Status.Tenant::state)
+        .containsExactly(
+            tuple("evicted", State.NEEDS_REBASELINE), tuple("stuck", State.STALLED),
+            tuple("behind", State.CATCHING_UP), tuple("current", State.HEALTHY));
+  }
+
+  @Test
+  void outageStallsTenantsAtOnceAndShowsTheTimeUntilTheCap() {
+    Status status =
+        merge(newSource(false, newQueue("acme", null)), newCatalog("acme", RECENT, RECENT, null));
+
+    assertThat(status.tenants().get(0).state()).isEqualTo(State.STALLED);
+    assertThat(status.secondsUntilCap()).isEqualTo(50);
+  }
+
+  @Test
+  void tenantBehindASmallerBacklogIsCatchingUpOnlyWhileLogArrives() {
+    LinkStatus link =
+        new LinkStatus(
+            true,
+            0,
+            0,
+            Map.of(),
+            Map.of(
+                "small",
+                new LinkStatus.Backlog(1, null),
+                "large",
+                new LinkStatus.Backlog(2, null)));
+    List<RemoteTenant> catalogs =
+        List.of(newCatalog("small", OLD, OLD, null), newCatalog("large", OLD, OLD, null));
+    Status receiving =
+        StatusMerger.mergeReports(
+            null,
+            new RemoteReport(link, RECENT, List.of(), catalogs),
+            null,
+            List.of(),
+            SETTINGS,
+            NOW);
+    Status silent =
+        StatusMerger.mergeReports(
+            null, new RemoteReport(link, OLD, List.of(), catalogs), null, List.of(), SETTINGS, NOW);
+
+    assertThat(receiving.tenants())
+        .extracting(Status.Tenant::name, Status.Tenant::state)
+        .containsExactly(tuple("small", State.STALLED), tuple("large", State.CATCHING_UP));
+    assertThat(silent.tenants()).extracting(Status.Tenant::state).containsOnly(State.STALLED);
+  }
+
+  @Test
+  void stallNamesTheOverloadOnlyWhileTheLinkIsSaturated() {
+    assertThat(diagnoseStall(990)).contains("more than the link can carry");
+    assertThat(diagnoseStall(100)).doesNotContain("more than the link can carry");
+  }
+
+  private static String diagnoseStall(long sendRate) {
+    LinkStatus link =
+        new LinkStatus(
+            true, 1000, sendRate, Map.of(), Map.of("acme", new LinkStatus.Backlog(1, null)));
+    RemoteReport report =
+        new RemoteReport(link, RECENT, List.of(), List.of(newCatalog("acme", OLD, OLD, null)));
+    return StatusMerger.mergeReports(null, report, null, List.of(), SETTINGS, NOW)
+        .tenants()
+        .get(0)
+        .cause();
+  }
+
+  @Test
+  void stalledStandbyIsNotHealthy() {
+    RemoteTenant.Standby standby =
+        new RemoteTenant.Standby(StandbyState.Phase.FOLLOWING, new Position(OLD, OLD), 7, null);
+    Status.Tenant tenant =
+        merge(newSource(true, newQueue("acme", null)), newCatalog("acme", RECENT, RECENT, standby))
+            .tenants()
+            .get(0);
+
+    assertThat(tenant.state()).isEqualTo(State.STALLED);
+    assertThat(tenant.consumers())
+        .extracting(Status.Consumer::state)
+        .containsExactly(State.HEALTHY, State.STALLED);
+  }
+
+  @Test
+  void valuesOfAnUnreachableSiteAreNull() {
+    Status.Tenant fromSource =
+        StatusMerger.mergeReports(
+                newSource(true, newQueue("acme", null)), null, null, List.of(), SETTINGS, NOW)
+            .tenants()
+            .get(0);
+    Status fromRemote = merge(null, newCatalog("acme", OLD, OLD, null));
+
+    assertThat(fromSource.restorableTo()).isNull();
+    assertThat(fromSource.state()).isEqualTo(State.STALLED);
+    assertThat(fromRemote.retainedBytes()).isNull();
+    assertThat(fromRemote.link().up()).isFalse();
+    assertThat(fromRemote.tenants().get(0).recoveryPointAgeSeconds()).isEqualTo(600);
+  }
+
+  @Test
+  void namespaceCreatedAgainDoesNotInheritTheOldRecoveryPoint() {
+    SourceTenant queue =
+        new SourceTenant(
+            "acme",
+            NOW,
+            0,
+            new TenantId("acme", RECENT),
+            SpoolState.Mode.ACTIVE,
+            null,
+            RECENT,
+            null,
+            RECENT,
+            0,
+            0);
+    Status.Tenant tenant =
+        merge(newSource(true, queue), newCatalog("acme", RECENT, RECENT, null)).tenants().get(0);
+
+    assertThat(tenant.state()).isEqualTo(State.BASELINING);
+    assertThat(tenant.restorableTo()).isNull();
+  }
+
+  @Test
+  void plannedCapHoldsTheBacklogOfTheOutage() {
+    CapacityPlan plan =
+        CapacityPlan.compute(
+            List.of(newCatalog("acme", RECENT, RECENT, null)), SETTINGS, Duration.ofHours(36), 3);
+
+    assertThat(plan.backlogBytes()).isEqualTo(40_000_000L * 36 * 3600);
+    assertThat(new CapBudget(plan.requiredCapBytes()).getQuotaBytes())
+        .isGreaterThan(plan.backlogBytes());
+    assertThat(plan.catchUpSeconds()).isEqualTo(24 * 3600);
+    assertThat(plan.repositoryBytes()).isEqualTo(6 * USAGE.fullBytes() + 40_000_000L * 37 * 86_400);
+  }
+
+  @Test
+  void reportedPluginFaultStallsACurrentTenantButAnUnrelatedSilentServerDoesNot() {
+    Status.Tenant faulty = mergeWithFault("the master: the WAL cleaner is not loaded");
+
+    assertThat(faulty.state()).isEqualTo(State.STALLED);
+    assertThat(faulty.cause()).contains("the WAL cleaner is not loaded");
+    assertThat(mergeWithFault("rs1" + SourceProbe.NO_ANSWER + "timeout").state())
+        .isEqualTo(State.HEALTHY);
+  }
+
+  private static Status.Tenant mergeWithFault(String fault) {
+    SourceReport source =
+        new SourceReport(
+            100,
+            0L,
+            1000,
+            10,
+            500,
+            newLink(true),
+            List.of(fault),
+            List.of(fault),
+            List.of(newQueue("acme", null)));
+    return merge(source, newCatalog("acme", RECENT, RECENT, null)).tenants().get(0);
+  }
+
+  private static Status merge(SourceReport source, RemoteTenant... catalogs) {
+    RemoteReport remote =
+        new RemoteReport(newLink(source != null), RECENT, List.of(), List.of(catalogs));
+    return StatusMerger.mergeReports(source, remote, null, List.of(), SETTINGS, NOW);
+  }
+
+  private static SourceReport newSource(boolean linkUp, SourceTenant... queues) {
+    return new SourceReport(
+        100, 0L, 1000, 10, 500, newLink(linkUp), List.of(), List.of(), List.of(queues));
+  }
+
+  private static LinkStatus newLink(boolean up) {
+    return new LinkStatus(up, 0, 0, Map.of(), Map.of());
+  }
+
+  private static SourceTenant newQueue(String name, Gap loss) {
+    return new SourceTenant(
+        name,
+        NOW,
+        0,
+        new TenantId(name, 1),
+        SpoolState.Mode.ACTIVE,
+        loss,
+        RECENT,
+        null,
+        OLD,
+        100,
+        10);
+  }
+
+  private static RemoteTenant newCatalog(
+      String name, long logEnd, long advancedAt, RemoteTenant.Standby standby) {
+    return new RemoteTenant(
+        name + "@1",
+        NOW,
+        0,
+        false,
+        false,
+        new Window(1, logEnd),
+        true,
+        null,
+        new Position(logEnd, advancedAt),
+        standby,
+        USAGE,
+        Controls.NONE);
+  }
+}

@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.tallow</groupId>
+    <artifactId>tallow</artifactId>
+    <version>0.3.0</version>
+  </parent>
+  <artifactId>tallow-remote</artifactId>
+  <description>The catalog, images, the receiving half of fulls, the standby, restores and failover.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.tallow</groupId>
+      <artifactId>tallow-common</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,120 @@
+package dev.tallow.remote.catalog;
+
+import dev.tallow.common.model.FullManifest;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A catalog record. A full moves from RUNNING to COMPLETE, FAILED or CANCELLED. An incremental is
+ * COMPLETE when it is committed. Only COMPLETE moves on: to EXPIRED, or to FAILED when damage
+ * leaves its cut unrestorable. From the {@link Quarantine}, such a backup completes again or
+ * expires.
+ *
+ * @param parent the backup that an incremental extends
+ * @param anchor the full that a restore starts from; a full's own id, except for a table full
+ * @param cut null until a full's snapshots are stored
+ * @param full set for a full
+ */
+public record Backup(
+    String id,
+    State state,
+    @Nullable String parent,
+    String anchor,
+    @Nullable Long cut,
+    long started,
+    @Nullable Long completed,
+    long storedBytes,
+    long linkBytes,
+    @Nullable Full full) {
+
+  /** The life cycle. */
+  public enum State {
+    RUNNING,
+    COMPLETE,
+    FAILED,
+    CANCELLED,
+    EXPIRED
+  }
+
+  /** Why a full was started. */
+  public enum Reason {
+    /** The tenant has no chain that reaches the end of its log. */
+    BASELINE,
+    SCHEDULED,
+    OPERATOR,
+    /** The live chain has table gaps. The full holds only those tables, and is no anchor. */
+    TABLE_BASELINE
+  }
+
+  /**
+   * What only a full has.
+   *
+   * @param resend whether to send every range, whatever the remote site holds
+   * @param stored set once every chunk and the manifest are durable
+   * @param damaged whether an object of the full is missing or corrupt
+   * @param collected whether the full's directory is condemned
+   */
+  public record Full(
+      Reason reason, boolean resend, @Nullable Stored stored, boolean damaged, boolean collected) {}
+
+  /**
+   * A full's durable content.
+   *
+   * @param manifest the name of a {@link FullManifest} document in the full's directory
+   * @param tables the tables that a table full replaces, whether they exist or not; null for all
+   */
+  public record Stored(String manifest, long logFrom, long cut, @Nullable Set<String> tables) {
+    public Stored(String manifest, long logFrom, long cut) {
+      this(manifest, logFrom, cut, null);
+    }
+
+    public boolean covers(String table) {
+      return tables == null || tables.contains(table);
+    }
+  }
+
+  /** Whether this is a full of only some tables, which extends the chain of its anchor. */
+  public boolean isTableFull() {
+    return full != null && full.reason() == Reason.TABLE_BASELINE;
+  }
+
+  /** Whether this is a table full that completed and whose content is intact. */
+  public boolean isUsableTableFull() {
+    return full != null
+        && isTableFull()
+        && !full.damaged()
+        && !full.collected()
+        && (state == State.COMPLETE || state == State.EXPIRED);
+  }
+
+  public boolean isFull() {
+    return full != null;
+  }
+
+  /**
+   * Returns a full's durable content; empty for an incremental and before the content is stored.
+   */
+  public Optional<Stored> findStored() {
+    return Optional.ofNullable(full == null ? null : full.stored());
+  }
+
+  /** Returns the cut of a backup that has one. */
+  public long requireCut() {
+    return Objects.requireNonNull(cut, () -> "backup " + id + " has no cut");
+  }
+
+  Backup withState(State newState, @Nullable Long completedTime) {
+    return new Backup(
+        id, newState, parent, anchor, cut, started, completedTime, storedBytes, linkBytes, full);
+  }
+
+  Backup withFull(UnaryOperator<Full> update) {
+    Full updated =
+        update.apply(Objects.requireNonNull(full, () -> "backup " + id + " is not a full"));
+    return new Backup(
+        id, state, parent, anchor, cut, started, completed, storedBytes, linkBytes, updated);
+  }
+}

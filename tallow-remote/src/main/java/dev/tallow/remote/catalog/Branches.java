@@ -1,0 +1,267 @@
+package dev.tallow.remote.catalog;
+
+import dev.tallow.common.config.PolicySettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Failover;
+import dev.tallow.common.model.Failover.Phase;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog's side of promotion and failback. A promoted copy gets a tenant id of its own, the
+ * branch, so the log that a returning source ships to the origin never mixes with the copy's
+ * backups. A branch has fulls and no log. Every method is idempotent and may run on any server.
+ */
+public final class Branches {
+  private static final Gap NO_LOG =
+      new Gap(Gap.Cause.PROMOTION, "a promoted copy is restorable only to the cuts of its fulls");
+  private static final int RECENT_FULL_COUNT = 4;
+  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+
+  private final Repository repository;
+
+  public Branches(Repository repository) {
+    this.repository = repository;
+  }
+
+  /** Creates the branch of a promoted origin, and restarts its standby after the failback. */
+  public void reconcileOrigin(TenantId origin) throws IOException {
+    TenantRepository catalog = repository.open(origin);
+    CatalogState state = catalog.getState();
+    if (!isPromotedOrigin(state)) {
+      return;
+    }
+    if (state.controls().findOpenDivergence().isEmpty()) {
+      state = catalog.commit(update -> openDivergence(origin, update));
+    }
+    Controls.Divergence divergence = state.controls().findOpenDivergence().orElse(null);
+    if (divergence == null) {
+      return;
+    }
+    TenantRepository branch = repository.open(divergence.branch());
+    Failover failover = branch.getState().controls().failover();
+    if (failover == null) {
+      branch.commit(update -> createBranch(origin, divergence, update));
+      repository.refreshTenants();
+    } else if (!failover.isActive()) {
+      catalog.commit(update -> closeDivergence(divergence, failover, update));
+    }
+  }
+
+  private static boolean isPromotedOrigin(CatalogState state) {
+    return state.standby().phase() == StandbyState.Phase.PROMOTED
+        && state.controls().failover() == null;
+  }
+
+  private static void openDivergence(TenantId origin, CatalogUpdate update) {
+    CatalogState state = update.getState();
+    if (isPromotedOrigin(state) && state.controls().findOpenDivergence().isEmpty()) {
+      long incarnation = Math.max(update.getTime(), origin.incarnation() + 1);
+      for (Controls.Divergence earlier : state.controls().divergences()) {
+        incarnation = Math.max(incarnation, earlier.branch().incarnation() + 1);
+      }
+      TenantId branch = new TenantId(origin.name(), incarnation);
+      update.setControls(
+          state
+              .controls()
+              .withDivergence(
+                  new Controls.Divergence(branch, state.standby().watermark(), Long.MAX_VALUE)));
+    }
+  }
+
+  private static void createBranch(
+      TenantId origin, Controls.Divergence divergence, CatalogUpdate update) {
+    Controls controls = update.getState().controls();
+    if (controls.failover() == null) {
+      long syncPoint = divergence.from();
+      update.setControls(
+          controls.withFailover(
+              new Failover(origin, syncPoint, Phase.PROMOTED, update.getTime(), null, 0, null)));
+      update.add(
+          new CatalogChange.SetStandby(
+              StandbyState.INITIAL
+                  .withPhase(StandbyState.Phase.PROMOTED)
+                  .withProgress(syncPoint, syncPoint, StandbyState.Replica.NONE)));
+    }
+  }
+
+  private static void closeDivergence(
+      Controls.Divergence open, Failover failover, CatalogUpdate update) {
+    CatalogState state = update.getState();
+    if (state.controls().divergences().contains(open)) {
+      update.setControls(
+          state
+              .controls()
+              .withDivergence(
+                  new Controls.Divergence(open.branch(), open.from(), failover.protectedFrom())));
+      update.add(
+          new CatalogChange.SetStandby(
+              StandbyState.INITIAL.withEpoch(state.standby().epoch() + 1)));
+    }
+  }
+
+  /** Requests the failback of a branch, unless it has begun. */
+  public Failover requestFailback(TenantId branch) throws IOException {
+    return changePhase(
+        branch,
+        (failover, update) -> {
+          if (failover.phase() == Phase.PROMOTED) {
+            update.getState().controls().requireNoHold(branch, "a failback");
+            setFailover(update, failover.withPhase(Phase.REQUESTED, update.getTime()));
+          }
+        });
+  }
+
+  /** Abandons the branch's failback, if one is running. */
+  public Failover revertFailback(TenantId branch) throws IOException {
+    return changePhase(
+        branch,
+        (failover, update) -> {
+          if (Phase.PROMOTED.isBefore(failover.phase()) && failover.isActive()) {
+            setFailover(update, failover.withPhase(Phase.REVERTING, update.getTime()));
+            update.addEvent("failback_abandoned", "the promoted copy becomes writable again");
+          }
+        });
+  }
+
+  /**
+   * Ends the phase of {@code step}, unless it has ended.
+   *
+   * @param protectedFrom counts only when REPLACED ends
+   */
+  public void completeStep(TenantId branch, Failover step, long protectedFrom) throws IOException {
+    changePhase(
+        branch,
+        (failover, update) -> {
+          if (!failover.isSameStep(step) || failover.phase() == Phase.COMPLETE) {
+            return;
+          }
+          Phase next = Phase.values()[failover.phase().ordinal() + 1];
+          Failover advanced = failover.withPhase(next, update.getTime());
+          setFailover(
+              update,
+              next == Phase.PROTECTED ? advanced.withProtectedFrom(protectedFrom) : advanced);
+          if (next == Phase.FROZEN) {
+            // Every full that follows this commit sees the frozen copy.
+            update
+                .getState()
+                .findRunningFull()
+                .ifPresent(
+                    full ->
+                        update.abort(full, Backup.State.CANCELLED, "a failback froze the copy"));
+            repository.open(branch).addFull(update, Backup.Reason.OPERATOR, false);
+          } else if (next == Phase.COMPLETE) {
+            update.addEvent("failback_complete", "the source is writable and protected");
+          }
+        });
+  }
+
+  /** Records why the phase of {@code step} has not ended. */
+  public void recordError(TenantId branch, Failover step, @Nullable String error)
+      throws IOException {
+    changePhase(
+        branch,
+        (failover, update) -> {
+          if (failover.isSameStep(step) && !Objects.equals(error, failover.error())) {
+            setFailover(update, failover.withError(error));
+          }
+        });
+  }
+
+  /** Starts a branch's full when one is due, and returns the running full. */
+  public Optional<Backup> maybeStartFull(TenantId branch, Settings settings) throws IOException {
+    long interval = settings.get(PolicySettings.INCREMENTAL_INTERVAL, branch.name()).toMillis();
+    TenantRepository catalog = repository.open(branch);
+    changePhase(
+        branch,
+        (failover, update) -> {
+          List<Backup> fulls = update.getState().backups();
+          Backup last = fulls.isEmpty() ? null : fulls.get(fulls.size() - 1);
+          boolean frozen = failover.phase() == Phase.FROZEN;
+          if (last != null && last.state() == Backup.State.RUNNING) {
+            return;
+          }
+          if (frozen && last != null && last.state() == Backup.State.COMPLETE) {
+            setFailover(
+                update, failover.withPhase(Phase.SENDING, update.getTime()).withBackup(last.id()));
+          } else if (frozen
+              || (failover.phase().isBefore(Phase.FROZEN)
+                  && (last == null || update.getTime() - last.started() >= interval))) {
+            catalog.addFull(update, Backup.Reason.SCHEDULED, false);
+          }
+        });
+    return catalog.getState().findRunningFull();
+  }
+
+  /** Completes a branch's full, whose {@code logFrom} equals its cut. */
+  public void completeFull(TenantId branch, String backupId, Backup.Stored stored, long storedBytes)
+      throws IOException {
+    TenantRepository catalog = repository.open(branch);
+    catalog.commit(
+        update -> {
+          long logEnd = update.getState().logEnd();
+          if (logEnd < stored.cut()) {
+            update.add(
+                new CatalogChange.AppendSegment(Segment.ofGap(logEnd, stored.cut(), NO_LOG)));
+          }
+          catalog.storeFull(update, backupId, stored, storedBytes, 0);
+        });
+  }
+
+  /** Expires a branch's fulls before {@code horizon}, except the newest and each day's first. */
+  static void thinFulls(CatalogUpdate update, long horizon) {
+    List<Backup> fulls =
+        update.getState().backups().stream()
+            .filter(backup -> backup.state() == Backup.State.COMPLETE)
+            .toList();
+    for (int index = 1; index < fulls.size() - RECENT_FULL_COUNT; index++) {
+      Backup full = fulls.get(index);
+      if (fulls.get(index + 1).requireCut() <= horizon
+          && full.requireCut() / DAY_MILLIS == fulls.get(index - 1).requireCut() / DAY_MILLIS) {
+        update.put(full.withState(Backup.State.EXPIRED, full.completed()));
+      }
+    }
+  }
+
+  /** Whether a failback is replacing the tables of the origin whose state is {@code state}. */
+  boolean isBeingReplaced(CatalogState state) throws IOException {
+    Controls.Divergence divergence = state.controls().findOpenDivergence().orElse(null);
+    Failover failover =
+        divergence == null
+            ? null
+            : repository.open(divergence.branch()).refresh().controls().failover();
+    return failover != null && failover.phase() == Phase.STAGED;
+  }
+
+  private Failover changePhase(TenantId branch, BiConsumer<Failover, CatalogUpdate> decision)
+      throws IOException {
+    return requireFailover(
+        branch,
+        repository
+            .open(branch)
+            .commit(update -> decision.accept(requireFailover(branch, update.getState()), update)));
+  }
+
+  /** Returns a branch's state, or throws {@link RefusedException} for another tenant id. */
+  public static Failover requireFailover(TenantId tenant, CatalogState state) {
+    Failover failover = state.controls().failover();
+    if (failover == null) {
+      throw new RefusedException(
+          "tenant %s is not promoted; run 'tallow status %1$s'".formatted(tenant.name()));
+    }
+    return failover;
+  }
+
+  private static void setFailover(CatalogUpdate update, Failover failover) {
+    update.setControls(update.getState().controls().withFailover(failover));
+  }
+}

@@ -1,0 +1,44 @@
+package dev.tallow.remote.catalog;
+
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.CorruptObjectException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The repository's tenants. Implementations are thread-safe. */
+public interface Catalog {
+  /** Lists every tenant id, sorted, dropped ones included. Up to a second old. */
+  List<TenantId> listTenants() throws IOException;
+
+  /** Lists the tenants that this process has opened, whose state it has without reading a log. */
+  List<TenantId> listOpenTenants();
+
+  /**
+   * Resolves a namespace to its active branch if it is promoted, and otherwise to the newest id
+   * that the source gave it. A full id such as {@code acme@17} resolves to itself.
+   */
+  Optional<TenantId> findTenant(String nameOrId) throws IOException;
+
+  /** Returns the tenant that a backup id belongs to. */
+  Optional<TenantId> findTenantOfBackup(String backupId) throws IOException;
+
+  TenantCatalog open(TenantId tenant);
+
+  /** Whether the tenant id was erased, and must not be created again. Up to a second old. */
+  boolean isErased(TenantId tenant) throws IOException;
+
+  /** Returns the tenant's cached controls; none if its catalog is corrupt. */
+  default Controls findControls(TenantId tenant) throws IOException {
+    try {
+      return open(tenant).getState().controls();
+    } catch (CorruptObjectException e) {
+      return Controls.NONE;
+    }
+  }
+
+  /** Durably records ranges in which tenants changed nothing, in one object for all of them. */
+  void recordIdleRanges(Map<TenantId, Segment> ranges) throws IOException;
+}

@@ -1,0 +1,260 @@
+package dev.tallow.remote.catalog;
+
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.model.TimedOperation;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Builds one commit. Each step sees the state that the earlier steps produced. */
+final class CatalogUpdate {
+  /** Shorter idle ranges are not worth an entry in the log. */
+  private static final long MIN_KEPT_IDLE_MILLIS = 5_000;
+
+  private final TenantId tenant;
+  private final long now;
+  private final List<CatalogChange> changes = new ArrayList<>();
+  private final @Nullable Segment idleRange;
+  private final CatalogState committedState;
+  private CatalogState state;
+
+  CatalogUpdate(TenantId tenant, CatalogState state, @Nullable Segment idleRange, long now) {
+    this.tenant = tenant;
+    this.committedState = state;
+    this.state = state;
+    this.idleRange = idleRange;
+    this.now = now;
+  }
+
+  /** Undoes every step, so that nothing is committed. */
+  void discardChanges() {
+    state = committedState;
+    changes.clear();
+  }
+
+  CatalogState getState() {
+    return state;
+  }
+
+  List<CatalogChange> getChanges() {
+    return changes;
+  }
+
+  long getTime() {
+    return now;
+  }
+
+  void add(CatalogChange change) {
+    state = CatalogMachine.INSTANCE.apply(state, change);
+    changes.add(change);
+  }
+
+  void put(Backup backup) {
+    add(new CatalogChange.PutBackup(backup));
+  }
+
+  void setControls(Controls controls) {
+    if (!controls.equals(state.controls())) {
+      add(new CatalogChange.SetControls(controls));
+    }
+  }
+
+  void setQuarantine(Quarantine quarantine) {
+    if (!quarantine.equals(state.getQuarantine())) {
+      add(new CatalogChange.SetQuarantine(quarantine));
+    }
+  }
+
+  void addEvent(String type, String message) {
+    add(new CatalogChange.AddEvent(Event.of(now, type, tenant.name(), message)));
+  }
+
+  /** Copies the tenant's idle range into the log, so that the commit does not depend on it. */
+  void appendIdleRange() {
+    if (idleRange != null && state.logEnd() > 0 && canAppend(idleRange)) {
+      append(idleRange);
+    }
+  }
+
+  /**
+   * Keeps a long idle range that precedes {@code segment}. Otherwise the segment would cover it,
+   * and the standby's sync point would go back to the start of the range until the segment is
+   * applied.
+   */
+  void appendLongIdleRange(Segment segment) {
+    if (idleRange != null
+        && idleRange.to() < segment.to()
+        && idleRange.to() - state.logEnd() >= MIN_KEPT_IDLE_MILLIS) {
+      appendIdleRange();
+    }
+  }
+
+  boolean canAppend(Segment segment) {
+    return !state.dropped() && segment.from() <= state.logEnd() && state.logEnd() < segment.to();
+  }
+
+  /** Appends the part of {@code segment} after the end of the log. */
+  void append(Segment segment) {
+    Segment trimmed = segment.trimTo(state.logEnd());
+    add(new CatalogChange.AppendSegment(trimmed));
+    reportGap(trimmed);
+    for (TimedOperation timed : trimmed.operations()) {
+      if (timed.operation() instanceof Operation.InvalidateTable invalidation) {
+        String message =
+            "table %s needs a new baseline: %s"
+                .formatted(invalidation.table(), invalidation.cause());
+        add(
+            new CatalogChange.AddEvent(
+                new Event(
+                    now,
+                    "rebaseline",
+                    tenant.name(),
+                    "backup",
+                    timed.commitTime(),
+                    null,
+                    message)));
+      }
+    }
+  }
+
+  void reportGap(Segment segment) {
+    if (segment.gap() != null) {
+      add(
+          new CatalogChange.AddEvent(
+              Event.ofGap(now, tenant.name(), segment.from(), segment.to(), segment.gap())));
+    }
+  }
+
+  /** Replaces consecutive segments, and condemns the parts that nothing else refers to. */
+  void replaceLog(List<Segment> segments, List<Segment> replacement) {
+    add(
+        new CatalogChange.ReplaceLog(
+            segments.get(0).from(), segments.get(segments.size() - 1).to(), replacement));
+    Set<String> names = listPartNames(segments);
+    names.removeAll(listPartNames(replacement));
+    names.removeAll(listPartNames(state.getQuarantine().segments()));
+    condemn(names);
+  }
+
+  void condemn(Collection<String> names) {
+    if (!names.isEmpty()) {
+      add(new CatalogChange.Condemn(List.copyOf(names)));
+    }
+  }
+
+  /** Rejects new references to parts that the collector may already have deleted. */
+  void requireLiveParts(Segment segment) {
+    for (ObjectRef part : segment.parts()) {
+      if (RepositoryLayout.parseCreationTime(part.name()) < state.garbage().orphanFloor()
+          || state.garbage().condemned().containsKey(part.name())) {
+        throw new RefusedException(
+            "part %s of tenant %s was stored too long before its commit; send it again"
+                .formatted(part.name(), tenant.name()));
+      }
+    }
+  }
+
+  /**
+   * Completes the running full if the log has reached its cut, or fails it if the log never can.
+   */
+  void settleRunningFull() {
+    Backup full = state.findRunningFull().orElse(null);
+    Backup.Stored stored = full == null ? null : full.findStored().orElse(null);
+    if (full != null && full.isTableFull() && !canExtendChain(full, stored)) {
+      abort(full, Backup.State.FAILED, "the chain of full " + full.anchor() + " has ended");
+      return;
+    }
+    if (full == null || stored == null) {
+      return;
+    }
+    appendIdleRange();
+    long reach = findReach(stored);
+    if (reach >= stored.cut()) {
+      boolean isRebaseline =
+          Chains.findLiveChain(state)
+                  .filter(chain -> chain.restores(state.logEnd(), table -> true))
+                  .isEmpty()
+              && state.backups().stream()
+                  .anyMatch(backup -> backup.state() == Backup.State.COMPLETE);
+      put(full.withState(Backup.State.COMPLETE, now));
+      if (isRebaseline) {
+        addEvent(
+            "rebaseline_complete",
+            "full %s makes cuts from %s restorable"
+                .formatted(full.id(), Instant.ofEpochMilli(stored.cut())));
+      }
+    } else if (reach < state.logEnd() || state.dropped()) {
+      abort(
+          full,
+          Backup.State.FAILED,
+          "its log breaks at " + Instant.ofEpochMilli(reach) + ", before its cut");
+    }
+  }
+
+  /** Whether a running table full can still make its cut restorable. */
+  private boolean canExtendChain(Backup full, Backup.@Nullable Stored stored) {
+    Chains.Chain chain = Chains.findChain(state, full).orElse(null);
+    if (chain == null) {
+      return false;
+    }
+    return stored == null
+        ? chain.window().to() == state.logEnd()
+        : chain.restores(Math.min(stored.cut(), state.logEnd()), table -> !stored.covers(table));
+  }
+
+  private long findReach(Backup.Stored stored) {
+    return state.logEnd() < stored.logFrom()
+        ? state.logEnd()
+        : Chains.findReach(state, stored.logFrom());
+  }
+
+  void abort(Backup backup, Backup.State newState, String message) {
+    put(backup.withState(newState, now));
+    String outcome = newState.name().toLowerCase(Locale.ROOT);
+    addEvent("backup_" + outcome, "backup %s %s: %s".formatted(backup.id(), outcome, message));
+  }
+
+  /**
+   * Fails every completed backup whose own ancestors no longer restore its cut, and returns their
+   * ids.
+   */
+  Set<String> failUnrestorableBackups() {
+    Set<String> failedIds = new TreeSet<>();
+    Map<String, Chains.Chain> chains = new HashMap<>();
+    Chains.listChains(state).forEach(chain -> chains.put(chain.anchor().id(), chain));
+    for (Backup backup : state.backups()) {
+      Chains.Chain chain = chains.get(backup.anchor());
+      if (backup.state() == Backup.State.COMPLETE
+          && (chain == null || !chain.restores(backup.requireCut(), table -> true))) {
+        put(backup.withState(Backup.State.FAILED, backup.completed()));
+        failedIds.add(backup.id());
+        if (backup.isTableFull()) {
+          // Later backups may depend on it.
+          failedIds.addAll(failUnrestorableBackups());
+          break;
+        }
+      }
+    }
+    return failedIds;
+  }
+
+  static Set<String> listPartNames(List<Segment> segments) {
+    return segments.stream()
+        .flatMap(segment -> segment.parts().stream())
+        .map(ObjectRef::name)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+}

@@ -1,0 +1,181 @@
+package dev.tallow.remote.catalog;
+
+import com.google.common.hash.Hashing;
+import dev.tallow.common.config.PolicySettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.TenantId;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Starts a tenant's fulls and commits its incrementals when its policy makes them due. */
+public final class ChainScheduler {
+  private static final long FIRST_RETRY_DELAY_MILLIS = 2_000;
+  private static final int MAX_RETRY_DOUBLINGS = 8;
+  private static final String TARGET_MISSED = "target_missed";
+  private static final String TARGET_MET = "target_met";
+
+  private final Repository repository;
+  private final Supplier<Settings> settings;
+
+  public ChainScheduler(Repository repository, Supplier<Settings> settings) {
+
+    this.repository = repository;
+    this.settings = settings;
+  }
+
+  /**
+   * Commits whatever is due. Decisions are made inside the commit, so two owners add nothing twice.
+   */
+  public void runOnce(TenantId tenant) throws IOException {
+    TenantRepository catalog = repository.open(tenant);
+    // A baseline would end the gap that hides a failback's intermediate states.
+    if (new Branches(repository).isBeingReplaced(catalog.getState())) {
+      return;
+    }
+    catalog.commit(update -> addDueChanges(catalog, update));
+  }
+
+  private void addDueChanges(TenantRepository catalog, CatalogUpdate update) {
+    update.appendIdleRange();
+    int idleChangeCount = update.getChanges().size();
+    update.settleRunningFull();
+    if (update.getState().dropped()) {
+      update
+          .getState()
+          .findRunningFull()
+          .ifPresent(
+              full -> update.abort(full, Backup.State.CANCELLED, "the namespace was dropped"));
+    } else if (update.getState().controls().failover() != null) {
+      if (update.getState().controls().isActiveBranch()) {
+        maybeReportTarget(catalog.getTenant(), update, Chains.listChains(update.getState()));
+      }
+    } else if (update.getState().logEnd() > 0 && !isRemoved(update.getState())) {
+      // Neither a running full nor an incremental changes the chains.
+      List<Chains.Chain> chains = Chains.listChains(update.getState());
+      Chains.Chain liveChain =
+          Chains.findLiveChain(chains, update.getState().logEnd()).orElse(null);
+      maybeStartFull(catalog, update, liveChain);
+      maybeAddIncremental(catalog.getTenant(), update, liveChain);
+      maybeReportTarget(catalog.getTenant(), update, chains);
+    }
+    // An idle range alone is no reason to commit.
+    if (update.getChanges().size() == idleChangeCount) {
+      update.discardChanges();
+    }
+  }
+
+  private static boolean isRemoved(CatalogState state) {
+    Gap gap = state.log().isEmpty() ? null : state.log().get(state.log().size() - 1).gap();
+    return gap != null && gap.cause() == Gap.Cause.TENANT_REMOVED;
+  }
+
+  private void maybeStartFull(
+      TenantRepository catalog, CatalogUpdate update, Chains.@Nullable Chain chain) {
+    CatalogState state = update.getState();
+    String name = catalog.getTenant().name();
+    if (state.findRunningFull().isPresent() || update.getTime() < getRetryTime(state, name)) {
+      return;
+    }
+    if (chain == null) {
+      catalog.addFull(update, Backup.Reason.BASELINE, false);
+      return;
+    }
+    if (!chain.listInvalidTables(state.logEnd()).isEmpty()) {
+      catalog.addTableFull(update, chain.anchor());
+      return;
+    }
+    Duration interval = settings.get().get(PolicySettings.FULL_INTERVAL, name);
+    long lastStart =
+        state.backups().stream()
+            .filter(backup -> backup.isFull() && !backup.isTableFull())
+            .filter(backup -> backup.state() != Backup.State.FAILED)
+            .mapToLong(Backup::started)
+            .max()
+            .orElse(0);
+    if (isSlotDue(name, interval, lastStart, update.getTime())) {
+      catalog.addFull(update, Backup.Reason.SCHEDULED, false);
+    }
+  }
+
+  /**
+   * Whether the slot that {@code key} has in each {@code interval} has passed since {@code
+   * lastStart}. A slot that follows {@code lastStart} closely is skipped.
+   */
+  public static boolean isSlotDue(String key, Duration interval, long lastStart, long now) {
+    long offset = Hashing.murmur3_128().hashUnencodedChars(key).asLong() >>> 2;
+    return now - Math.floorMod(now - offset, interval.toMillis())
+        > lastStart + interval.toMillis() / 4;
+  }
+
+  /**
+   * Backs off exponentially after failed fulls, and for one incremental interval after a cancel.
+   */
+  private long getRetryTime(CatalogState state, String name) {
+    long retryTime = 0;
+    int failureCount = 0;
+    for (Backup backup : state.backups()) {
+      if (backup.isFull()) {
+        failureCount = backup.state() == Backup.State.FAILED ? failureCount + 1 : 0;
+        long delay =
+            switch (backup.state()) {
+              case FAILED ->
+                  FIRST_RETRY_DELAY_MILLIS << Math.min(failureCount - 1, MAX_RETRY_DOUBLINGS);
+              case CANCELLED ->
+                  settings.get().get(PolicySettings.INCREMENTAL_INTERVAL, name).toMillis();
+              default -> 0;
+            };
+        retryTime =
+            delay == 0
+                ? 0
+                : Objects.requireNonNullElse(backup.completed(), backup.started()) + delay;
+      }
+    }
+    return retryTime;
+  }
+
+  private void maybeAddIncremental(
+      TenantId tenant, CatalogUpdate update, Chains.@Nullable Chain chain) {
+    CatalogState state = update.getState();
+    if (chain == null || !chain.listInvalidTables(state.logEnd()).isEmpty()) {
+      return;
+    }
+    long interval =
+        settings.get().get(PolicySettings.INCREMENTAL_INTERVAL, tenant.name()).toMillis();
+    if (state.logEnd() - Incrementals.findNewestBackup(state, chain.anchor().id()).requireCut()
+        >= interval) {
+      Incrementals.add(update, tenant, RepositoryLayout.newBackupId(tenant, 'i', update.getTime()));
+    }
+  }
+
+  private void maybeReportTarget(TenantId tenant, CatalogUpdate update, List<Chains.Chain> chains) {
+    Window window = Chains.findNewestWindow(chains).orElse(null);
+    if (window == null) {
+      return;
+    }
+    Duration target = settings.get().get(PolicySettings.TARGET, tenant.name());
+    boolean missed = update.getTime() - window.to() > target.toMillis();
+    boolean reportedMissed =
+        update.getState().events().stream()
+            .map(Event::type)
+            .filter(type -> type.equals(TARGET_MISSED) || type.equals(TARGET_MET))
+            .reduce((older, newer) -> newer)
+            .equals(Optional.of(TARGET_MISSED));
+    if (missed != reportedMissed) {
+      update.addEvent(
+          missed ? TARGET_MISSED : TARGET_MET,
+          "the recovery point %s is %s the target of %d s"
+              .formatted(
+                  Instant.ofEpochMilli(window.to()),
+                  missed ? "outside" : "back inside",
+                  target.toSeconds()));
+    }
+  }
+}

@@ -1,0 +1,276 @@
+package dev.tallow.remote.catalog;
+
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Computes what is restorable from a catalog's completed fulls and contiguous log. Nothing here is
+ * stored, and only cuts order backups: start times never do.
+ */
+public final class Chains {
+  private Chains() {}
+
+  /**
+   * A full whose content is intact and which a completed backup needs.
+   *
+   * @param window from the oldest completed backup on this anchor to the end of its contiguous log
+   * @param tableGaps the parts of {@code window} in which a table is not restorable, by their start
+   */
+  public record Chain(Backup anchor, long logFrom, Window window, List<TableGap> tableGaps) {
+    /** Lists the tables that are not restorable at {@code cut}. */
+    public Set<String> listInvalidTables(long cut) {
+      return tableGaps.stream()
+          .filter(gap -> gap.contains(cut))
+          .map(TableGap::table)
+          .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Whether the chain restores the tables that {@code selection} accepts at {@code cut}. */
+    public boolean restores(long cut, Predicate<String> selection) {
+      return window.from() <= cut
+          && cut <= window.to()
+          && listInvalidTables(cut).stream().noneMatch(selection);
+    }
+
+    /** Lists the ranges of cuts at which every table is restorable. */
+    private List<Window> listWindows() {
+      List<Window> windows = new ArrayList<>();
+      long from = window.from();
+      for (TableGap gap : tableGaps) {
+        if (from < gap.from()) {
+          windows.add(new Window(from, gap.from() - 1));
+        }
+        from = Math.max(from, gap.to());
+      }
+      if (from <= window.to()) {
+        windows.add(new Window(from, window.to()));
+      }
+      return windows;
+    }
+  }
+
+  /** Lists the chains, ordered by their anchors' cuts. */
+  public static List<Chain> listChains(CatalogState state) {
+    Map<String, Long> oldestCuts = new HashMap<>();
+    for (Backup backup : state.backups()) {
+      if (backup.state() == Backup.State.COMPLETE) {
+        oldestCuts.merge(backup.anchor(), backup.requireCut(), Math::min);
+      }
+    }
+    List<Chain> chains = new ArrayList<>();
+    for (Backup backup : state.backups()) {
+      Backup.Full full = backup.full();
+      Long oldestCut = oldestCuts.get(backup.id());
+      if (full != null && full.stored() != null && !full.damaged() && oldestCut != null) {
+        long logFrom = full.stored().logFrom();
+        long end = findContiguousEnd(state, logFrom);
+        if (end >= oldestCut) {
+          List<TableGap> gaps = TableGap.listGaps(state, backup, end);
+          chains.add(new Chain(backup, logFrom, new Window(oldestCut, end), gaps));
+        }
+      }
+    }
+    chains.sort(Comparator.comparingLong(chain -> chain.anchor().requireCut()));
+    return chains;
+  }
+
+  /** Returns the chain that a backup belongs to. */
+  public static Optional<Chain> findChain(CatalogState state, Backup backup) {
+    return listChains(state).stream()
+        .filter(chain -> chain.anchor().id().equals(backup.anchor()))
+        .findAny();
+  }
+
+  /** Lists the disjoint ranges of cuts at which every table is restorable, oldest first. */
+  public static List<Window> listWindows(CatalogState state) {
+    return mergeWindows(listChains(state));
+  }
+
+  private static List<Window> mergeWindows(List<Chain> chains) {
+    List<Window> windows = new ArrayList<>();
+    for (Window window :
+        chains.stream()
+            .flatMap(chain -> chain.listWindows().stream())
+            .sorted(Comparator.comparingLong(Window::from))
+            .toList()) {
+      int last = windows.size() - 1;
+      if (last >= 0 && window.from() <= windows.get(last).to()) {
+        windows.set(
+            last,
+            new Window(windows.get(last).from(), Math.max(window.to(), windows.get(last).to())));
+      } else {
+        windows.add(window);
+      }
+    }
+    return windows;
+  }
+
+  /** Returns the window that ends at the recovery point. */
+  public static Optional<Window> findNewestWindow(CatalogState state) {
+    return findNewestWindow(listChains(state));
+  }
+
+  static Optional<Window> findNewestWindow(List<Chain> chains) {
+    return mergeWindows(chains).stream().reduce((older, newer) -> newer);
+  }
+
+  /**
+   * Returns the newest chain that reaches the end of the log. Without one, a baseline is needed. It
+   * may have table gaps there.
+   */
+  public static Optional<Chain> findLiveChain(CatalogState state) {
+    return findLiveChain(listChains(state), state.logEnd());
+  }
+
+  static Optional<Chain> findLiveChain(List<Chain> chains, long logEnd) {
+    return chains.stream()
+        .filter(chain -> chain.window().to() == logEnd)
+        .reduce((older, newer) -> newer);
+  }
+
+  /**
+   * Returns the greatest time up to which the log after {@code from} is contiguous and reproduces
+   * every change. A result below {@link CatalogState#logEnd} is final.
+   */
+  public static long findReach(CatalogState state, long from) {
+    long end = findContiguousEnd(state, from);
+    List<TableGap> gaps = TableGap.listGaps(state, from, end, List.of());
+    return gaps.isEmpty() ? end : gaps.get(0).from() - 1;
+  }
+
+  /** As {@link #findReach}, but the log may invalidate tables. */
+  public static long findContiguousEnd(CatalogState state, long from) {
+    long end = from;
+    for (Segment segment : state.log()) {
+      if (segment.to() <= from) {
+        continue;
+      }
+      if (segment.from() > end || segment.gap() != null) {
+        break;
+      }
+      end = segment.to();
+    }
+    return end;
+  }
+
+  /** Plans a restore of {@code cut} from the newest chain that holds it, or refuses. */
+  public static RestorePlan planRestore(TenantId tenant, CatalogState state, long cut) {
+    return planRestore(tenant, state, cut, table -> true);
+  }
+
+  /**
+   * As {@link #planRestore(TenantId, CatalogState, long)}; only the selected tables may be read.
+   */
+  public static RestorePlan planRestore(
+      TenantId tenant, CatalogState state, long cut, Predicate<String> selection) {
+    Chain chain =
+        listChains(state).stream()
+            .filter(candidate -> candidate.restores(cut, selection))
+            .reduce((older, newer) -> newer)
+            .orElseThrow(() -> new RefusedException(describeUnrestorable(tenant, state, cut)));
+    return RestorePlan.of(tenant, state, chain.anchor(), cut);
+  }
+
+  /** Plans a restore of a completed backup's cut, or refuses. */
+  public static RestorePlan planBackup(TenantId tenant, CatalogState state, String backupId) {
+    Backup backup = requireBackup(tenant, state, backupId);
+    if (backup.state() != Backup.State.COMPLETE) {
+      throw new RefusedException(
+          "backup %s is %s and cannot be restored; run 'tallow backup list %s' to find a complete one"
+              .formatted(backupId, backup.state().name().toLowerCase(Locale.ROOT), tenant.name()));
+    }
+    return planRestore(tenant, state, backup.requireCut());
+  }
+
+  /** Plans a restore of the recovery point, or refuses. */
+  public static RestorePlan planLatest(TenantId tenant, CatalogState state) {
+    return planRestore(
+        tenant, state, findNewestWindow(state).map(Window::to).orElse(state.logEnd()));
+  }
+
+  /** Plans a restore of the newest cut at which {@code table} is restorable, or refuses. */
+  public static RestorePlan planLatestTable(TenantId tenant, CatalogState state, String table) {
+    long cut =
+        listChains(state).stream()
+            .mapToLong(
+                chain ->
+                    chain.tableGaps().stream()
+                        .filter(
+                            gap -> gap.table().equals(table) && gap.contains(chain.window().to()))
+                        .mapToLong(gap -> gap.from() - 1)
+                        .min()
+                        .orElse(chain.window().to()))
+            .max()
+            .orElse(state.logEnd());
+    return planRestore(tenant, state, cut, table::equals);
+  }
+
+  static Backup requireBackup(TenantId tenant, CatalogState state, String backupId) {
+    return state
+        .findBackup(backupId)
+        .orElseThrow(
+            () ->
+                new RefusedException(
+                    "tenant %s has no backup %s; run 'tallow backup list %1$s'"
+                        .formatted(tenant.name(), backupId)));
+  }
+
+  private static Optional<String> describeTableGap(CatalogState state, long cut) {
+    return listChains(state).stream()
+        .filter(chain -> chain.restores(cut, table -> false))
+        .flatMap(chain -> chain.tableGaps().stream())
+        .filter(gap -> gap.contains(cut))
+        .reduce((older, newer) -> newer)
+        .map(
+            gap ->
+                "lies in a gap of table %s (%s); restore another table with --table"
+                    .formatted(gap.table(), gap.cause()));
+  }
+
+  private static String describeUnrestorable(TenantId tenant, CatalogState state, long cut) {
+    List<Window> windows = listWindows(state);
+    if (windows.isEmpty()) {
+      return "tenant %s has no restorable point because no full is complete; run 'tallow backup list %1$s'"
+          .formatted(tenant.name());
+    }
+    String cause =
+        state.listSegments(cut - 1, cut).stream()
+            .map(Segment::gap)
+            .filter(Objects::nonNull)
+            .map(gap -> "lies in a gap (" + gap.message() + ")")
+            .findAny()
+            .or(() -> describeTableGap(state, cut))
+            .orElse(
+                cut > state.logEnd()
+                    ? "is after the end of the received log"
+                    : cut < windows.get(0).from()
+                        ? "is before the oldest backup"
+                        : "lies in a gap that no full covers");
+    return "tenant %s cannot be restored to %s, which %s; choose a time in %s"
+        .formatted(
+            tenant.name(),
+            Instant.ofEpochMilli(cut),
+            cause,
+            windows.stream()
+                .map(
+                    window ->
+                        Instant.ofEpochMilli(window.from())
+                            + " to "
+                            + Instant.ofEpochMilli(window.to()))
+                .collect(Collectors.joining(", ")));
+  }
+}

@@ -1,0 +1,195 @@
+package dev.tallow.remote.catalog;
+
+import com.google.common.collect.Iterables;
+import dev.tallow.common.config.CatalogSettings;
+import dev.tallow.common.config.PolicySettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.ObjectStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Supplier;
+
+/**
+ * Applies a tenant's retention and frees its space. A name is deleted only after a commit has
+ * condemned it, and no commit refers to a condemned name, so a paused collector can do no harm.
+ */
+public final class Collector {
+  private static final Duration MAX_CLOCK_LEAD = Duration.ofDays(1);
+
+  private final Repository repository;
+  private final Supplier<Settings> settings;
+  private final InstantSource clock;
+  private final LongAccumulator newestLogEnd = new LongAccumulator(Math::max, 0);
+  private final Map<TenantId, Long> orphanScanTimes = new ConcurrentHashMap<>();
+
+  public Collector(Repository repository, Supplier<Settings> settings, InstantSource clock) {
+    this.repository = repository;
+    this.settings = settings;
+    this.clock = clock;
+  }
+
+  public void runOnce(TenantId tenant) throws IOException {
+    TenantRepository catalog = repository.open(tenant);
+    long minimumMillis = Retention.getMinimumMillis(settings.get());
+    long retentionMillis = Math.max(minimumMillis, resolveRetention(catalog).toMillis());
+    long orphanAgeMillis = settings.get().get(CatalogSettings.ORPHAN_AGE).toMillis();
+    if (clock.millis() - orphanScanTimes.getOrDefault(tenant, 0L) >= orphanAgeMillis) {
+      condemnOrphans(catalog, clock.millis() - orphanAgeMillis);
+      orphanScanTimes.put(tenant, clock.millis());
+    }
+    long expiryTime = findExpiryTime(catalog);
+    CatalogState state =
+        catalog.commit(
+            update -> {
+              Controls controls = update.getState().controls();
+              if (controls.hold() != null) {
+                return;
+              }
+              if (controls.failover() != null) {
+                Branches.thinFulls(update, expiryTime - minimumMillis);
+              }
+              Retention.expireBefore(update, expiryTime - retentionMillis);
+              Retention.condemnUnneeded(update);
+              Retention.forgetEndedBackups(update);
+              update
+                  .getState()
+                  .garbage()
+                  .pins()
+                  .forEach(
+                      (id, pin) -> {
+                        if (pin.expiresAt() < update.getTime()) {
+                          update.add(new CatalogChange.SetPin(id, null));
+                        }
+                      });
+            });
+    if (state.controls().hold() == null) {
+      deleteCondemned(catalog, state.garbage());
+    }
+  }
+
+  /**
+   * A retention key that matches no tenant may be a misspelling of any tenant that has none, and
+   * expiry cannot be undone. It therefore extends the retention of those tenants, with an event.
+   */
+  private Duration resolveRetention(TenantRepository catalog) throws IOException {
+    Settings current = settings.get();
+    String name = catalog.getTenant().name();
+    Duration retention = current.get(PolicySettings.RETENTION, name);
+    if (current.findOverride(PolicySettings.RETENTION, name).isPresent()) {
+      return retention;
+    }
+    Set<String> unmatched = new TreeSet<>(current.listOverriddenTenants());
+    unmatched.removeIf(
+        other -> current.get(PolicySettings.RETENTION, other).compareTo(retention) <= 0);
+    if (!unmatched.isEmpty()) {
+      Iterables.concat(repository.listTenants(), repository.listErasedTenants())
+          .forEach(tenant -> unmatched.remove(tenant.name()));
+    }
+    if (unmatched.isEmpty()) {
+      return retention;
+    }
+    String longest =
+        Collections.max(
+            unmatched, Comparator.comparing(other -> current.get(PolicySettings.RETENTION, other)));
+    String message =
+        "tenants.%s.retention matches no tenant, so it extends every retention that is not overridden; correct the name, or create that namespace"
+            .formatted(longest);
+    if (catalog.getState().events().stream().noneMatch(event -> event.message().equals(message))) {
+      catalog.recordEvent(Event.of(clock.millis(), "retention_extended", name, message));
+    }
+    return current.get(PolicySettings.RETENTION, longest);
+  }
+
+  private static void deleteCondemned(TenantRepository catalog, Garbage garbage)
+      throws IOException {
+    long oldestPinned =
+        garbage.pins().values().stream()
+            .mapToLong(Garbage.Pin::generation)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    Set<String> deleted = new TreeSet<>();
+    for (Map.Entry<String, Long> condemned : garbage.condemned().entrySet()) {
+      if (condemned.getValue() <= oldestPinned) {
+        catalog.getStorage().objects().delete(catalog.getDirectory() + "/" + condemned.getKey());
+        deleted.add(condemned.getKey());
+      }
+    }
+    if (!deleted.isEmpty()) {
+      catalog.commit(update -> update.add(new CatalogChange.ForgetCondemned(deleted)));
+    }
+  }
+
+  /** Condemns parts from before {@code floor} that no commit took, and leftovers of ended fulls. */
+  private static void condemnOrphans(TenantRepository catalog, long floor) throws IOException {
+    List<String> oldParts =
+        listParts(catalog).stream()
+            .filter(name -> RepositoryLayout.parseCreationTime(name) < floor)
+            .toList();
+    List<String> fullDirectories = listNames(catalog, RepositoryLayout.FULLS);
+    // The listing precedes the state, so every directory's full is in the state unless forgotten.
+    catalog.refresh();
+    catalog.commit(
+        update -> {
+          CatalogState state = update.getState();
+          Set<String> orphans = new TreeSet<>(oldParts);
+          orphans.addAll(fullDirectories);
+          orphans.removeAll(CatalogUpdate.listPartNames(state.log()));
+          orphans.removeAll(CatalogUpdate.listPartNames(state.getQuarantine().segments()));
+          orphans.removeAll(state.garbage().condemned().keySet());
+          state.backups().stream()
+              .filter(backup -> backup.full() != null && !backup.full().collected())
+              .forEach(backup -> orphans.remove(RepositoryLayout.FULLS + "/" + backup.id()));
+          if (!orphans.isEmpty()) {
+            update.add(new CatalogChange.RaiseOrphanFloor(floor));
+            update.condemn(orphans);
+          }
+        });
+  }
+
+  private static List<String> listParts(TenantRepository catalog) throws IOException {
+    String directory = RepositoryLayout.LOG_PARTS;
+    List<String> names = new ArrayList<>();
+    for (ObjectStore.Entry entry :
+        catalog.getStorage().objects().list(catalog.getDirectory() + "/" + directory)) {
+      String name = directory + "/" + entry.name();
+      names.addAll(entry.directory() ? listNames(catalog, name) : List.of(name));
+    }
+    return names;
+  }
+
+  private static List<String> listNames(TenantRepository catalog, String directory)
+      throws IOException {
+    return catalog.getStorage().objects().list(catalog.getDirectory() + "/" + directory).stream()
+        .map(entry -> directory + "/" + entry.name())
+        .toList();
+  }
+
+  /** Bounds this server's clock by the source's, so that one wrong clock expires little. */
+  private long findExpiryTime(TenantRepository catalog) throws IOException {
+    long now = clock.millis();
+    newestLogEnd.accumulate(catalog.getState().logEnd());
+    if (now - newestLogEnd.get() > MAX_CLOCK_LEAD.toMillis()) {
+      for (TenantId other : repository.listOpenTenants()) {
+        try {
+          newestLogEnd.accumulate(repository.open(other).getState().logEnd());
+        } catch (CorruptObjectException e) {
+          // That tenant's own collection reports it.
+        }
+      }
+    }
+    return Math.min(now, newestLogEnd.get() + MAX_CLOCK_LEAD.toMillis());
+  }
+}

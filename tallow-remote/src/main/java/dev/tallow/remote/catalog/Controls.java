@@ -1,0 +1,90 @@
+package dev.tallow.remote.catalog;
+
+import dev.tallow.common.model.Failover;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.TenantId;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What operators and disaster recovery have decided about one tenant id.
+ *
+ * @param failover set if this id is a branch: the history of a promoted copy
+ * @param divergences the ranges in which this id's log was not the tenant's history, oldest first
+ * @param drill the newest drill
+ */
+public record Controls(
+    @Nullable Hold hold,
+    @Nullable Failover failover,
+    List<Divergence> divergences,
+    @Nullable Drill drill) {
+  public static final Controls NONE = new Controls(null, null, List.of(), null);
+
+  /** Freezes expiry, collection and the standby. */
+  public record Hold(long time, String reason) {}
+
+  /**
+   * The source's writes in {@code (from, to)} never reached the promoted copy.
+   *
+   * @param to {@link Long#MAX_VALUE} until the failback
+   */
+  public record Divergence(TenantId branch, long from, long to) {
+    public boolean contains(long cut) {
+      return from < cut && cut < to;
+    }
+  }
+
+  /**
+   * A test restore.
+   *
+   * @param passed null until the comparison has ended
+   * @param finished whether the restored tables are deleted
+   */
+  public record Drill(
+      long started,
+      @Nullable String restoreId,
+      @Nullable Boolean passed,
+      @Nullable String message,
+      boolean finished) {}
+
+  /** Whether this id is a branch that holds the tenant's current data. */
+  public boolean isActiveBranch() {
+    return failover != null && failover.isActive();
+  }
+
+  public Optional<Divergence> findOpenDivergence() {
+    return divergences.stream().filter(range -> range.to() == Long.MAX_VALUE).findAny();
+  }
+
+  /** Throws {@link RefusedException} if the tenant is on hold. */
+  public void requireNoHold(TenantId tenant, String action) {
+    if (hold != null) {
+      throw new RefusedException(
+          "tenant %s is on hold since %s, which prevents %s; run 'tallow release %1$s' first"
+              .formatted(tenant.name(), Instant.ofEpochMilli(hold.time()), action));
+    }
+  }
+
+  public Controls withHold(@Nullable Hold newHold) {
+    return new Controls(newHold, failover, divergences, drill);
+  }
+
+  public Controls withFailover(Failover newFailover) {
+    return new Controls(hold, newFailover, divergences, drill);
+  }
+
+  /** Adds {@code divergence}, or replaces the one of the same branch. */
+  public Controls withDivergence(Divergence divergence) {
+    List<Divergence> updated = new ArrayList<>(divergences);
+    updated.removeIf(range -> range.branch().equals(divergence.branch()));
+    updated.add(divergence);
+    return new Controls(hold, failover, List.copyOf(updated), drill);
+  }
+
+  public Controls withDrill(Drill newDrill) {
+    return new Controls(hold, failover, divergences, newDrill);
+  }
+}

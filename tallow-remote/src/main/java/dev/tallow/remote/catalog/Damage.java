@@ -1,0 +1,127 @@
+package dev.tallow.remote.catalog;
+
+import com.google.common.collect.Sets;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.Segment;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Records a missing or corrupt object, so that nothing that needs it is reported restorable, and
+ * its repair.
+ */
+final class Damage {
+  private static final String REPAIRED = "corruption_repaired";
+
+  private Damage() {}
+
+  /**
+   * Turns a damaged segment into a gap, or marks a damaged full. An object that the catalog no
+   * longer refers to was collected, and changes nothing.
+   *
+   * @param name relative to the tenant's directory
+   */
+  static void record(
+      CatalogUpdate update, TenantRepository repository, String name, String problem) {
+    update.appendIdleRange();
+    String message = "object %s is damaged: %s".formatted(name, problem);
+
+    boolean recorded = recordInLog(update, name, message) || recordInFull(update, name, message);
+    if (!recorded) {
+      return;
+    }
+    Set<String> failedIds = update.failUnrestorableBackups();
+
+    Quarantine quarantine = update.getState().getQuarantine();
+    update.setQuarantine(quarantine.withBackupIds(Sets.union(quarantine.backupIds(), failedIds)));
+
+    update.settleRunningFull();
+    CatalogState state = update.getState();
+    if (!state.dropped()
+        && state.findRunningFull().isEmpty()
+        && Chains.findLiveChain(state).isEmpty()) {
+      repository.addFull(update, Backup.Reason.BASELINE, false);
+    }
+  }
+
+  /** Reverts the damage of {@code segments} and {@code fullIds}, whose objects are all intact. */
+  static void recordRepair(CatalogUpdate update, List<Segment> segments, Set<String> fullIds) {
+    Quarantine quarantine = update.getState().getQuarantine();
+    List<Segment> remaining = new ArrayList<>(quarantine.segments());
+    for (Segment segment : segments) {
+      if (remaining.removeIf(other -> other.from() == segment.from())) {
+        update.replaceLog(
+            update.getState().listSegments(segment.from(), segment.to()), List.of(segment));
+        update.addEvent(
+            REPAIRED,
+            "the log from %s to %s is intact again"
+                .formatted(
+                    Instant.ofEpochMilli(segment.from()), Instant.ofEpochMilli(segment.to())));
+      }
+    }
+    for (Backup backup : listRepairableFulls(update.getState())) {
+      if (fullIds.contains(backup.id())) {
+        update.put(withDamage(backup, false));
+        update.addEvent(REPAIRED, "full " + backup.id() + " is intact again");
+      }
+    }
+    // Backups depend on each other, so all complete before those with other damage fail again.
+    for (Backup backup : update.getState().listQuarantinedBackups()) {
+      update.put(backup.withState(Backup.State.COMPLETE, backup.completed()));
+    }
+    update.setQuarantine(new Quarantine(remaining, update.failUnrestorableBackups()));
+  }
+
+  /** Lists the damaged fulls that quarantined backups may need. */
+  static List<Backup> listRepairableFulls(CatalogState state) {
+    return state.listQuarantinedFulls().stream()
+        .filter(backup -> backup.full() != null && backup.full().damaged())
+        .toList();
+  }
+
+  private static Backup withDamage(Backup backup, boolean damaged) {
+    return backup.withFull(
+        full -> new Backup.Full(full.reason(), full.resend(), full.stored(), damaged, false));
+  }
+
+  private static boolean recordInLog(CatalogUpdate update, String name, String message) {
+    for (Segment segment : update.getState().log()) {
+      if (segment.parts().stream().anyMatch(part -> part.name().equals(name))) {
+        Segment gap =
+            Segment.ofGap(segment.from(), segment.to(), new Gap(Gap.Cause.CORRUPTION, message));
+
+        Quarantine quarantine = update.getState().getQuarantine();
+        update.setQuarantine(
+            quarantine.withSegments(
+                Stream.concat(quarantine.segments().stream(), Stream.of(segment)).toList()));
+
+        update.replaceLog(List.of(segment), List.of(gap));
+        update.reportGap(gap);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean recordInFull(CatalogUpdate update, String name, String message) {
+    for (Backup backup : update.getState().backups()) {
+      Backup.Full full = backup.full();
+      if (full != null
+          && !full.damaged()
+          && !full.collected()
+          && name.startsWith(RepositoryLayout.FULLS + "/" + backup.id() + "/")) {
+        Backup damaged = withDamage(backup, true);
+        update.put(damaged);
+        update.addEvent("corruption", message);
+        if (backup.state() == Backup.State.RUNNING) {
+          update.abort(damaged, Backup.State.FAILED, message);
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,88 @@
+package dev.tallow.remote.catalog;
+
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.Storage;
+import java.io.IOException;
+import java.time.Instant;
+
+/**
+ * Deletes departed tenants. The tombstone comes first and stays, so every process ignores the
+ * tenant id from then on, and whatever a paused process writes later is deleted by the next pass.
+ */
+public final class Eraser {
+  private final Repository repository;
+  private final Storage storage;
+  private final StandbyEraser standby;
+  private final KeyEraser keys;
+
+  /** Drops a tenant's standby. */
+  @FunctionalInterface
+  public interface StandbyEraser {
+    void eraseStandby(TenantId tenant) throws IOException, InterruptedException;
+  }
+
+  /** Deletes a tenant's data key. */
+  @FunctionalInterface
+  public interface KeyEraser {
+    void eraseKey(TenantId tenant) throws IOException;
+  }
+
+  public Eraser(Repository repository, Storage storage, StandbyEraser standby, KeyEraser keys) {
+    this.repository = repository;
+    this.storage = storage;
+    this.standby = standby;
+    this.keys = keys;
+  }
+
+  /** Throws {@link RefusedException} unless the tenant has departed and nothing retains it. */
+  public static void checkErasable(
+      TenantId tenant, CatalogState state, Settings settings, long now) {
+    Controls controls = state.controls();
+    controls.requireNoHold(tenant, "erasing it");
+    if (controls.isActiveBranch() || controls.findOpenDivergence().isPresent()) {
+      throw new RefusedException(
+          "tenant %s is promoted; run 'tallow standby failback %1$s' first"
+              .formatted(tenant.name()));
+    }
+    if (controls.failover() == null && !state.dropped()) {
+      throw new RefusedException(
+          "tenant %s still has its namespace; drop it at the source, wait until 'tallow status %s' reports that, and repeat"
+              .formatted(tenant, tenant.name()));
+    }
+    long retainedTo = state.logEnd() + Retention.getMinimumMillis(settings);
+    if (Retention.getMinimumMillis(settings) > 0 && now < retainedTo) {
+      throw new RefusedException(
+          "repository.minimum-retention keeps tenant %s until %s; repeat after that"
+              .formatted(tenant, Instant.ofEpochMilli(retainedTo)));
+    }
+    if (state.garbage().pins().values().stream().anyMatch(pin -> pin.expiresAt() > now)) {
+      throw new RefusedException(
+          "a restore or drill is reading tenant %s; see 'tallow restores'".formatted(tenant));
+    }
+  }
+
+  public void eraseTenant(TenantId tenant) throws IOException, InterruptedException {
+    standby.eraseStandby(tenant);
+    storage.objects().create(RepositoryLayout.getTombstone(tenant), Cell.EMPTY);
+    repository.refreshTenants();
+    deleteObjects(tenant);
+    repository.rewriteIdleRanges();
+  }
+
+  /** Finishes interrupted erasures, and deletes what was written after one. */
+  public void deleteErasedObjects() throws IOException {
+    for (TenantId tenant : repository.listErasedTenants()) {
+      if (!storage.objects().list(RepositoryLayout.getTenantDirectory(tenant)).isEmpty()) {
+        deleteObjects(tenant);
+      }
+    }
+  }
+
+  private void deleteObjects(TenantId tenant) throws IOException {
+    keys.eraseKey(tenant);
+    storage.objects().delete(RepositoryLayout.getTenantDirectory(tenant));
+  }
+}

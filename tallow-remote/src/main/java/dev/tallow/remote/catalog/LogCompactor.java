@@ -1,0 +1,156 @@
+package dev.tallow.remote.catalog;
+
+import dev.tallow.common.config.CatalogSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.RunFormat;
+import dev.tallow.common.store.SegmentMerger;
+import dev.tallow.common.store.Storage;
+import java.io.EOFException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+
+/**
+ * Merges a tenant's small segments in tiers, so that the number of objects that a restore reads
+ * grows with the logarithm of the chain's length. Every cell and commit time is kept.
+ */
+public final class LogCompactor {
+  private static final int MIN_GROUP_SIZE = 12;
+  private static final int MAX_GROUP_SIZE = 48;
+  private static final long MAX_PART_BYTES = 64 << 20;
+  private static final long MAX_UNAPPLIED_BYTES = 512 << 20;
+
+  /** Rewriting a segment below this size costs less than opening it, so it joins any group. */
+  private static final long SMALL_SEGMENT_BYTES = 256 << 10;
+
+  private final Repository repository;
+  private final Supplier<Settings> settings;
+
+  public LogCompactor(Repository repository, Supplier<Settings> settings) {
+    this.repository = repository;
+    this.settings = settings;
+  }
+
+  /** Merges one group of segments, and returns whether there was one. */
+  public boolean runOnce(TenantId tenant) throws IOException {
+    TenantRepository catalog = repository.open(tenant);
+    List<Segment> group =
+        selectGroup(catalog.getState(), settings.get().get(CatalogSettings.COMPACTED_SEGMENT_SIZE));
+    if (group.isEmpty()) {
+      return false;
+    }
+    Storage storage = catalog.getStorage();
+    Segment merged;
+    try {
+      merged =
+          new SegmentMerger(storage.objects(), catalog.getDirectory(), storage.getRunFormat(tenant))
+              .merge(
+                  group,
+                  RunFormat.Effort.LINK,
+                  MAX_PART_BYTES,
+                  part -> catalog.storePart(part.object(), part.content()));
+    } catch (CorruptObjectException | FileNotFoundException | EOFException e) {
+      new Verifier(repository).verifySegments(tenant, group);
+      throw e;
+    }
+    Set<String> inputNames = CatalogUpdate.listPartNames(group);
+    catalog.commit(
+        update -> {
+          List<Segment> current = update.getState().listSegments(merged.from(), merged.to());
+          if (current.size() == group.size()
+              && !isBeingApplied(update.getState(), merged)
+              && CatalogUpdate.listPartNames(current).equals(inputNames)) {
+            update.requireLiveParts(merged);
+            update.replaceLog(current, List.of(merged));
+          } else if (!CatalogUpdate.listPartNames(current)
+              .equals(CatalogUpdate.listPartNames(List.of(merged)))) {
+            update.condemn(CatalogUpdate.listPartNames(List.of(merged)));
+          }
+        });
+    return true;
+  }
+
+  /**
+   * Groups end at each chain's start, so that expiry frees whole segments, and at the standby's
+   * watermark, so that the standby does not read log that it has applied. The last segment may
+   * still grow, so it joins no group.
+   */
+  static List<Segment> selectGroup(CatalogState state, long maxBytes) {
+    TreeSet<Long> boundaries = new TreeSet<>();
+    state
+        .backups()
+        .forEach(
+            backup ->
+                backup
+                    .findStored()
+                    .filter(stored -> backup.state() == Backup.State.COMPLETE)
+                    .ifPresent(stored -> boundaries.add(stored.logFrom())));
+    boundaries.add(state.standby().watermark());
+    List<Segment> candidates = new ArrayList<>();
+    for (Segment segment : state.log().subList(0, Math.max(0, state.log().size() - 1))) {
+      boolean mergeable =
+          segment.gap() == null
+              && !isBeingApplied(state, segment)
+              && segment.getRawBytes() < getGroupLimit(state, segment, maxBytes) / MIN_GROUP_SIZE;
+      if (mergeable) {
+        candidates.add(segment);
+      }
+      if (!mergeable || !boundaries.subSet(segment.from(), false, segment.to(), true).isEmpty()) {
+        List<Segment> group = selectTier(state, candidates, maxBytes);
+        if (!group.isEmpty()) {
+          return group;
+        }
+        candidates.clear();
+      }
+    }
+    return selectTier(state, candidates, maxBytes);
+  }
+
+  /** A step of the standby pins nothing, so it fails if its parts are merged and collected. */
+  private static boolean isBeingApplied(CatalogState state, Segment segment) {
+    StandbyState standby = state.standby();
+    return standby.phase() == StandbyState.Phase.FOLLOWING
+        && Math.max(segment.from(), standby.watermark()) < Math.min(segment.to(), standby.target());
+  }
+
+  /**
+   * The standby applies a segment as a unit, so log that it has yet to apply stays in small ones.
+   */
+  private static long getGroupLimit(CatalogState state, Segment segment, long maxBytes) {
+    boolean unapplied =
+        state.standby().phase() == StandbyState.Phase.FOLLOWING
+            && segment.from() >= state.standby().watermark();
+    return unapplied ? Math.min(maxBytes, MAX_UNAPPLIED_BYTES) : maxBytes;
+  }
+
+  /** Returns the oldest long run in which no segment holds more than a third of the bytes. */
+  private static List<Segment> selectTier(
+      CatalogState state, List<Segment> candidates, long maxBytes) {
+    for (int start = 0; start + MIN_GROUP_SIZE <= candidates.size(); start++) {
+      long totalBytes = 0;
+      long largestBytes = 0;
+      int groupEnd = start;
+      long limitBytes = getGroupLimit(state, candidates.get(start), maxBytes);
+      for (int end = start;
+          end < Math.min(candidates.size(), start + MAX_GROUP_SIZE) && totalBytes < limitBytes;
+          end++) {
+        totalBytes += candidates.get(end).getRawBytes();
+        largestBytes = Math.max(largestBytes, candidates.get(end).getRawBytes());
+        if (largestBytes <= Math.max(SMALL_SEGMENT_BYTES, totalBytes / 3)) {
+          groupEnd = end + 1;
+        }
+      }
+      if (groupEnd - start >= MIN_GROUP_SIZE) {
+        return List.copyOf(candidates.subList(start, groupEnd));
+      }
+    }
+    return List.of();
+  }
+}

@@ -1,0 +1,142 @@
+package dev.tallow.remote.catalog;
+
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.CachedValue;
+import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.Storage;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/** The catalog in an object store: one directory and one commit log per tenant. */
+public final class Repository implements Catalog {
+  private static final Duration CACHE_AGE = Duration.ofMillis(500);
+
+  private final Storage storage;
+  private final InstantSource clock;
+  private final CachedValue<List<TenantId>> tenants;
+  private final CachedValue<IdleRanges> idleRanges;
+  private final Set<TenantId> erasedTenants = ConcurrentHashMap.newKeySet();
+  private final Map<TenantId, TenantRepository> openTenants = new ConcurrentHashMap<>();
+
+  public Repository(Storage storage, InstantSource clock) {
+    this.storage = storage;
+    this.clock = clock;
+    this.tenants = new CachedValue<>(clock, CACHE_AGE, this::readTenants);
+    IdleRanges ranges = new IdleRanges(storage, erasedTenants);
+    this.idleRanges =
+        new CachedValue<>(
+            clock,
+            CACHE_AGE,
+            () -> {
+              ranges.refresh();
+              return ranges;
+            });
+  }
+
+  @Override
+  public List<TenantId> listTenants() throws IOException {
+    return tenants.get();
+  }
+
+  @Override
+  public List<TenantId> listOpenTenants() {
+    return openTenants.keySet().stream().sorted().toList();
+  }
+
+  @Override
+  public Optional<TenantId> findTenant(String nameOrId) throws IOException {
+    Optional<TenantId> cached = findTenant(tenants.get(), nameOrId);
+    return cached.isPresent() ? cached : findTenant(tenants.refresh(), nameOrId);
+  }
+
+  private Optional<TenantId> findTenant(List<TenantId> candidates, String nameOrId)
+      throws IOException {
+    Function<TenantId, String> key = nameOrId.contains("@") ? TenantId::toString : TenantId::name;
+    List<TenantId> matches =
+        candidates.stream().filter(tenant -> key.apply(tenant).equals(nameOrId)).toList();
+    if (matches.size() < 2) {
+      return matches.stream().findAny();
+    }
+    TenantId newest = matches.get(0);
+    for (TenantId tenant : matches) {
+      Controls controls = findControls(tenant);
+      if (controls.isActiveBranch()) {
+        controls = open(tenant).refresh().controls();
+      }
+      if (controls.isActiveBranch()) {
+        return Optional.of(tenant);
+      }
+      newest = controls.failover() == null ? tenant : newest;
+    }
+    return Optional.of(newest);
+  }
+
+  /** As {@link #listTenants}, with every tenant created before this call. */
+  public List<TenantId> refreshTenants() throws IOException {
+    return tenants.refresh();
+  }
+
+  @Override
+  public boolean isErased(TenantId tenant) throws IOException {
+    return listErasedTenants().contains(tenant);
+  }
+
+  Set<TenantId> listErasedTenants() throws IOException {
+    tenants.get();
+    return erasedTenants;
+  }
+
+  /** Stores the idle ranges again, without those of erased tenants. */
+  void rewriteIdleRanges() throws IOException {
+    idleRanges.get().record(Map.of());
+  }
+
+  @Override
+  public Optional<TenantId> findTenantOfBackup(String backupId) throws IOException {
+    String name = RepositoryLayout.parseTenantName(backupId).orElse("");
+    for (TenantId tenant : tenants.get()) {
+      if (tenant.name().equals(name) && open(tenant).refresh().findBackup(backupId).isPresent()) {
+        return Optional.of(tenant);
+      }
+    }
+    return Optional.empty();
+  }
+
+  @Override
+  public TenantRepository open(TenantId tenant) {
+    return openTenants.computeIfAbsent(
+        tenant, id -> new TenantRepository(id, storage, idleRanges, clock));
+  }
+
+  @Override
+  public void recordIdleRanges(Map<TenantId, Segment> ranges) throws IOException {
+    if (!ranges.isEmpty()) {
+      idleRanges.get().record(ranges);
+    }
+  }
+
+  private List<TenantId> readTenants() throws IOException {
+    List<ObjectStore.Entry> entries = storage.objects().list(RepositoryLayout.TENANTS);
+    entries.stream()
+        .map(ObjectStore.Entry::name)
+        .filter(name -> name.endsWith(RepositoryLayout.TOMBSTONE_SUFFIX))
+        .forEach(
+            name ->
+                erasedTenants.add(
+                    TenantId.parse(name.replace(RepositoryLayout.TOMBSTONE_SUFFIX, ""))));
+    return entries.stream()
+        .filter(ObjectStore.Entry::directory)
+        .map(entry -> TenantId.parse(entry.name()))
+        .filter(tenant -> !erasedTenants.contains(tenant))
+        .sorted()
+        .toList();
+  }
+}

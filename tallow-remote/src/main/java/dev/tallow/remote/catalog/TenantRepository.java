@@ -1,0 +1,358 @@
+package dev.tallow.remote.catalog;
+
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.Failover;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.CachedValue;
+import dev.tallow.common.store.Checksums;
+import dev.tallow.common.store.CommitLog;
+import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.Storage;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** One tenant's directory in the repository, with its commit log. */
+public final class TenantRepository implements TenantCatalog {
+  private final TenantId tenant;
+  private final Storage storage;
+  private final CachedValue<IdleRanges> idleRanges;
+  private final InstantSource clock;
+  private final CommitLog<CatalogState, CatalogChange> log;
+
+  TenantRepository(
+      TenantId tenant, Storage storage, CachedValue<IdleRanges> idleRanges, InstantSource clock) {
+    this.tenant = tenant;
+    this.storage = storage;
+    this.idleRanges = idleRanges;
+    this.clock = clock;
+    this.log = storage.logs().open(getDirectory() + "/catalog", CatalogMachine.INSTANCE);
+  }
+
+  @Override
+  public TenantId getTenant() {
+    return tenant;
+  }
+
+  @Override
+  public CatalogState getState() throws IOException {
+    return extendByIdleRange(idleRanges.get(), log.getCached().state());
+  }
+
+  @Override
+  public CatalogState refresh() throws IOException {
+    return extendByIdleRange(idleRanges.refresh(), log.refresh().state());
+  }
+
+  @Override
+  public long getVersion() throws IOException {
+    return log.getCached().version();
+  }
+
+  private CatalogState extendByIdleRange(IdleRanges ranges, CatalogState state) {
+    CatalogUpdate view = new CatalogUpdate(tenant, state, ranges.find(tenant), clock.millis());
+    view.appendIdleRange();
+    return view.getState();
+  }
+
+  @Override
+  public String getDirectory() {
+    return RepositoryLayout.getTenantDirectory(tenant);
+  }
+
+  @Override
+  public String getFullDirectory(String backupId) {
+    return getDirectory() + "/" + RepositoryLayout.FULLS + "/" + backupId;
+  }
+
+  Storage getStorage() {
+    return storage;
+  }
+
+  /** Commits the steps of {@code decision}, which may run again on a newer state. */
+  CatalogState commit(Consumer<CatalogUpdate> decision) throws IOException {
+    Segment idleRange = idleRanges.get().find(tenant);
+    return log.commit(
+            state -> {
+              CatalogUpdate update = new CatalogUpdate(tenant, state, idleRange, clock.millis());
+              decision.accept(update);
+              return update.getChanges();
+            })
+        .state();
+  }
+
+  @Override
+  public ObjectRef storePart(ObjectRef part, byte[] content) throws IOException {
+    if (content.length != part.size() || Checksums.compute(content) != part.checksum()) {
+      throw new CorruptObjectException(
+          part.name(), "the received bytes do not match its size and checksum");
+    }
+    // A clock that is behind the collector's must not produce names below the floor.
+    CatalogState state = log.getCached().state();
+    long time = Math.max(clock.millis(), state.garbage().orphanFloor());
+    long partCount = state.log().stream().mapToLong(segment -> segment.parts().size()).sum();
+    String name = RepositoryLayout.newPartName(time, partCount);
+    if (!storage.objects().create(getDirectory() + "/" + name, content)) {
+      throw new IOException("object " + name + " of tenant " + tenant + " already exists");
+    }
+    return new ObjectRef(name, part.size(), part.checksum(), part.rawBytes());
+  }
+
+  @Override
+  public long appendSegments(List<Segment> segments, long sourceReleasedTo) throws IOException {
+    return commit(
+            update -> {
+              if (update.getState().logEnd() < sourceReleasedTo) {
+                appendLostRange(update, sourceReleasedTo);
+              }
+              for (Segment segment : segments) {
+                if (segment.gap() != null) {
+                  // Cuts in the idle range were reported restorable, so the gap starts after it.
+                  update.appendIdleRange();
+                } else if (update.canAppend(segment)) {
+                  update.appendLongIdleRange(segment);
+                }
+                if (update.canAppend(segment)) {
+                  update.requireLiveParts(segment);
+                  update.append(segment);
+                }
+              }
+              update.settleRunningFull();
+            })
+        .logEnd();
+  }
+
+  private void appendLostRange(CatalogUpdate update, long sourceReleasedTo) {
+    update.appendIdleRange();
+    long logEnd = update.getState().logEnd();
+    if (logEnd >= sourceReleasedTo || update.getState().dropped()) {
+      return;
+    }
+    // A namespace that was created again continues its predecessor's commit times.
+    if (logEnd == 0 && sourceReleasedTo <= tenant.incarnation()) {
+      update.append(Segment.ofIdle(0, sourceReleasedTo));
+    } else {
+      String message =
+          "the repository lacks log that it had confirmed, so it was replaced by an older copy";
+      update.append(
+          Segment.ofGap(logEnd, sourceReleasedTo, new Gap(Gap.Cause.REPOSITORY_LOSS, message)));
+    }
+  }
+
+  @Override
+  public Backup commitIncremental() throws IOException {
+    idleRanges.refresh();
+    String id = RepositoryLayout.newBackupId(tenant, 'i', clock.millis());
+    return Chains.requireBackup(tenant, commit(update -> Incrementals.add(update, tenant, id)), id);
+  }
+
+  @Override
+  public Backup startFull(Backup.Reason reason, boolean resend) throws IOException {
+    CatalogState state =
+        commit(
+            update -> {
+              if (update.getState().dropped()) {
+                throw new RefusedException(
+                    "namespace " + tenant.name() + " was dropped, so it has nothing to back up");
+              }
+              Failover failover = update.getState().controls().failover();
+              if (failover != null && !failover.phase().isBefore(Failover.Phase.FROZEN)) {
+                throw new RefusedException(
+                    "a failback froze the promoted copy "
+                        + tenant
+                        + ", so it needs no further backup");
+              }
+              update
+                  .getState()
+                  .findRunningFull()
+                  .filter(Backup::isTableFull)
+                  .ifPresent(
+                      full ->
+                          update.abort(
+                              full, Backup.State.CANCELLED, "a full of every table replaces it"));
+              if (update.getState().findRunningFull().isEmpty()) {
+                addFull(update, reason, resend);
+              }
+            });
+    return state
+        .findRunningFull()
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "the full of tenant " + tenant + " ended as it started; try again"));
+  }
+
+  void addTableFull(CatalogUpdate update, Backup anchor) {
+    addFull(update, Backup.Reason.TABLE_BASELINE, false, anchor.id());
+  }
+
+  void addFull(CatalogUpdate update, Backup.Reason reason, boolean resend) {
+    addFull(update, reason, resend, null);
+  }
+
+  /** A null {@code anchor} stands for the full itself. */
+  private void addFull(
+      CatalogUpdate update, Backup.Reason reason, boolean resend, @Nullable String anchor) {
+    String id = RepositoryLayout.newBackupId(tenant, 'f', update.getTime());
+    Backup.Full full = new Backup.Full(reason, resend, null, false, false);
+    update.put(
+        new Backup(
+            id,
+            Backup.State.RUNNING,
+            anchor,
+            anchor == null ? id : anchor,
+            null,
+            update.getTime(),
+            null,
+            0,
+            0,
+            full));
+  }
+
+  @Override
+  public void storeFull(String backupId, Backup.Stored stored, long storedBytes, long linkBytes)
+      throws IOException {
+    commit(update -> storeFull(update, backupId, stored, storedBytes, linkBytes));
+  }
+
+  void storeFull(
+      CatalogUpdate update,
+      String backupId,
+      Backup.Stored stored,
+      long storedBytes,
+      long linkBytes) {
+    if (Chains.requireBackup(tenant, update.getState(), backupId).findStored().isPresent()) {
+      return;
+    }
+    Backup running = requireRunning(update, backupId);
+    update.put(
+        new Backup(
+                backupId,
+                running.state(),
+                running.parent(),
+                running.anchor(),
+                stored.cut(),
+                running.started(),
+                null,
+                storedBytes,
+                linkBytes,
+                running.full())
+            .withFull(full -> new Backup.Full(full.reason(), full.resend(), stored, false, false)));
+    update.settleRunningFull();
+  }
+
+  @Override
+  public Backup abortFull(String backupId, Backup.State state, String message) throws IOException {
+    return Chains.requireBackup(
+        tenant,
+        commit(update -> update.abort(requireRunning(update, backupId), state, message)),
+        backupId);
+  }
+
+  private Backup requireRunning(CatalogUpdate update, String backupId) {
+    Backup backup = Chains.requireBackup(tenant, update.getState(), backupId);
+    if (backup.state() != Backup.State.RUNNING) {
+      throw new RefusedException(
+          "backup "
+              + backupId
+              + " is "
+              + backup.state().name().toLowerCase(Locale.ROOT)
+              + ", not running");
+    }
+    return backup;
+  }
+
+  @Override
+  public Backup expire(String backupId, Duration minimumRetention) throws IOException {
+    CatalogState state =
+        commit(
+            update -> {
+              update.getState().controls().requireNoHold(tenant, "expiry");
+              Retention.expire(
+                  update,
+                  Chains.requireBackup(tenant, update.getState(), backupId),
+                  minimumRetention);
+              Retention.condemnUnneeded(update);
+            });
+    return Chains.requireBackup(tenant, state, backupId);
+  }
+
+  @Override
+  public void reportDamage(String objectPath, String message) throws IOException {
+    String prefix = getDirectory() + "/";
+    String name =
+        objectPath.startsWith(prefix) ? objectPath.substring(prefix.length()) : objectPath;
+    commit(update -> Damage.record(update, this, name, message));
+  }
+
+  @Override
+  public CatalogState pin(String pinId, Duration lease) throws IOException {
+    idleRanges.refresh();
+    return commit(
+        update -> {
+          update.appendIdleRange();
+          Garbage garbage = update.getState().garbage();
+          Garbage.Pin previous = garbage.pins().get(pinId);
+          long generation = previous == null ? garbage.generation() : previous.generation();
+          update.add(
+              new CatalogChange.SetPin(
+                  pinId, new Garbage.Pin(generation, update.getTime() + lease.toMillis())));
+        });
+  }
+
+  @Override
+  public void unpin(String pinId) throws IOException {
+    commit(
+        update -> {
+          if (update.getState().garbage().pins().containsKey(pinId)) {
+            update.add(new CatalogChange.SetPin(pinId, null));
+          }
+        });
+  }
+
+  @Override
+  public StandbyState updateStandby(UnaryOperator<StandbyState> change) throws IOException {
+    return commit(
+            update -> {
+              StandbyState standby = change.apply(update.getState().standby());
+              if (!standby.equals(update.getState().standby())) {
+                update.add(new CatalogChange.SetStandby(standby));
+              }
+            })
+        .standby();
+  }
+
+  @Override
+  public void recordEvent(Event event) throws IOException {
+    commit(update -> update.add(new CatalogChange.AddEvent(event)));
+  }
+
+  @Override
+  public Controls updateControls(UnaryOperator<Controls> change) throws IOException {
+    return commit(update -> update.setControls(change.apply(update.getState().controls())))
+        .controls();
+  }
+
+  /** Sets a hold unless there is one, or releases it if {@code hold} is null. */
+  public void setHold(Controls.@Nullable Hold hold) throws IOException {
+    commit(
+        update -> {
+          Controls controls = update.getState().controls();
+          if ((controls.hold() == null) != (hold == null)) {
+            update.setControls(controls.withHold(hold));
+            update.addEvent(
+                hold == null ? "hold_released" : "hold",
+                hold == null ? "an operator released the hold" : hold.reason());
+          }
+        });
+  }
+}

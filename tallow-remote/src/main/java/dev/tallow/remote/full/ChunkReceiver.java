@@ -1,0 +1,297 @@
+package dev.tallow.remote.full;
+
+import dev.tallow.common.config.FullSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.full.ChunkReply;
+import dev.tallow.common.full.ChunkReply.Outcome;
+import dev.tallow.common.full.ChunkRequest;
+import dev.tallow.common.full.ChunkRequest.Step;
+import dev.tallow.common.full.Comparison;
+import dev.tallow.common.full.FullRemote;
+import dev.tallow.common.full.FullRemote.RangeId;
+import dev.tallow.common.full.RowSketch;
+import dev.tallow.common.full.Rows;
+import dev.tallow.common.model.FullManifest;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.store.Checksums;
+import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.RunFormat;
+import dev.tallow.common.store.Storage;
+import java.io.EOFException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Stores a chunk, built or received, only when its digest equals the agent's. Thread-safe. */
+final class ChunkReceiver {
+  /** A comparison whose agent is silent for this long gives up its memory when another needs it. */
+  private static final Duration SESSION_TIMEOUT = Duration.ofMinutes(2);
+
+  /**
+   * An agent's chunk is at most twice the chunk size; a larger candidate is not worth repairing.
+   */
+  private static final int MAX_CANDIDATE_CHUNKS = 3;
+
+  private static final int SMALL_SESSION_COUNT = 8;
+
+  /** Decoded chunks take several times their raw size in memory. */
+  private static final int MAX_VERIFYING_COUNT = 4;
+
+  private final Semaphore verifying = new Semaphore(MAX_VERIFYING_COUNT, true);
+  private final Storage storage;
+  private final Supplier<Settings> settings;
+  private final InstantSource clock;
+  private final Map<RangeId, Session> sessions = new ConcurrentHashMap<>();
+
+  /** The transfer of a range's next chunk. */
+  private static final class Session {
+    final KeyRange keys;
+    final AtomicLong linkBytes = new AtomicLong();
+    volatile @Nullable Comparison comparison;
+    volatile long usedAt;
+
+    Session(KeyRange keys, long now) {
+      this.keys = keys;
+      usedAt = now;
+    }
+  }
+
+  ChunkReceiver(Storage storage, Supplier<Settings> settings, InstantSource clock) {
+    this.storage = storage;
+    this.settings = settings;
+    this.clock = clock;
+  }
+
+  ChunkReply receive(FullCoordinator full, ChunkRequest request, byte[] payload)
+      throws IOException {
+    if (request.step() == Step.COMMIT) {
+      return commitUpload(full, request);
+    }
+    FullState state = full.refresh();
+    if (full.hasChunk(state, request.range(), request.keys()) && request.step() != Step.RUN) {
+      sessions.remove(request.range());
+      return ChunkReply.of(Outcome.STORED);
+    }
+    Session session = findSession(request, state);
+    if (session == null) {
+      return ChunkReply.of(Outcome.BUSY);
+    }
+    session.usedAt = clock.millis();
+    session.linkBytes.addAndGet(storage.documents().encode(request).length + payload.length);
+    try {
+      ChunkReply reply = new Exchange(full, state, request, payload, session).run();
+      session.linkBytes.addAndGet(storage.documents().encode(reply).length);
+      return reply;
+    } catch (IOException | RuntimeException e) {
+      if (request.step() == Step.COMPARE) {
+        sessions.remove(request.range(), session);
+      }
+      throw e;
+    }
+  }
+
+  /** Verifies a chunk's only run, and stores it in {@code directory}. */
+  ChunkReply storeUpload(String directory, ChunkRequest request, byte[] payload)
+      throws IOException {
+    verifying.acquireUninterruptibly();
+    try {
+      RunFormat.Reader reader = openPayload(request, payload);
+      List<String> tables = reader.getTables();
+      if (tables.size() != 1) {
+        throw new CorruptObjectException(
+            getPayloadRef(request).name(), "it holds the tables " + tables + "; expected one");
+      }
+      requireDigest(request, Rows.read(reader.read(tables.get(0), request.keys()), Long.MAX_VALUE));
+    } finally {
+      verifying.release();
+    }
+    storage.objects().create(directory + "/" + getPayloadRef(request).name(), payload);
+    return ChunkReply.of(Outcome.STORED);
+  }
+
+  private ChunkReply commitUpload(FullCoordinator full, ChunkRequest request) throws IOException {
+    ObjectRef run = getPayloadRef(request);
+    try {
+      storage.objects().read(full.getDirectory() + "/" + run.name(), run.size() - 1, 1);
+    } catch (FileNotFoundException | EOFException e) {
+      throw new RefusedException(
+          "the repository lacks run %s of rows %s; upload it again"
+              .formatted(run.name(), request.keys()));
+    }
+    ChunkReply reply = ChunkReply.of(Outcome.STORED);
+    long exchangeBytes =
+        storage.documents().encode(request).length + storage.documents().encode(reply).length;
+    full.addChunk(
+        request.range(),
+        new FullManifest.Chunk(request.keys(), List.of(run)),
+        run.size() + 2 * exchangeBytes,
+        false);
+    return reply;
+  }
+
+  private static ObjectRef getPayloadRef(ChunkRequest request) {
+    return request.runs().get(request.runs().size() - 1);
+  }
+
+  private RunFormat.Reader openPayload(ChunkRequest request, byte[] payload) throws IOException {
+    ObjectRef run = getPayloadRef(request);
+    if (payload.length != run.size() || Checksums.compute(payload) != run.checksum()) {
+      throw new CorruptObjectException(run.name(), "the received bytes fail their checksum");
+    }
+    return storage.getRunFormat(request.range().full().tenant()).open(run.name(), payload);
+  }
+
+  private static void requireDigest(ChunkRequest request, Rows rows) throws CorruptObjectException {
+    if (!Arrays.equals(rows.computeDigest(), request.digest())) {
+      throw new CorruptObjectException(
+          getPayloadRef(request).name(), "its cells in " + request.keys() + " have another digest");
+    }
+  }
+
+  void closeSessions(FullRemote.FullId full) {
+    sessions.keySet().removeIf(range -> range.full().equals(full));
+  }
+
+  /** Returns null if a comparison cannot start yet. */
+  private synchronized @Nullable Session findSession(ChunkRequest request, FullState state) {
+    long now = clock.millis();
+    if (request.step() != Step.COMPARE) {
+      Session session = sessions.get(request.range());
+      return session != null && session.keys.equals(request.keys())
+          ? session
+          : new Session(request.keys(), now);
+    }
+    sessions.remove(request.range());
+    // Small fulls have slots of their own, so they never wait for a large chunk on a slow link.
+    boolean small = state.getTotalBytes() <= settings.get().get(FullSettings.CHUNK_SIZE);
+    int limit = settings.get().get(FullSettings.COMPARISONS) + (small ? SMALL_SESSION_COUNT : 0);
+    if (sessions.size() >= limit) {
+      sessions.values().removeIf(session -> now - session.usedAt > SESSION_TIMEOUT.toMillis());
+    }
+    if (sessions.size() >= limit) {
+      return null;
+    }
+    Session session = new Session(request.keys(), now);
+    sessions.put(request.range(), session);
+    return session;
+  }
+
+  /** One request and its reply. */
+  private final class Exchange {
+    private final FullCoordinator full;
+    private final FullState state;
+    private final FullState.Table table;
+    private final ChunkRequest request;
+    private final byte[] payload;
+    private final Session session;
+    private final RunFormat format;
+
+    Exchange(
+        FullCoordinator full,
+        FullState state,
+        ChunkRequest request,
+        byte[] payload,
+        Session session) {
+      this.full = full;
+      this.state = state;
+      this.request = request;
+      this.payload = payload;
+      this.session = session;
+      table = full.requireTable(state, request.range());
+      format = storage.getRunFormat(full.getId().tenant());
+    }
+
+    ChunkReply run() throws IOException {
+      if (request.step() == Step.RUN || request.step() == Step.LAST_RUN) {
+        return storeRun();
+      }
+      if (request.step() == Step.COMPARE) {
+        long maxRawBytes = MAX_CANDIDATE_CHUNKS * settings.get().get(FullSettings.CHUNK_SIZE);
+        CandidateSource source = full.getCandidates();
+        KeyRange keys = request.keys();
+        session.comparison =
+            new Comparison(
+                source.build(state, table, keys, maxRawBytes),
+                () -> source.readAtCut(state, table, keys, maxRawBytes));
+      }
+      Comparison comparison = session.comparison;
+      if (comparison == null) {
+        throw new RefusedException(
+            "this server has no comparison of rows " + request.keys() + "; start the chunk again");
+      }
+      ChunkReply reply =
+          switch (request.step()) {
+            case CELLS ->
+                comparison.applyCells(
+                    decodePayload().getCells(), table.snapshot().schema(), table.logFrom());
+            case PROBES -> comparison.checkProbes(payload);
+            case SYMBOLS ->
+                comparison.addSymbols(request.symbolIndex(), RowSketch.unpackSymbols(payload));
+            case ROWS -> comparison.addRows(decodePayload().getCells());
+            default -> comparison.describe();
+          };
+      Rows rows = comparison.getRows();
+      if (reply.outcome() == Outcome.NEEDS_SYMBOLS
+          || !Arrays.equals(rows.computeDigest(), request.digest())) {
+        return reply;
+      }
+      if (rows.getRowCount() == 0) {
+        return commitChunk(List.of(), rows);
+      }
+      RunFormat.Encoded run = Rows.encode(format, table.getName(), rows.getCells());
+      storeObject(run.object(), run.content());
+      return commitChunk(List.of(run.object()), rows);
+    }
+
+    private ChunkReply storeRun() throws IOException {
+      Rows rows = decodePayload();
+      requireDigest(request, rows);
+      if (rows.getRowCount() == 0) {
+        return commitChunk(List.of(), rows);
+      }
+      storeObject(getPayloadRef(request), payload);
+      if (request.step() == Step.RUN) {
+        return ChunkReply.of(Outcome.STORED);
+      }
+      request
+          .runs()
+          .subList(0, request.runs().size() - 1)
+          .forEach(run -> session.linkBytes.addAndGet(run.size()));
+      return commitChunk(request.runs(), rows);
+    }
+
+    private Rows decodePayload() throws IOException {
+      return Rows.read(
+          openPayload(request, payload).read(table.getName(), request.keys()), Long.MAX_VALUE);
+    }
+
+    /** Names are unique, so an existing object is this one, from a repeated request. */
+    private void storeObject(ObjectRef run, byte[] content) throws IOException {
+      storage.objects().create(full.getDirectory() + "/" + run.name(), content);
+    }
+
+    private ChunkReply commitChunk(List<ObjectRef> runs, Rows rows) throws IOException {
+      ChunkReply reply = ChunkReply.of(Outcome.STORED);
+      Comparison comparison = session.comparison;
+      full.addChunk(
+          request.range(),
+          new FullManifest.Chunk(request.keys(), runs),
+          session.linkBytes.get() + storage.documents().encode(reply).length,
+          comparison != null
+              && comparison.contradictsChain(rows, table.snapshot().schema(), table.cut()));
+      sessions.remove(request.range(), session);
+      return reply;
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package dev.tallow.remote.full;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.tallow.common.full.FailbackRemote;
+import dev.tallow.common.full.FullRemote;
+import dev.tallow.common.full.RowSketch;
+import dev.tallow.common.full.Rows;
+import dev.tallow.common.link.ReturnBudget;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.Failover;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.store.RunFormat;
+import dev.tallow.common.store.Storage;
+import dev.tallow.remote.catalog.Branches;
+import dev.tallow.remote.catalog.Catalog;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.RestorePlan;
+import dev.tallow.remote.image.TenantImage;
+import dev.tallow.remote.image.TenantImages;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Serves the full of a frozen copy. Any server may answer any request. Thread-safe. */
+public final class FailbackSource implements FailbackRemote {
+
+  private static final int CACHED_RANGE_COUNT = 4;
+
+  private final Storage storage;
+  private final Catalog catalog;
+  private final ReturnBudget budget;
+  private final Cache<Range, Rows> cachedRows =
+      CacheBuilder.newBuilder()
+          .maximumSize(CACHED_RANGE_COUNT)
+          .expireAfterAccess(Duration.ofMinutes(2))
+          .build();
+
+  public FailbackSource(Storage storage, Catalog catalog, ReturnBudget budget) {
+    this.budget = budget;
+    this.storage = storage;
+    this.catalog = catalog;
+  }
+
+  public Plan readPlan(FullRemote.FullId full, long rangeBytes) throws IOException {
+    RestorePlan plan = planFull(full);
+    try (TenantImage image = TenantImages.open(storage, catalog.open(full.tenant()), plan)) {
+      List<Table> tables = new ArrayList<>();
+      for (TenantImage.TableImage table : image.getTables()) {
+        tables.add(
+            new Table(
+                table.getSchema(),
+                table.isEnabled(),
+                table.getSplitKeys(),
+                table.divide(rangeBytes)));
+      }
+      return new Plan(plan.cut(), image.getSettings(), tables);
+    }
+  }
+
+  @Override
+  public Description describeRange(Range range) throws IOException {
+    Rows rows = getRows(range);
+    return new Description(rows.getRowCount(), rows.computeDigest());
+  }
+
+  @Override
+  public Page readSymbols(SymbolRequest request) throws IOException {
+    long[] ids = getRows(request.range()).listRowIds();
+    if (request.from() < 0
+        || request.to() < request.from()
+        || request.to() > RowSketch.getMaxSymbols(ids.length)) {
+      throw new RefusedException(
+          "symbols from=%d to=%d are invalid for %d rows"
+              .formatted(request.from(), request.to(), ids.length));
+    }
+    long[] symbols = new RowSketch(ids).nextSymbols(request.to());
+    return pacePage(
+        RowSketch.packSymbols(Arrays.copyOfRange(symbols, request.from(), request.to())), false);
+  }
+
+  @Override
+  public Page readRows(RowRequest request) throws IOException {
+    Rows rows = getRows(request.range());
+    byte[] rowIds = request.rowIds();
+    List<Cell> cells =
+        rowIds == null ? rows.getCells() : rows.selectRows(RowSketch.unpackIds(rowIds)::contains);
+    int end = request.cellIndex();
+    int pageBytes = budget.getSliceBytes();
+    for (long rawBytes = 0; end < cells.size() && rawBytes < pageBytes; end++) {
+      rawBytes += cells.get(end).rawSize();
+    }
+    RunFormat format = storage.getRunFormat(request.range().full().tenant());
+    return pacePage(
+        Rows.encode(format, request.range().table(), cells.subList(request.cellIndex(), end))
+            .content(),
+        end < cells.size());
+  }
+
+  private Page pacePage(byte[] content, boolean continues) throws IOException {
+    budget.acquireBytes(content.length);
+    return new Page(content, continues);
+  }
+
+  private Rows getRows(Range range) throws IOException {
+    Rows rows = cachedRows.getIfPresent(range);
+    if (rows == null) {
+      RestorePlan plan = planFull(range.full());
+      try (TenantImage image = TenantImages.open(storage, catalog.open(plan.tenant()), plan)) {
+        TenantImage.TableImage table =
+            image
+                .findTable(range.table())
+                .orElseThrow(() -> new RefusedException("the full has no table " + range.table()));
+        rows = Rows.read(table.read(range.keys(), plan.cut()), Long.MAX_VALUE);
+      }
+      cachedRows.put(range, rows);
+    }
+    return rows;
+  }
+
+  /** An agent may read only the full that an operator's failback sends to its site. */
+  private RestorePlan planFull(FullRemote.FullId full) throws IOException {
+    CatalogState state = catalog.open(full.tenant()).refresh();
+    Failover failover = Branches.requireFailover(full.tenant(), state);
+    if (!failover.isActive()
+        || failover.phase().isBefore(Failover.Phase.SENDING)
+        || !full.backupId().equals(failover.backupId())) {
+      throw new RefusedException("no failback is sending full " + full.backupId());
+    }
+    return Chains.planBackup(full.tenant(), state, full.backupId());
+  }
+}

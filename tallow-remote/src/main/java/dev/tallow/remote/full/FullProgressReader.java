@@ -1,0 +1,110 @@
+package dev.tallow.remote.full;
+
+import dev.tallow.common.full.FullRemote;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.CachedValue;
+import dev.tallow.common.store.CommitLog;
+import dev.tallow.common.store.Storage;
+import dev.tallow.remote.catalog.Backup;
+import dev.tallow.remote.catalog.Catalog;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.TenantCatalog;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the progress of running fulls from the repository, on any server. Thread-safe. */
+public final class FullProgressReader {
+  private static final Logger LOG = LoggerFactory.getLogger(FullProgressReader.class);
+
+  private final Storage storage;
+  private final Catalog catalog;
+  private final InstantSource clock;
+  private final CachedValue<Map<String, FullProgress>> progress;
+  private final Map<String, CommitLog<FullState, FullChange>> logs = new ConcurrentHashMap<>();
+
+  public FullProgressReader(Storage storage, Catalog catalog, InstantSource clock) {
+    this.storage = storage;
+    this.catalog = catalog;
+    this.clock = clock;
+    progress = new CachedValue<>(clock, Duration.ofSeconds(1), this::readProgress);
+  }
+
+  /**
+   * Returns each running full's progress by backup id, in queue order. Up to a second old. It
+   * covers the tenants that this process has opened: reading every other catalog would take longer
+   * than a request may.
+   */
+  public Map<String, FullProgress> getProgress() throws IOException {
+    return progress.get();
+  }
+
+  private Map<String, FullProgress> readProgress() throws IOException {
+    List<QueuedFull> fulls = new ArrayList<>();
+    for (TenantId tenant : catalog.listOpenTenants()) {
+      try {
+        readFull(catalog.open(tenant)).ifPresent(fulls::add);
+      } catch (IOException e) {
+        LOG.warn("the progress of tenant {}'s full is unknown: {}", tenant, e.toString());
+      }
+    }
+    fulls.sort(QueuedFull.PRIORITY);
+    long now = clock.millis();
+    long totalRate = fulls.stream().mapToLong(full -> getRate(full, now)).sum();
+    Map<String, FullProgress> result = new LinkedHashMap<>();
+    long bytesUntilDone = 0;
+    for (QueuedFull full : fulls) {
+      FullState state = full.state();
+      bytesUntilDone += full.remainingBytes();
+      boolean measured = state.plan() != null || state.estimatedBytes() != null;
+      result.put(
+          full.backup().id(),
+          new FullProgress(
+              full.backup().id(),
+              full.id().tenant(),
+              getPhase(state),
+              measured ? Long.valueOf(state.getTotalBytes()) : null,
+              state.getTotalBytes() - full.remainingBytes(),
+              state.linkBytes(),
+              getRate(full, now),
+              measured && totalRate > 0 ? Long.valueOf(bytesUntilDone / totalRate) : null));
+    }
+    logs.keySet().retainAll(result.keySet());
+    return result;
+  }
+
+  private Optional<QueuedFull> readFull(TenantCatalog tenantCatalog) throws IOException {
+    CatalogState state = tenantCatalog.getState();
+    Backup backup = state.findRunningFull().orElse(null);
+    if (backup == null) {
+      return Optional.empty();
+    }
+    FullState full =
+        logs.computeIfAbsent(backup.id(), id -> FullMachine.openLog(storage, tenantCatalog, id))
+            .refresh()
+            .state();
+    FullRemote.FullId id = new FullRemote.FullId(tenantCatalog.getTenant(), backup.id());
+    return Optional.of(new QueuedFull(id, backup, full, state));
+  }
+
+  private static FullProgress.Phase getPhase(FullState state) {
+    if (state.tables().stream().anyMatch(table -> !table.isStored())) {
+      return FullProgress.Phase.TRANSFERRING;
+    }
+    return state.needsSnapshots() ? FullProgress.Phase.QUEUED : FullProgress.Phase.AWAITING_LOG;
+  }
+
+  private static long getRate(QueuedFull full, long now) {
+    FullState.Plan plan = full.state().plan();
+    long doneBytes = full.state().getTotalBytes() - full.remainingBytes();
+    return plan == null ? 0 : doneBytes * 1000 / Math.max(1000, now - plan.addedAt());
+  }
+}

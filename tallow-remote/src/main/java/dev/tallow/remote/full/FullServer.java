@@ -1,0 +1,210 @@
+package dev.tallow.remote.full;
+
+import dev.tallow.common.config.CaptureSettings;
+import dev.tallow.common.config.FullSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.full.ChunkReply;
+import dev.tallow.common.full.ChunkRequest;
+import dev.tallow.common.full.FullRemote;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.CachedValue;
+import dev.tallow.common.store.Checksums;
+import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Ownership;
+import dev.tallow.remote.catalog.Backup;
+import dev.tallow.remote.catalog.Catalog;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.TenantCatalog;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One server's side of all fulls. Thread-safe. */
+public final class FullServer implements FullRemote {
+  private static final Logger LOG = LoggerFactory.getLogger(FullServer.class);
+
+  /** How soon a full's owner sees the commits of other servers. */
+  private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
+
+  private final Storage storage;
+  private final Catalog catalog;
+  private final Ownership ownership;
+  private final Supplier<Settings> settings;
+  private final InstantSource clock;
+  private final ChunkReceiver receiver;
+  private final Map<TenantId, Running> running = new ConcurrentHashMap<>();
+
+  private record Running(FullCoordinator coordinator, CachedValue<FullState> refresher) {}
+
+  public FullServer(
+      Storage storage,
+      Catalog catalog,
+      Ownership ownership,
+      Supplier<Settings> settings,
+      InstantSource clock) {
+    this.storage = storage;
+    this.catalog = catalog;
+    this.ownership = ownership;
+    this.settings = settings;
+    this.clock = clock;
+    receiver = new ChunkReceiver(storage, settings, clock);
+  }
+
+  /** Lists the tenants for which {@link #runOnce} may have something to do. */
+  public Set<TenantId> listActiveTenants() throws IOException {
+    Set<TenantId> tenants = new TreeSet<>(running.keySet());
+    catalog.listTenants().stream()
+        .filter(tenant -> ownership.owns(tenant.name()))
+        .forEach(tenants::add);
+    return tenants;
+  }
+
+  /** Notices the tenant's running full and advances it, or frees what an ended full held. */
+  public void runOnce(TenantId tenant) throws IOException {
+    TenantCatalog tenantCatalog = catalog.open(tenant);
+    Running known = running.get(tenant);
+    boolean owned = ownership.owns(tenant.name());
+    CatalogState state = owned ? tenantCatalog.getState() : tenantCatalog.refresh();
+    Backup backup = FullCoordinator.findUnstoredFull(state).orElse(null);
+    if (known != null
+        && (backup == null || !backup.id().equals(known.coordinator().getId().backupId()))) {
+      close(known);
+    }
+    if (backup != null && owned) {
+      Running full = open(tenantCatalog, backup);
+      full.refresher().get();
+      full.coordinator().advance(full.coordinator().getState());
+    }
+  }
+
+  /**
+   * Whether a full that an operator started waits for log that the source has probably not sealed
+   * yet. Log that is older than one seal interval waits for the link instead.
+   */
+  public boolean needsEarlySeal(TenantId tenant) throws IOException {
+    CatalogState state = catalog.open(tenant).getState();
+    Backup backup = state.findRunningFull().orElse(null);
+    if (backup == null
+        || backup.full() == null
+        || backup.full().reason() != Backup.Reason.OPERATOR) {
+      return false;
+    }
+    long cut = backup.findStored().map(Backup.Stored::cut).orElse(0L);
+    Running full = running.get(tenant);
+    if (full != null) {
+      for (FullState.Table table : full.coordinator().getState().tables()) {
+        cut = Math.max(cut, table.cut());
+      }
+    }
+    long intervalMillis = settings.get().get(CaptureSettings.SEAL_INTERVAL).toMillis();
+    return cut > Math.max(state.logEnd(), clock.millis() - intervalMillis);
+  }
+
+  @Override
+  public List<Work> poll(Poll poll) {
+    List<QueuedFull> fulls = new ArrayList<>();
+    for (Running full : running.values()) {
+      FullId id = full.coordinator().getId();
+      try {
+        if (ownership.owns(id.tenant().name())) {
+          fulls.add(full.coordinator().toQueued());
+        }
+      } catch (IOException e) {
+        LOG.warn("full {} gets no work in this poll: {}", id.backupId(), e.toString());
+      }
+    }
+    Assignments assignments =
+        FullDispatcher.assign(fulls, poll, settings.get().get(FullSettings.ADMISSION_SIZE));
+    long checksum = Checksums.compute(storage.documents().encode(assignments));
+    return List.of(
+        new Work(checksum, poll.knownChecksums().contains(checksum) ? null : assignments));
+  }
+
+  @Override
+  public void reportSize(SizeReport report) throws IOException {
+    requireRunning(report.full()).setEstimate(report.sourceBytes());
+  }
+
+  @Override
+  public void addSnapshots(Snapshots snapshots) throws IOException {
+    requireRunning(snapshots.request().full()).addSnapshots(snapshots);
+  }
+
+  @Override
+  public void reportMissingFile(MissingFile missing) throws IOException {
+    requireRunning(missing.range().full()).reportMissingFile(missing);
+  }
+
+  @Override
+  public SnapshotNames listNeededSnapshots(String tenant) throws IOException {
+    Set<String> names = new TreeSet<>();
+    TenantId id = catalog.findTenant(tenant).orElse(null);
+    if (id != null) {
+      TenantCatalog tenantCatalog = catalog.open(id);
+      Backup backup = FullCoordinator.findUnstoredFull(tenantCatalog.refresh()).orElse(null);
+      if (backup != null) {
+        open(tenantCatalog, backup).coordinator().refresh().tables().stream()
+            .filter(table -> !table.isStored())
+            .forEach(table -> names.add(table.snapshot().name()));
+      }
+    }
+    return new SnapshotNames(names);
+  }
+
+  @Override
+  public ChunkReply sendChunk(ChunkRequest request, byte[] payload) throws IOException {
+    FullId id = request.range().full();
+    if (request.step() == ChunkRequest.Step.UPLOAD) {
+      TenantCatalog tenantCatalog = catalog.open(id.tenant());
+      requireBackup(tenantCatalog, id);
+      return receiver.storeUpload(tenantCatalog.getFullDirectory(id.backupId()), request, payload);
+    }
+    return receiver.receive(requireRunning(id), request, payload);
+  }
+
+  private FullCoordinator requireRunning(FullId id) throws IOException {
+    TenantCatalog tenantCatalog = catalog.open(id.tenant());
+    return open(tenantCatalog, requireBackup(tenantCatalog, id)).coordinator();
+  }
+
+  private static Backup requireBackup(TenantCatalog tenantCatalog, FullId id) throws IOException {
+    return FullCoordinator.findUnstoredFull(tenantCatalog.refresh())
+        .filter(full -> full.id().equals(id.backupId()))
+        .orElseThrow(() -> new RefusedException("full " + id.backupId() + " is not running"));
+  }
+
+  private Running open(TenantCatalog tenantCatalog, Backup backup) throws IOException {
+    while (true) {
+      Running full =
+          running.computeIfAbsent(
+              tenantCatalog.getTenant(),
+              tenant -> {
+                var coordinator = new FullCoordinator(storage, tenantCatalog, backup, clock);
+                return new Running(
+                    coordinator, new CachedValue<>(clock, REFRESH_INTERVAL, coordinator::refresh));
+              });
+      if (full.coordinator().getId().backupId().equals(backup.id())) {
+        return full;
+      }
+      close(full);
+    }
+  }
+
+  private void close(Running full) throws IOException {
+    FullId id = full.coordinator().getId();
+    running.remove(id.tenant(), full);
+    receiver.closeSessions(id);
+    full.coordinator().getCandidates().close();
+    catalog.open(id.tenant()).unpin(id.backupId());
+  }
+}

@@ -1,0 +1,47 @@
+package dev.tallow.remote.full;
+
+import dev.tallow.common.full.FullRemote;
+import dev.tallow.remote.catalog.Backup;
+import dev.tallow.remote.catalog.CatalogState;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One unstored full at one moment. */
+record QueuedFull(
+    FullRemote.FullId id,
+    Backup backup,
+    FullState state,
+    CatalogState catalog,
+    long remainingBytes) {
+  /** Baselines first, then the least remaining work, so that small tenants never wait for large. */
+  static final Comparator<QueuedFull> PRIORITY =
+      Comparator.comparing((QueuedFull full) -> !full.isBaseline())
+          .thenComparingLong(QueuedFull::remainingBytes)
+          .thenComparingLong(full -> full.backup().started());
+
+  QueuedFull(FullRemote.FullId id, Backup backup, FullState state, CatalogState catalog) {
+    this(id, backup, state, catalog, state.getRemainingBytes());
+  }
+
+  /** Whether the tenant's recovery point waits for this full, whatever started it. */
+  boolean isBaseline() {
+    return Objects.requireNonNull(backup.full()).reason() == Backup.Reason.BASELINE
+        || backup.isTableFull();
+  }
+
+  /** Lists the tables that need a snapshot now; null for every table. */
+  @Nullable Set<String> listRequestedTables() {
+    if (state.plan() != null) {
+      return state.missingTables();
+    }
+    return backup.isTableFull()
+        ? SnapshotWindows.listInvalidTables(backup, catalog, catalog.logEnd())
+        : null;
+  }
+
+  boolean isResend() {
+    return Objects.requireNonNull(backup.full()).resend();
+  }
+}

@@ -1,0 +1,48 @@
+package dev.tallow.remote.image;
+
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.FullManifest;
+import dev.tallow.common.model.Operation;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Says which log cells a table's snapshot already holds. */
+final class CutoffIndex {
+  private final FullManifest.TableBaseline snapshot;
+  private final Map<byte[], TreeMap<byte[], FullManifest.Cutoff>> cutoffs =
+      new TreeMap<>(Arrays::compareUnsigned);
+
+  CutoffIndex(FullManifest.TableBaseline snapshot) {
+    this.snapshot = snapshot;
+    for (FullManifest.Cutoff cutoff : snapshot.cutoffs()) {
+      cutoffs
+          .computeIfAbsent(cutoff.family(), family -> new TreeMap<>(Arrays::compareUnsigned))
+          .put(cutoff.range().start(), cutoff);
+    }
+  }
+
+  /** Whether the snapshot may hold cells of the store that the compaction did not read. */
+  boolean exceedsPurge(Operation.PurgeTombstones purge) {
+    return snapshot.cutoffs().stream()
+        .anyMatch(
+            cutoff ->
+                cutoff.maxSequenceId() > purge.maxSequenceId()
+                    && Arrays.equals(cutoff.family(), purge.family())
+                    && cutoff.range().overlaps(purge.range()));
+  }
+
+  boolean covers(Cell cell) {
+    if (cell.commitTime() <= snapshot.logFrom()) {
+      return true;
+    }
+    if (cell.commitTime() > snapshot.cut()) {
+      return false;
+    }
+    var stores = cutoffs.get(cell.family());
+    var store = stores == null ? null : stores.floorEntry(cell.row());
+    return store != null
+        && store.getValue().range().contains(cell.row())
+        && cell.sequenceId() <= store.getValue().maxSequenceId();
+  }
+}

@@ -1,0 +1,76 @@
+package dev.tallow.remote.image;
+
+import com.google.common.util.concurrent.Futures;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.store.IoFutures;
+import dev.tallow.common.store.LogPart;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** The block indexes of a log's parts, read once on first use and shared by all tables. */
+final class LogIndex {
+  private static final int MAX_PENDING_READS = 32;
+
+  private final RunOpener opener;
+  private final String directory;
+  private final List<Segment> log;
+  private final long cut;
+  private final Executor executor;
+  private @Nullable Map<String, List<LogPart>> partsByTable;
+
+  LogIndex(RunOpener opener, String directory, List<Segment> log, long cut, Executor executor) {
+    this.executor = executor;
+    this.opener = opener;
+    this.directory = directory;
+    this.log = log;
+    this.cut = cut;
+  }
+
+  /** Lists the parts that may hold cells of {@code table} committed at or after {@code time}. */
+  synchronized List<LogPart> listParts(String table, long time) throws IOException {
+    if (partsByTable == null) {
+      partsByTable = readIndexes();
+    }
+    return partsByTable.getOrDefault(table, List.of()).stream()
+        .filter(part -> part.to() >= time)
+        .toList();
+  }
+
+  private Map<String, List<LogPart>> readIndexes() throws IOException {
+    Map<String, List<LogPart>> partsOfTables = new HashMap<>();
+    Deque<Future<List<LogPart>>> reads = new ArrayDeque<>();
+    for (Segment segment : log) {
+      long to = Math.min(segment.to(), cut);
+      for (ObjectRef object : segment.from() < to ? segment.parts() : List.<ObjectRef>of()) {
+        reads.add(Futures.submit(() -> readIndex(object, segment.from(), to), executor));
+        while (reads.size() > MAX_PENDING_READS || (!reads.isEmpty() && reads.element().isDone())) {
+          addParts(reads.remove(), partsOfTables);
+        }
+      }
+    }
+    for (Future<List<LogPart>> read : reads) {
+      addParts(read, partsOfTables);
+    }
+    return partsOfTables;
+  }
+
+  private List<LogPart> readIndex(ObjectRef object, long from, long to) throws IOException {
+    return LogPart.splitByTable(opener.open(directory, object), from, to);
+  }
+
+  private static void addParts(Future<List<LogPart>> read, Map<String, List<LogPart>> partsOfTables)
+      throws IOException {
+    for (LogPart part : IoFutures.getResult(read)) {
+      partsOfTables.computeIfAbsent(part.getTable(), key -> new ArrayList<>()).add(part);
+    }
+  }
+}

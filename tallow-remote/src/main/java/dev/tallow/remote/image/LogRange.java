@@ -1,0 +1,108 @@
+package dev.tallow.remote.image;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.store.LogPart;
+import dev.tallow.common.store.RunFormat;
+import dev.tallow.common.store.SortedRun;
+import dev.tallow.common.store.Storage;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.TenantCatalog;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** The raw cells that a tenant committed in {@code (from, to]}, merged per table. */
+public final class LogRange implements Closeable {
+  private final RunOpener opener;
+  private final LogIndex index;
+  private final SpillFile spill = new SpillFile();
+  private final Map<String, TableLog> tableLogs = new HashMap<>();
+
+  /** A missing or corrupt part is reported to {@code catalog}, unless it was collected. */
+  public LogRange(Storage storage, TenantCatalog catalog, CatalogState state, long from, long to) {
+    opener = new RunOpener(storage, catalog);
+    List<Segment> log =
+        state.listSegments(from, to).stream().map(segment -> segment.trimTo(from)).toList();
+    index = new LogIndex(opener, catalog.getDirectory(), log, to, MoreExecutors.directExecutor());
+  }
+
+  /** Returns an upper bound on the raw bytes of the table's cells; zero if it has none. */
+  public long getRawBytes(String table) throws IOException {
+    return index.listParts(table, 0).stream()
+        .flatMap(part -> part.blocks().stream())
+        .mapToLong(RunFormat.Block::rawBytes)
+        .sum();
+  }
+
+  /** Counts the regions, given by their {@code startKeys}, that the table's blocks overlap. */
+  public int countRegions(String table, List<byte[]> startKeys) throws IOException {
+    TreeSet<byte[]> allKeys = new TreeSet<>(Arrays::compareUnsigned);
+    allKeys.add(Cell.EMPTY);
+    allKeys.addAll(startKeys);
+    TreeSet<byte[]> untouchedKeys = new TreeSet<>(allKeys);
+    for (LogPart part : index.listParts(table, 0)) {
+      for (RunFormat.Block block : part.blocks()) {
+        untouchedKeys.subSet(allKeys.floor(block.firstRow()), true, block.lastRow(), true).clear();
+      }
+    }
+    return allKeys.size() - untouchedKeys.size();
+  }
+
+  /** Divides the table's rows into ranges with about {@code rawBytes} of log each. */
+  public List<KeyRange> divideTable(String table, long rawBytes) throws IOException {
+    TreeMap<byte[], Long> sizes = new TreeMap<>(Arrays::compareUnsigned);
+    for (LogPart part : index.listParts(table, 0)) {
+      part.blocks().forEach(block -> sizes.merge(block.firstRow(), block.rawBytes(), Long::sum));
+    }
+    return divideRows(sizes, rawBytes);
+  }
+
+  /** Covers all rows with ranges of at least {@code rawBytes}, given the bytes from each row on. */
+  static List<KeyRange> divideRows(SortedMap<byte[], Long> sizes, long rawBytes) {
+    List<KeyRange> ranges = new ArrayList<>();
+    byte[] start = Cell.EMPTY;
+    long size = 0;
+    for (Map.Entry<byte[], Long> entry : sizes.entrySet()) {
+      if (size > 0 && size >= rawBytes) {
+        ranges.add(new KeyRange(start, entry.getKey()));
+        start = entry.getKey();
+        size = 0;
+      }
+      size += entry.getValue();
+    }
+    ranges.add(new KeyRange(start, Cell.EMPTY));
+    return ranges;
+  }
+
+  /** Returns the table's cells in {@code range}. Several threads may read at once. */
+  public CellCursor read(String table, KeyRange range) throws IOException {
+    return getTableLog(table).read(range);
+  }
+
+  private synchronized TableLog getTableLog(String table) throws IOException {
+    TableLog log = tableLogs.get(table);
+    if (log == null) {
+      List<SortedRun.Piece> pieces =
+          index.listParts(table, 0).stream().map(LogPart::toPiece).toList();
+      log = new TableLog(table, pieces, opener.getFormat(), spill);
+      tableLogs.put(table, log);
+    }
+    return log;
+  }
+
+  @Override
+  public void close() throws IOException {
+    spill.close();
+  }
+}

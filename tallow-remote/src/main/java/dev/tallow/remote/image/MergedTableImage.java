@@ -1,0 +1,192 @@
+package dev.tallow.remote.image;
+
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellCursors;
+import dev.tallow.common.model.FullManifest;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.TableSchema;
+import dev.tallow.common.resolve.MaskedCells;
+import dev.tallow.common.store.LogPart;
+import dev.tallow.common.store.SortedRun;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Merges one table's chunks and log. */
+final class MergedTableImage implements TenantImage.TableImage {
+  private static final int GROUPS_PER_RANGE = 4;
+
+  private final TableHistory history;
+  private final Inputs inputs;
+  private final List<FullManifest.Chunk> baselineChunks;
+  private final SortedRun chunks;
+  private final @Nullable CutoffIndex cutoffs;
+  private final Map<KeyRange, TableLog> logsBySpan = new HashMap<>();
+
+  /**
+   * What the tables of one image share.
+   *
+   * @param exact whether reading an invalidated table is refused
+   */
+  record Inputs(RunOpener opener, LogIndex logIndex, SpillFile spill, boolean exact) {}
+
+  MergedTableImage(TableHistory history, Inputs inputs) {
+    this.history = history;
+    this.inputs = inputs;
+    FullManifest.TableBaseline baseline = history.getBaseline();
+    this.cutoffs = baseline == null ? null : new CutoffIndex(baseline);
+    this.baselineChunks = baseline == null ? List.of() : baseline.chunks();
+    this.chunks = openChunks(baselineChunks);
+  }
+
+  private SortedRun openChunks(List<FullManifest.Chunk> listed) {
+    List<SortedRun.Piece> pieces = new ArrayList<>();
+    for (FullManifest.Chunk chunk : listed) {
+      if (chunk.index() != null) {
+        pieces.add(
+            new SortedRun.Piece(
+                chunk.range(),
+                chunk.getRawBytes(),
+                range -> openChunks(expandChunk(chunk)).read(range)));
+      }
+      for (ObjectRef run : chunk.runs()) {
+        SortedRun.Source source =
+            range ->
+                inputs
+                    .opener()
+                    .open(history.getFullDirectory(), run)
+                    .read(getSchema().name(), range.intersect(chunk.range()));
+        pieces.add(new SortedRun.Piece(chunk.range(), run.rawBytes(), source));
+      }
+    }
+    return new SortedRun(pieces);
+  }
+
+  private List<FullManifest.Chunk> expandChunk(FullManifest.Chunk chunk) throws IOException {
+    return chunk.index() == null
+        ? List.of(chunk)
+        : inputs.opener().readIndex(history.getFullDirectory(), chunk.index());
+  }
+
+  @Override
+  public TableSchema getSchema() {
+    return history.getSchema();
+  }
+
+  @Override
+  public boolean isEnabled() {
+    return history.isEnabled();
+  }
+
+  @Override
+  public List<byte[]> getSplitKeys() {
+    return history.getSplitKeys();
+  }
+
+  @Override
+  public List<KeyRange> divide(KeyRange rows, long rawBytes, long maxCount) throws IOException {
+    TreeMap<byte[], Long> sizes = sumChunks(rows, rawBytes, maxCount);
+    for (LogPart part : listParts()) {
+      part.blocks().forEach(block -> sizes.merge(block.firstRow(), block.rawBytes(), Long::sum));
+    }
+    return LogRange.divideRows(sizes, rawBytes).stream()
+        .filter(rows::overlaps)
+        .map(rows::intersect)
+        .limit(maxCount)
+        .toList();
+  }
+
+  /**
+   * Returns the raw bytes of groups of chunks by their first row, as far as {@code maxCount} ranges
+   * of {@code rangeBytes} can reach. Memory thus grows with the ranges and not with the chunks.
+   */
+  private TreeMap<byte[], Long> sumChunks(KeyRange rows, long rangeBytes, long maxCount)
+      throws IOException {
+    TreeMap<byte[], Long> sizes = new TreeMap<>(Arrays::compareUnsigned);
+    for (FullManifest.Chunk listed : baselineChunks) {
+      if (!listed.range().overlaps(rows) || sizes.size() / GROUPS_PER_RANGE > maxCount) {
+        continue;
+      }
+      for (FullManifest.Chunk chunk : expandChunk(listed)) {
+        if (chunk.range().overlaps(rows)) {
+          Map.Entry<byte[], Long> last = sizes.lastEntry();
+          byte[] start =
+              last == null || last.getValue() * GROUPS_PER_RANGE >= rangeBytes
+                  ? chunk.range().start()
+                  : last.getKey();
+          sizes.merge(start, chunk.getRawBytes(), Long::sum);
+        }
+      }
+    }
+    return sizes;
+  }
+
+  @Override
+  public CellCursor read(KeyRange range, KeyRange span, long ttlTime) throws IOException {
+    return history.resolve(readRaw(range, span, cell -> true), getSchema(), range, ttlTime);
+  }
+
+  @Override
+  public CellCursor readAsOf(FullManifest.TableBaseline snapshot, KeyRange range, long ttlTime)
+      throws IOException {
+    CellCursor raw = readRaw(range, KeyRange.ALL, new CutoffIndex(snapshot)::covers);
+    return history.resolve(raw, snapshot.schema(), range, ttlTime);
+  }
+
+  @Override
+  public CellCursor readMaskedCells(Operation.PurgeTombstones purge, KeyRange range)
+      throws IOException {
+    return cutoffs != null && cutoffs.exceedsPurge(purge)
+        ? CellCursors.filter(chunks.read(range), MaskedCells::isMarked)
+        : () -> null;
+  }
+
+  private CellCursor readRaw(KeyRange range, KeyRange span, Predicate<Cell> logFilter)
+      throws IOException {
+    return CellCursors.merge(
+        List.of(
+            CellCursors.filter(chunks.read(range), cell -> history.getFamilyStartTime(cell) == 0),
+            CellCursors.filter(
+                getLog(span).read(range), cell -> followsBaseline(cell) && logFilter.test(cell))));
+  }
+
+  private boolean followsBaseline(Cell cell) {
+    long familyStartTime = history.getFamilyStartTime(cell);
+    return cell.commitTime() >= Math.max(history.getStartTime(), familyStartTime)
+        && (familyStartTime != 0 || cutoffs == null || !cutoffs.covers(cell));
+  }
+
+  private synchronized TableLog getLog(KeyRange span) throws IOException {
+    TableLog log = logsBySpan.get(span);
+    if (log == null) {
+      List<SortedRun.Piece> pieces =
+          listParts().stream()
+              .map(LogPart::toPiece)
+              .filter(piece -> piece.range().overlaps(span))
+              .map(piece -> piece.restrict(span))
+              .toList();
+      log = new TableLog(getSchema().name(), pieces, inputs.opener().getFormat(), inputs.spill());
+      logsBySpan.put(span, log);
+    }
+    return log;
+  }
+
+  private List<LogPart> listParts() throws IOException {
+    if (inputs.exact() && history.getInvalidation() != null) {
+      throw new RefusedException(
+          "table %s changed in a way that the log cannot reproduce (%s); choose a cut before the change or after the next full"
+              .formatted(getSchema().name(), history.getInvalidation()));
+    }
+    return inputs.logIndex().listParts(getSchema().name(), history.getStartTime());
+  }
+}

@@ -1,0 +1,108 @@
+package dev.tallow.remote.image;
+
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.FullManifest;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.store.ChunkIndexes;
+import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.RunFormat;
+import dev.tallow.common.store.Storage;
+import dev.tallow.remote.catalog.TenantCatalog;
+import java.io.EOFException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a tenant's objects, and reports a missing or corrupt one to the catalog by its path. */
+final class RunOpener {
+  private final Storage storage;
+  private final TenantCatalog catalog;
+
+  @FunctionalInterface
+  private interface Read<T extends @Nullable Object> {
+    T run() throws IOException;
+  }
+
+  RunOpener(Storage storage, TenantCatalog catalog) {
+    this.storage = storage;
+    this.catalog = catalog;
+  }
+
+  RunFormat getFormat() {
+    return storage.getRunFormat(catalog.getTenant());
+  }
+
+  FullManifest readManifest(String path) throws IOException {
+    return guard(path, () -> storage.readDocument(path, FullManifest.class));
+  }
+
+  List<FullManifest.Chunk> readIndex(String directory, FullManifest.ChunkIndex.Reference index)
+      throws IOException {
+    ChunkIndexes indexes = new ChunkIndexes(storage, directory);
+    return guard(indexes.getPath(index), () -> indexes.readChunks(index));
+  }
+
+  RunFormat.Reader open(String directory, ObjectRef object) throws IOException {
+    String path = directory + "/" + object.name();
+    RunFormat.Reader reader =
+        guard(path, () -> getFormat().open(storage.objects(), directory, object));
+    return new RunFormat.Reader() {
+      @Override
+      public List<RunFormat.Block> getBlocks() {
+        return reader.getBlocks();
+      }
+
+      @Override
+      public CellCursor read(String table, KeyRange range) throws IOException {
+        return guardCursor(path, guard(path, () -> reader.read(table, range)));
+      }
+    };
+  }
+
+  private CellCursor guardCursor(String path, CellCursor cells) {
+    return new CellCursor() {
+      @Override
+      public @Nullable Cell next() throws IOException {
+        try {
+          return cells.next();
+        } catch (IOException e) {
+          throw reportIfDamaged(path, e);
+        }
+      }
+
+      @Override
+      public void close() throws IOException {
+        cells.close();
+      }
+    };
+  }
+
+  private <T> T guard(String path, Read<T> read) throws IOException {
+    try {
+      return read.run();
+    } catch (IOException e) {
+      throw reportIfDamaged(path, e);
+    }
+  }
+
+  private IOException reportIfDamaged(String path, IOException failure) {
+    IOException damage;
+    if (failure instanceof CorruptObjectException) {
+      damage = failure;
+    } else if (failure instanceof FileNotFoundException || failure instanceof EOFException) {
+      damage = new CorruptObjectException(path, "it is missing or truncated: " + failure);
+    } else {
+      return failure;
+    }
+    try {
+      catalog.reportDamage(path, String.valueOf(damage.getMessage()));
+    } catch (IOException | RefusedException e) {
+      damage.addSuppressed(e);
+    }
+    return damage;
+  }
+}

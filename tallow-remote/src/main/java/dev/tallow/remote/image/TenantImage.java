@@ -1,0 +1,74 @@
+package dev.tallow.remote.image;
+
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.FullManifest;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.TableSchema;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/** A tenant's content at one cut, computed from a full and the log. Thread-safe. */
+public interface TenantImage extends Closeable {
+  NamespaceSettings getSettings();
+
+  List<TableImage> getTables();
+
+  default Optional<TableImage> findTable(String name) {
+    return getTables().stream().filter(table -> table.getSchema().name().equals(name)).findAny();
+  }
+
+  /** Frees the local disk space that reads used. */
+  @Override
+  void close() throws IOException;
+
+  /** What a table is, without its cells. */
+  interface TableDefinition {
+    TableSchema getSchema();
+
+    boolean isEnabled();
+  }
+
+  /** One table at the cut. */
+  interface TableImage extends TableDefinition {
+
+    /** Returns the source's region boundaries, as of the full or the table's creation. */
+    List<byte[]> getSplitKeys();
+
+    /** Divides all rows into ordered ranges of about {@code rawBytes} of input each. */
+    default List<KeyRange> divide(long rawBytes) throws IOException {
+      return divide(KeyRange.ALL, rawBytes, Long.MAX_VALUE);
+    }
+
+    /** Divides {@code rows} likewise, and returns the first {@code maxCount} ranges. */
+    List<KeyRange> divide(KeyRange rows, long rawBytes, long maxCount) throws IOException;
+
+    /**
+     * Returns the canonical cells of {@code range}: the puts that HBase keeps and the tombstones
+     * that still mask, with distinct keys. Cells whose TTL ended before {@code ttlTime} are
+     * omitted.
+     */
+    default CellCursor read(KeyRange range, long ttlTime) throws IOException {
+      return read(range, KeyRange.ALL, ttlTime);
+    }
+
+    /**
+     * As {@link #read(KeyRange, long)}, for a caller whose reads all lie in {@code span}. The log
+     * outside {@code span} is not merged.
+     */
+    CellCursor read(KeyRange range, KeyRange span, long ttlTime) throws IOException;
+
+    /**
+     * As {@link #read}, but as the snapshot {@code snapshot} saw the table: of the log after its
+     * {@code logFrom}, only what its cutoffs cover.
+     */
+    CellCursor readAsOf(FullManifest.TableBaseline snapshot, KeyRange range, long ttlTime)
+        throws IOException;
+
+    /** Returns the full's {@link MaskedCells}; none if {@code purge} covers its whole snapshot. */
+    CellCursor readMaskedCells(Operation.PurgeTombstones purge, KeyRange range) throws IOException;
+  }
+}

@@ -1,0 +1,166 @@
+package dev.tallow.remote.receive;
+
+import com.google.common.cache.CacheBuilder;
+import dev.tallow.common.link.Shipment;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.work.AsyncTasks;
+import dev.tallow.common.work.Task;
+import dev.tallow.remote.catalog.Catalog;
+import dev.tallow.remote.catalog.TenantCatalog;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores the log that agents send. It can only extend a tenant's log, and only with parts that it
+ * stored itself under new names, so an agent's credentials cannot change or expose what the
+ * repository holds. Thread-safe.
+ */
+public final class LogReceiver {
+  private static final Logger LOG = LoggerFactory.getLogger(LogReceiver.class);
+  private static final int MAX_STAGED_PART_COUNT = 200_000;
+
+  /** A segment far in the future would hide all log before its end. */
+  private static final Duration MAX_CLOCK_LEAD = Duration.ofDays(1);
+
+  private final Catalog catalog;
+  private final InstantSource clock;
+  private final Executor storageExecutor;
+
+  /** Parts that await their segment. An agent sends a forgotten part again. */
+  private final Map<PartKey, ObjectRef> stagedParts =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_STAGED_PART_COUNT)
+          .<PartKey, ObjectRef>build()
+          .asMap();
+
+  private record PartKey(TenantId tenant, long size, long checksum) {
+    PartKey(TenantId tenant, ObjectRef part) {
+      this(tenant, part.size(), part.checksum());
+    }
+  }
+
+  /** {@code storageExecutor} runs the independent storage operations of one request. */
+  public LogReceiver(Catalog catalog, InstantSource clock, Executor storageExecutor) {
+    this.catalog = catalog;
+    this.clock = clock;
+    this.storageExecutor = storageExecutor;
+  }
+
+  public Shipment.Receipt receiveShipment(Shipment shipment, byte[] payload) throws IOException {
+    if (catalog.isErased(shipment.tenant())) {
+      // The receipt lets the agent delete its copy.
+      return new Shipment.Receipt(
+          shipment.segments().stream().mapToLong(Segment::to).max().orElse(0), false);
+    }
+    TenantCatalog tenant = catalog.open(shipment.tenant());
+    storeParts(tenant, shipment, payload);
+    if (shipment.segments().isEmpty()) {
+      return new Shipment.Receipt(0, false);
+    }
+    requirePlausibleTime(shipment.tenant(), shipment.releasedTo());
+    long knownLogEnd = tenant.getState().logEnd();
+    List<Segment> segments = new ArrayList<>();
+    boolean partsMissing = false;
+    for (Segment segment : shipment.segments()) {
+      requirePlausibleTime(shipment.tenant(), segment.to());
+      // Each stored part is handed out once, so no two segments share one.
+      List<ObjectRef> parts =
+          segment.parts().stream()
+              .map(part -> stagedParts.remove(new PartKey(shipment.tenant(), part)))
+              .filter(Objects::nonNull)
+              .toList();
+      if (parts.size() == segment.parts().size()) {
+        segments.add(
+            new Segment(segment.from(), segment.to(), parts, segment.operations(), segment.gap()));
+      } else if (segment.to() > knownLogEnd) {
+        partsMissing = true;
+        break;
+      }
+    }
+    return new Shipment.Receipt(
+        tenant.appendSegments(segments, shipment.releasedTo()), partsMissing);
+  }
+
+  private void storeParts(TenantCatalog tenant, Shipment shipment, byte[] payload)
+      throws IOException {
+    List<ObjectRef> parts = shipment.uploads();
+    if (shipment.getUploadBytes() != payload.length) {
+      throw new CorruptObjectException(
+          "shipment of " + tenant.getTenant(),
+          "its parts' sizes do not add up to the payload's " + payload.length + " bytes");
+    }
+    List<Task> tasks = new ArrayList<>();
+    int offset = 0;
+    for (ObjectRef part : parts) {
+      int end = offset + (int) part.size();
+      byte[] content = parts.size() == 1 ? payload : Arrays.copyOfRange(payload, offset, end);
+      PartKey key = new PartKey(tenant.getTenant(), part);
+      tasks.add(() -> stagedParts.put(key, tenant.storePart(part, content)));
+      offset = end;
+    }
+    runAll(tasks);
+  }
+
+  /**
+   * Records the idle ranges of tenants whose queues are empty. A tenant whose log is empty, or ends
+   * before its range, gets a commit: the first registers it, and the second reports the log that
+   * the repository lost.
+   */
+  public void receiveIdleRanges(Map<TenantId, Segment> ranges) throws IOException {
+    List<Task> tasks = new ArrayList<>();
+    for (Map.Entry<TenantId, Segment> entry : ranges.entrySet()) {
+      requirePlausibleTime(entry.getKey(), entry.getValue().to());
+      if (!catalog.isErased(entry.getKey())) {
+        tasks.add(() -> connectIdleRange(catalog.open(entry.getKey()), entry.getValue()));
+      }
+    }
+    runAll(tasks);
+    catalog.recordIdleRanges(ranges);
+  }
+
+  private static void connectIdleRange(TenantCatalog tenant, Segment idle) {
+    long requiredLogEnd = Math.max(1, idle.from());
+    try {
+      if (tenant.getState().logEnd() < requiredLogEnd
+          && tenant.refresh().logEnd() < requiredLogEnd) {
+        tenant.appendSegments(List.of(idle), idle.from());
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot check the log of idle tenant {}: {}", tenant.getTenant(), e.toString());
+    }
+  }
+
+  private void requirePlausibleTime(TenantId tenant, long time) {
+    if (time > clock.millis() + MAX_CLOCK_LEAD.toMillis()) {
+      throw new RefusedException(
+          "log of tenant %s ends at %s, more than a day after the remote site's time %s; correct the clocks"
+              .formatted(tenant, Instant.ofEpochMilli(time), clock.instant()));
+    }
+  }
+
+  private void runAll(List<Task> tasks) throws IOException {
+    List<CompletableFuture<Void>> results =
+        tasks.stream().map(task -> AsyncTasks.run(task, storageExecutor)).toList();
+    try {
+      CompletableFuture.allOf(results.toArray(CompletableFuture[]::new)).join();
+    } catch (CompletionException e) {
+      throw new IOException(String.valueOf(e.getCause()), e.getCause());
+    }
+  }
+}

@@ -1,0 +1,230 @@
+package dev.tallow.remote.restore;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import dev.tallow.common.config.PolicySettings;
+import dev.tallow.common.config.RestoreSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.full.SnapshotReader;
+import dev.tallow.common.full.SnapshotSource;
+import dev.tallow.common.full.TableSnapshot;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellCursors;
+import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.resolve.CellTtl;
+import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.Storage;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.ChainScheduler;
+import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.Controls;
+import dev.tallow.remote.catalog.Controls.Drill;
+import dev.tallow.remote.catalog.RestorePlan;
+import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.image.TenantImage;
+import dev.tallow.remote.image.TenantImages;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/**
+ * Restores a tenant's recovery point at the remote site, compares the tables' files with the chain,
+ * records the result and deletes the tables. Each step is committed, so any server continues it.
+ */
+public record DrillRunner(
+    Restores restores,
+    Storage storage,
+    SnapshotSource snapshots,
+    NamespaceDropper dropper,
+    Supplier<Settings> settings,
+    InstantSource clock) {
+  private static final String PIN_ID = "drill";
+  private static final int DIGEST_PREFIX_LENGTH = 16;
+
+  /** Drops a namespace of the remote cluster with its tables, if it exists. */
+  @FunctionalInterface
+  public interface NamespaceDropper {
+    void dropNamespace(String namespace) throws IOException;
+  }
+
+  /** Starts a drill, or returns the one that is running. */
+  public static Drill startDrill(TenantCatalog catalog, long now) throws IOException {
+    return Objects.requireNonNull(
+        catalog
+            .updateControls(
+                controls ->
+                    controls.drill() == null || controls.drill().finished()
+                        ? controls.withDrill(new Drill(now, null, null, null, false))
+                        : controls)
+            .drill());
+  }
+
+  /** Starts the tenant's drill when it is due, and takes one step of a running one. */
+  public void runOnce(TenantCatalog catalog) throws IOException, InterruptedException {
+    CatalogState state = catalog.getState();
+    Drill drill = state.controls().drill();
+    if (drill == null || drill.finished()) {
+      if (isDue(catalog.getTenant().name(), state)) {
+        startDrill(catalog, clock.millis());
+      }
+      return;
+    }
+    String namespace = "tallow_drill_" + catalog.getTenant().name() + "_" + drill.started();
+    if (drill.passed() != null) {
+      SnapshotReader.deleteSnapshots(snapshots, namespace);
+      dropper.dropNamespace(namespace);
+      catalog.unpin(PIN_ID);
+      commitStep(
+          catalog,
+          drill,
+          new Drill(drill.started(), drill.restoreId(), drill.passed(), drill.message(), true));
+      return;
+    }
+    try {
+      if (drill.restoreId() == null) {
+        String id = submitRestore(catalog, namespace);
+        commitStep(catalog, drill, new Drill(drill.started(), id, null, null, false));
+      } else {
+        verifyRestore(catalog, drill, restores.getJob(drill.restoreId()));
+      }
+    } catch (RefusedException | CorruptObjectException e) {
+      recordResult(catalog, drill, false, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private boolean isDue(String name, CatalogState state) {
+    Controls controls = state.controls();
+    if (!settings.get().get(PolicySettings.DRILL, name)
+        || state.dropped()
+        || state.backups().isEmpty()
+        || controls.findOpenDivergence().isPresent()
+        || (controls.failover() != null && !controls.isActiveBranch())) {
+      return false;
+    }
+    long lastTime =
+        controls.drill() == null ? state.backups().get(0).started() : controls.drill().started();
+    Duration interval = settings.get().get(PolicySettings.DRILL_INTERVAL, name);
+    return ChainScheduler.isSlotDue("drill/" + name, interval, lastTime, clock.millis())
+        && Chains.findNewestWindow(state).isPresent();
+  }
+
+  private String submitRestore(TenantCatalog catalog, String namespace) throws IOException {
+    for (RestoreStatus job : restores.listJobs()) {
+      if (job.namespace().equals(namespace)) {
+        return job.id();
+      }
+    }
+    catalog.pin(PIN_ID, Restores.PIN_LEASE);
+    return restores
+        .submit(
+            new RestoreRequest(
+                catalog.getTenant().toString(),
+                null,
+                null,
+                namespace,
+                null,
+                null,
+                KeyRange.ALL,
+                false,
+                RestoreRequest.Site.REMOTE))
+        .id();
+  }
+
+  private void verifyRestore(TenantCatalog catalog, Drill drill, RestoreStatus job)
+      throws IOException, InterruptedException {
+    if (job.state() == RestoreStatus.State.RUNNING) {
+      return;
+    }
+    if (job.state() != RestoreStatus.State.COMPLETE) {
+      restores.discardStaging(job.id());
+      throw new RefusedException(
+          "restore %s did not complete: %s"
+              .formatted(job.id(), Objects.requireNonNullElse(job.error(), "it was cancelled")));
+    }
+    RestorePlan plan =
+        Chains.planRestore(catalog.getTenant(), catalog.pin(PIN_ID, Restores.PIN_LEASE), job.cut());
+    try (TenantImage image = TenantImages.open(storage, catalog, plan)) {
+      for (TenantImage.TableImage table : image.getTables()) {
+        compareTable(table, job);
+      }
+    }
+    recordResult(
+        catalog,
+        drill,
+        true,
+        "restore %s of cut %s took %d s; its %d tables and %d rows have the chain's digests"
+            .formatted(
+                job.id(),
+                Instant.ofEpochMilli(job.cut()),
+                (Objects.requireNonNullElse(job.finished(), job.started()) - job.started()) / 1000,
+                job.tables().size(),
+                job.rowCount()));
+  }
+
+  private void compareTable(TenantImage.TableImage table, RestoreStatus job)
+      throws IOException, InterruptedException {
+    String name = table.getSchema().name();
+    TableSnapshot snapshot =
+        snapshots
+            .takeSnapshot(job.namespace(), name, snapshots.newSnapshotName())
+            .orElseThrow(
+                () -> new RefusedException("restore " + job.id() + " lacks table " + name));
+    for (KeyRange range : table.divide(settings.get().get(RestoreSettings.RANGE_SIZE))) {
+      HashCode expected =
+          digestPuts(CellCursors.map(table.read(range, job.cut()), CellTtl::removeTtl));
+      HashCode actual = digestPuts(new SnapshotReader(snapshots, snapshot, range, job.cut()));
+      if (!actual.equals(expected)) {
+        throw new RefusedException(
+            "rows %s of table %s have digest %s in restore %s, expected %s; run 'tallow verify %s --deep'"
+                .formatted(
+                    range,
+                    name,
+                    actual.toString().substring(0, DIGEST_PREFIX_LENGTH),
+                    job.id(),
+                    expected.toString().substring(0, DIGEST_PREFIX_LENGTH),
+                    job.tenant()));
+      }
+    }
+  }
+
+  /** Tombstones are left out, because a compaction of the restored table may purge them. */
+  private static HashCode digestPuts(CellCursor cells) throws IOException {
+    Hasher hasher = Hashing.sha256().newHasher();
+    try (cells) {
+      for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
+        if (cell.type() == CellType.PUT) {
+          hasher.putLong(cell.timestamp());
+          for (byte[] field : List.of(cell.row(), cell.family(), cell.qualifier(), cell.value())) {
+            hasher.putInt(field.length).putBytes(field);
+          }
+        }
+      }
+    }
+    return hasher.hash();
+  }
+
+  private void recordResult(TenantCatalog catalog, Drill drill, boolean passed, String message)
+      throws IOException {
+    if (drill.equals(catalog.refresh().controls().drill())) {
+      String type = passed ? "drill_passed" : "drill_failed";
+      catalog.recordEvent(Event.of(clock.millis(), type, catalog.getTenant().name(), message));
+      commitStep(
+          catalog, drill, new Drill(drill.started(), drill.restoreId(), passed, message, false));
+    }
+  }
+
+  private static void commitStep(TenantCatalog catalog, Drill previous, Drill next)
+      throws IOException {
+    catalog.updateControls(
+        controls -> previous.equals(controls.drill()) ? controls.withDrill(next) : controls);
+  }
+}

@@ -1,0 +1,86 @@
+package dev.tallow.remote.restore;
+
+import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.image.TenantImage;
+import dev.tallow.remote.image.TenantImages;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** A server's view of one active job. The plan and the layout are read on first use. */
+final class OpenRestore implements Closeable {
+  private final RestoreContext context;
+  private final RestoreSpec spec;
+  private final TenantCatalog catalog;
+  private final Executor readExecutor;
+  private @Nullable TenantImage image;
+  private @Nullable RestoreLayout layout;
+  private long pinTime;
+
+  OpenRestore(RestoreContext context, RestoreSpec spec, Executor readExecutor) {
+    this.readExecutor = readExecutor;
+    this.context = context;
+    this.spec = spec;
+    this.catalog = context.catalog().open(spec.tenant());
+    this.pinTime = spec.started();
+  }
+
+  RestoreSpec getSpec() {
+    return spec;
+  }
+
+  RestoreTarget getTarget() {
+    return context.getTarget(spec.request());
+  }
+
+  TenantCatalog getCatalog() {
+    return catalog;
+  }
+
+  synchronized void maybeRenewPin() throws IOException {
+    long now = context.clock().millis();
+    if (now - pinTime > Restores.PIN_LEASE.dividedBy(10).toMillis()) {
+      catalog.pin(spec.id(), Restores.PIN_LEASE);
+      pinTime = now;
+    }
+  }
+
+  synchronized TenantImage getImage() throws IOException {
+    if (image == null) {
+      image =
+          TenantImages.open(
+              context.storage(), catalog, context.store().readPlan(spec.id()), readExecutor);
+    }
+    return image;
+  }
+
+  /** Returns the tables in the spec's order. */
+  List<TenantImage.TableImage> listTables() throws IOException {
+    List<TenantImage.TableImage> tables = new ArrayList<>();
+    for (int index = 0; index < spec.tables().size(); index++) {
+      tables.add(getTable(index));
+    }
+    return tables;
+  }
+
+  TenantImage.TableImage getTable(int index) throws IOException {
+    return getImage().findTable(spec.tables().get(index).source()).orElseThrow();
+  }
+
+  synchronized RestoreLayout getLayout() throws IOException {
+    if (layout == null) {
+      layout = context.store().readLayout(spec.id());
+    }
+    return layout;
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    if (image != null) {
+      image.close();
+    }
+  }
+}

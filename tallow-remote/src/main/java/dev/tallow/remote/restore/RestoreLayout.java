@@ -1,0 +1,104 @@
+package dev.tallow.remote.restore;
+
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.remote.image.TenantImage;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * How a restore is divided. It is stored once, so that every server numbers the ranges alike.
+ *
+ * @param splitKeys the region boundaries of each table of the spec
+ */
+public record RestoreLayout(List<List<byte[]>> splitKeys, List<Range> ranges) {
+  private static final long MIN_RANGE_BYTES = 8 << 20;
+  private static final int RANGES_PER_THREAD = 4;
+
+  /** Keeps a region's store files under HBase's default limit for blocking writes. */
+  private static final int MAX_RANGES_PER_REGION = 14;
+
+  /** The unit of work. */
+  public record Range(int tableIndex, KeyRange rows) {}
+
+  /**
+   * Returns the indexes of the ranges that member {@code memberIndex} of {@code memberCount} loads.
+   * Each member gets an equal, consecutive share of each table, so that it merges only that share
+   * of the table's log. The shares rotate with the table, which spreads tables of one range.
+   */
+  List<Integer> listShare(int memberIndex, int memberCount) {
+    List<Integer> share = new ArrayList<>();
+    for (int first = 0, end = 0; first < ranges.size(); first = end) {
+      int tableIndex = ranges.get(first).tableIndex();
+      while (end < ranges.size() && ranges.get(end).tableIndex() == tableIndex) {
+        end++;
+      }
+      long shareIndex = (memberIndex + tableIndex) % memberCount;
+      IntStream.range(
+              first + (int) (shareIndex * (end - first) / memberCount),
+              first + (int) ((shareIndex + 1) * (end - first) / memberCount))
+          .forEach(share::add);
+    }
+    return share;
+  }
+
+  /** Returns the rows from the first to the last of {@code share} in the table of {@code range}. */
+  KeyRange getSpan(Range range, List<Integer> share) {
+    List<Range> sameTable =
+        share.stream()
+            .map(ranges::get)
+            .filter(other -> other.tableIndex() == range.tableIndex())
+            .toList();
+    return sameTable.contains(range)
+        ? new KeyRange(
+            sameTable.get(0).rows().start(), sameTable.get(sameTable.size() - 1).rows().end())
+        : range.rows();
+  }
+
+  /** Divides {@code rows} of each table, finely enough to keep {@code threadCount} threads busy. */
+  static RestoreLayout divide(
+      List<TenantImage.TableImage> tables, KeyRange rows, long maxRangeBytes, int threadCount)
+      throws IOException {
+    // More bytes than this many ranges hold would not change rangeBytes.
+    long maxCount = (maxRangeBytes / MIN_RANGE_BYTES + 1) * threadCount * RANGES_PER_THREAD;
+    long totalBytes = 0;
+    for (TenantImage.TableImage table : tables) {
+      totalBytes += MIN_RANGE_BYTES * table.divide(rows, MIN_RANGE_BYTES, maxCount).size();
+    }
+    long rangeBytes =
+        Math.min(
+            maxRangeBytes, Math.max(MIN_RANGE_BYTES, totalBytes / threadCount / RANGES_PER_THREAD));
+    List<List<byte[]>> splitKeys = new ArrayList<>();
+    List<Range> ranges = new ArrayList<>();
+    for (int index = 0; index < tables.size(); index++) {
+      List<KeyRange> tableRanges = tables.get(index).divide(rows, rangeBytes, Long.MAX_VALUE);
+      for (KeyRange range : tableRanges) {
+        ranges.add(new Range(index, range));
+      }
+      splitKeys.add(selectSplitKeys(tables.get(index).getSplitKeys(), rows, tableRanges));
+    }
+    return new RestoreLayout(splitKeys, ranges);
+  }
+
+  /** Keeps the source's boundaries, and adds more where a region has grown since they were read. */
+  private static List<byte[]> selectSplitKeys(
+      List<byte[]> sourceKeys, KeyRange rows, List<KeyRange> ranges) {
+    TreeSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+    sourceKeys.stream().filter(rows::contains).forEach(keys::add);
+    int rangeCount = 0;
+    for (KeyRange range : ranges) {
+      byte[] boundary = keys.ceiling(range.start());
+      if (boundary != null && range.contains(boundary)) {
+        rangeCount = 0;
+      } else if (rangeCount == MAX_RANGES_PER_REGION) {
+        keys.add(range.start());
+        rangeCount = 0;
+      }
+      rangeCount++;
+    }
+    return List.copyOf(keys);
+  }
+}

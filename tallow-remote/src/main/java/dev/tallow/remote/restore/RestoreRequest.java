@@ -1,0 +1,60 @@
+package dev.tallow.remote.restore;
+
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.TenantId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What to restore and where. Without {@code backupId} and {@code time}, the cut is the newest
+ * restorable point.
+ *
+ * @param tenant a namespace, or a tenant id such as {@code acme@17}
+ * @param table the only table to restore; null for all
+ * @param toTable a new name for {@code table}
+ * @param keepTtl whether TTLs stay in force. By default they are removed, so that the tables show
+ *     what the source showed at the cut however old it is.
+ */
+public record RestoreRequest(
+    String tenant,
+    @Nullable String backupId,
+    @Nullable Long time,
+    String toNamespace,
+    @Nullable String table,
+    @Nullable String toTable,
+    KeyRange rows,
+    boolean keepTtl,
+    Site site) {
+  /** The cluster that receives the tables. */
+  public enum Site {
+    REMOTE,
+    SOURCE
+  }
+
+  public RestoreRequest {
+    if (backupId != null && time != null) {
+      throw new IllegalArgumentException(
+          "a restore takes a backup id or a time, not both; backupId is %s and time is %d"
+              .formatted(backupId, time));
+    }
+    if (toTable != null && table == null) {
+      throw new IllegalArgumentException("the new name " + toTable + " needs a table to restore");
+    }
+    if (!rows.endsAfter(rows.start())) {
+      throw new IllegalArgumentException("the row range " + rows + " must end after its start");
+    }
+  }
+
+  /** Returns this request with its tenant's name, and "latest", resolved. */
+  RestoreRequest withCut(TenantId tenantId, long cut) {
+    return new RestoreRequest(
+        tenantId.toString(),
+        backupId,
+        backupId == null ? Long.valueOf(cut) : null,
+        toNamespace,
+        table,
+        toTable,
+        rows,
+        keepTtl,
+        site);
+  }
+}

@@ -1,0 +1,291 @@
+package dev.tallow.remote.restore;
+
+import dev.tallow.common.config.RestoreSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellCursors;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.resolve.CellTtl;
+import dev.tallow.common.store.CorruptObjectException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+
+/**
+ * Runs one server's share of the restore jobs. The owner of a job moves it through its phases, and
+ * the owner of a key range loads it. Every step is idempotent and counts only once it is committed,
+ * so a job has the same result whichever servers are killed or paused. Thread-safe.
+ */
+public final class RestoreRunner {
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+  private static final int MIN_ATTEMPTS = 3;
+
+  /** Ends before the job's pin does, which is not renewed meanwhile. */
+  private static final Duration RESUME_PERIOD = Restores.PIN_LEASE.dividedBy(2);
+
+  private final RestoreContext context;
+  private final RestoreStore store;
+  private final Executor readExecutor;
+  private final Map<String, OpenRestore> openJobs = new ConcurrentHashMap<>();
+  private final Map<Step, Failures> failures = new ConcurrentHashMap<>();
+
+  /** A phase of a job; while the job is loading, one of its key ranges. */
+  public record Step(String id, RestoreJob.Phase phase, int rangeIndex) {}
+
+  private record Failures(long firstTime, long lastTime, int count) {}
+
+  @FunctionalInterface
+  private interface Action {
+    RestoreJob.Change run() throws IOException;
+  }
+
+  /** {@code readExecutor} reads the indexes of a log's parts. */
+  public RestoreRunner(RestoreContext context, Executor readExecutor) {
+    this.readExecutor = readExecutor;
+    this.context = context;
+    this.store = context.store();
+  }
+
+  /** Whether this server takes part in an active job. */
+  public boolean isBusy() {
+    return !openJobs.isEmpty();
+  }
+
+  public List<String> listOwnedJobs() throws IOException {
+    return store.listActive().stream().filter(context.ownership()::owns).toList();
+  }
+
+  /** Lists the next few ranges of each job, so that a large job does not queue out a small one. */
+  public List<Step> listOwnedRanges() throws IOException {
+    List<String> active = store.listActive();
+    for (String id : List.copyOf(openJobs.keySet())) {
+      if (!active.contains(id)) {
+        closeJob(id);
+      }
+    }
+    int limit = 2 * context.settings().get().get(RestoreSettings.THREADS);
+    List<Step> steps = new ArrayList<>();
+    for (String id : active) {
+      RestoreJob job = store.readJob(id);
+      if (job.isResumable()) {
+        closeJob(id);
+      } else if (job.isIn(RestoreJob.Phase.LOADING)) {
+        listShareOrAll(id, job).stream()
+            .filter(index -> !job.loadedRanges().contains(index))
+            .limit(limit)
+            .forEach(index -> steps.add(new Step(id, RestoreJob.Phase.LOADING, index)));
+      }
+    }
+    return steps;
+  }
+
+  /** Without a readable layout, the load of any range reports the failure to the job. */
+  private List<Integer> listShareOrAll(String id, RestoreJob job) {
+    try {
+      return listShare(id, openJob(id).getLayout());
+    } catch (IOException e) {
+      return IntStream.range(0, job.rangeCount()).boxed().toList();
+    }
+  }
+
+  private List<Integer> listShare(String id, RestoreLayout layout) {
+    List<String> members = context.ownership().getMembers();
+    int memberIndex = members.indexOf(context.ownership().getSelf());
+    return layout.listShare(
+        Math.floorMod((long) memberIndex + id.hashCode(), members.size()), members.size());
+  }
+
+  /** Runs the job's phases until it waits for its key ranges or for a retry, or has ended. */
+  public void advanceJob(String id) throws IOException {
+    RestoreJob job = store.readJob(id);
+    while (job.finish() == null) {
+      OpenRestore restore = openJob(id);
+      restore.maybeRenewPin();
+      Step step = new Step(id, job.phase(), 0);
+      job =
+          switch (job.phase()) {
+            case PREPARING -> runStep(step, () -> prepare(restore));
+            case LOADING -> job;
+            case SEALING -> runStep(step, () -> seal(restore));
+            case PUBLISHING -> runStep(step, () -> publish(restore));
+          };
+      if (job.isIn(step.phase())) {
+        return;
+      }
+    }
+    if (job.isResumable()) {
+      long now = context.clock().millis();
+      job =
+          store.commit(
+              id,
+              current ->
+                  current.isResumableAt(now)
+                      ? Optional.empty()
+                      : Optional.of(new RestoreJob.Resolve(false)));
+    }
+    if (job.finish() != null && !job.isResumable()) {
+      cleanUp(openJob(id), job);
+    }
+  }
+
+  public void loadRange(Step step) throws IOException {
+    if (isPending(store.readJob(step.id()), step)) {
+      OpenRestore restore = openJob(step.id());
+      runStep(step, () -> loadCells(restore, step.rangeIndex()));
+    }
+  }
+
+  private static boolean isPending(RestoreJob job, Step step) {
+    return job.isIn(step.phase())
+        && (step.phase() != RestoreJob.Phase.LOADING
+            || !job.loadedRanges().contains(step.rangeIndex()));
+  }
+
+  private RestoreJob runStep(Step step, Action action) throws IOException {
+    Failures earlier = failures.get(step);
+    if (earlier != null
+        && context.clock().millis() - earlier.lastTime() < RETRY_INTERVAL.toMillis()) {
+      return store.readJob(step.id());
+    }
+    RestoreJob.Change change;
+    try {
+      change = action.run();
+    } catch (IOException e) {
+      // An interrupt means that this server stops; another one continues the job.
+      if (Thread.currentThread().isInterrupted()
+          || !(e instanceof CorruptObjectException || countFailure(step))) {
+        throw e;
+      }
+      return failJob(step, e);
+    } catch (RefusedException e) {
+      return failJob(step, e);
+    } catch (RuntimeException e) {
+      if (!countFailure(step)) {
+        throw e;
+      }
+      return failJob(step, e);
+    }
+    return store.commitChange(step.id(), change);
+  }
+
+  /** Returns whether the step has now failed for longer than the retry timeout. */
+  private boolean countFailure(Step step) {
+    long now = context.clock().millis();
+    Failures total =
+        failures.merge(
+            step,
+            new Failures(now, now, 1),
+            (earlier, latest) -> new Failures(earlier.firstTime(), now, earlier.count() + 1));
+    Duration timeout = context.settings().get().get(RestoreSettings.RETRY_TIMEOUT);
+    return total.count() >= MIN_ATTEMPTS && now - total.firstTime() >= timeout.toMillis();
+  }
+
+  /** A failure counts only if no other server has completed the step meanwhile. */
+  private RestoreJob failJob(Step step, Exception cause) throws IOException {
+    long now = context.clock().millis();
+    boolean resumable =
+        !(cause instanceof CorruptObjectException || cause instanceof RefusedException)
+            && step.phase() != RestoreJob.Phase.PUBLISHING
+            && !store.readJob(step.id()).loadedRanges().isEmpty();
+    String hint =
+        "the staging tables stay for %d hours; run 'tallow restores resume %s' to continue, or 'tallow restores cancel %2$s' to delete them"
+            .formatted(RESUME_PERIOD.toHours(), step.id());
+    RestoreJob.Change failure =
+        new RestoreJob.Finish(
+            step.phase(),
+            RestoreStatus.State.FAILED,
+            now,
+            resumable ? List.of(hint) : List.of(),
+            Objects.requireNonNullElse(cause.getMessage(), cause.toString()),
+            resumable ? Long.valueOf(now + RESUME_PERIOD.toMillis()) : null);
+    return store.commit(
+        step.id(), job -> isPending(job, step) ? Optional.of(failure) : Optional.empty());
+  }
+
+  private RestoreJob.Change prepare(OpenRestore restore) throws IOException {
+    Settings settings = context.settings().get();
+    RestoreSpec spec = restore.getSpec();
+    store.createLayout(
+        spec.id(),
+        RestoreLayout.divide(
+            restore.listTables(),
+            spec.request().rows(),
+            settings.get(RestoreSettings.RANGE_SIZE),
+            settings.get(RestoreSettings.THREADS) * context.ownership().getMembers().size()));
+    RestoreLayout layout = restore.getLayout();
+    restore.getTarget().prepare(spec, restore.listTables(), layout.splitKeys());
+    return new RestoreJob.Prepare(layout.ranges().size());
+  }
+
+  private RestoreJob.Change loadCells(OpenRestore restore, int index) throws IOException {
+    RestoreSpec spec = restore.getSpec();
+    RestoreLayout layout = restore.getLayout();
+    RestoreLayout.Range range = layout.ranges().get(index);
+    KeyRange span = layout.getSpan(range, listShare(spec.id(), layout));
+    CellCursor cells = restore.getTable(range.tableIndex()).read(range.rows(), span, spec.cut());
+    if (!spec.request().keepTtl()) {
+      cells = CellCursors.map(cells, CellTtl::removeTtl);
+    }
+    RestoreTarget.Totals totals = restore.getTarget().load(spec, range.tableIndex(), cells);
+    return new RestoreJob.LoadRange(index, totals.rowCount(), totals.rawBytes());
+  }
+
+  private RestoreJob.Change seal(OpenRestore restore) throws IOException {
+    restore.getTarget().seal(restore.getSpec(), restore.listTables());
+    return new RestoreJob.Seal();
+  }
+
+  private RestoreJob.Change publish(OpenRestore restore) throws IOException {
+    List<String> warnings =
+        restore
+            .getTarget()
+            .publish(restore.getSpec(), restore.listTables(), restore.getImage().getSettings());
+    return new RestoreJob.Finish(
+        RestoreJob.Phase.PUBLISHING,
+        RestoreStatus.State.COMPLETE,
+        context.clock().millis(),
+        warnings,
+        null,
+        null);
+  }
+
+  private void cleanUp(OpenRestore restore, RestoreJob job) throws IOException {
+    RestoreSpec spec = restore.getSpec();
+    restore.getCatalog().unpin(spec.id());
+    if (job.state() == RestoreStatus.State.FAILED && job.phase() == RestoreJob.Phase.PUBLISHING) {
+      restore.getTarget().unpublish(spec);
+    }
+    restore.getTarget().deleteStaging(spec);
+    store.retire(spec);
+    closeJob(spec.id());
+  }
+
+  private OpenRestore openJob(String id) throws IOException {
+    OpenRestore restore = openJobs.get(id);
+    if (restore != null) {
+      return restore;
+    }
+    RestoreSpec spec =
+        store
+            .findSpec(id)
+            .orElseThrow(() -> new FileNotFoundException("restore " + id + " has no spec"));
+    return openJobs.computeIfAbsent(id, key -> new OpenRestore(context, spec, readExecutor));
+  }
+
+  private void closeJob(String id) throws IOException {
+    failures.keySet().removeIf(step -> step.id().equals(id));
+    OpenRestore restore = openJobs.remove(id);
+    if (restore != null) {
+      restore.close();
+    }
+  }
+}

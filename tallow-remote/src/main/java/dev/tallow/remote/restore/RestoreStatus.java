@@ -1,0 +1,36 @@
+package dev.tallow.remote.restore;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A restore job as an operator sees it.
+ *
+ * @param tables the qualifiers of the target tables
+ * @param rowCount the visible rows loaded so far
+ * @param progress the loaded share of the key ranges, from 0 to 1
+ */
+public record RestoreStatus(
+    String id,
+    String tenant,
+    State state,
+    long cut,
+    String namespace,
+    List<String> tables,
+    long rowCount,
+    long rawBytes,
+    double progress,
+    long bytesPerSecond,
+    @Nullable Long etaSeconds,
+    long started,
+    @Nullable Long finished,
+    List<String> warnings,
+    @Nullable String error) {
+  /** Only RUNNING changes. */
+  public enum State {
+    RUNNING,
+    COMPLETE,
+    FAILED,
+    CANCELLED
+  }
+}

@@ -1,0 +1,51 @@
+package dev.tallow.remote.restore;
+
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.remote.image.TenantImage;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * The cluster that a restore writes to. Every step may be repeated, also by two servers at once. A
+ * {@link RefusedException} means that repeating it cannot succeed.
+ */
+public interface RestoreTarget {
+  /** What one key range added; {@code rowCount} counts the rows that a scan returns. */
+  record Totals(long rowCount, long rawBytes) {}
+
+  /**
+   * Refuses invalid names and existing tables.
+   *
+   * @return whether {@code namespace} exists
+   */
+  boolean checkTarget(String namespace, List<String> tables) throws IOException;
+
+  /** Creates the staging tables; {@code tables} and {@code splitKeys} follow the spec's order. */
+  void prepare(
+      RestoreSpec spec,
+      List<? extends TenantImage.TableDefinition> tables,
+      List<List<byte[]>> splitKeys)
+      throws IOException;
+
+  /** Loads canonical cells into a staging table, and closes them. */
+  Totals load(RestoreSpec spec, int tableIndex, CellCursor cells) throws IOException;
+
+  /** Freezes the staging tables. */
+  void seal(RestoreSpec spec, List<? extends TenantImage.TableDefinition> tables)
+      throws IOException;
+
+  /** Makes each target table appear whole, and returns warnings for the operator. */
+  List<String> publish(
+      RestoreSpec spec,
+      List<? extends TenantImage.TableDefinition> tables,
+      NamespaceSettings settings)
+      throws IOException;
+
+  /** Removes what a failed {@link #publish} created. */
+  void unpublish(RestoreSpec spec) throws IOException;
+
+  /** Removes the staging tables and their files. */
+  void deleteStaging(RestoreSpec spec) throws IOException;
+}

@@ -1,0 +1,324 @@
+package dev.tallow.remote.restore;
+
+import dev.tallow.common.model.Failover;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.TableSchema;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.Controls;
+import dev.tallow.remote.catalog.RestorePlan;
+import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.full.LocalFullWriter;
+import dev.tallow.remote.image.TenantImage;
+import dev.tallow.remote.image.TenantImages;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The operator's requests. Any server may answer any of them. */
+public final class Restores {
+  /** Long enough for a job to outlast an outage of every server. */
+  static final Duration PIN_LEASE = Duration.ofDays(2);
+
+  private static final int MAX_LISTED_JOBS = 200;
+
+  private final RestoreContext context;
+
+  public Restores(RestoreContext context) {
+    this.context = context;
+  }
+
+  /** Records a job and returns without waiting for it; refuses a request that cannot succeed. */
+  public RestoreStatus submit(RestoreRequest request) throws IOException {
+    TenantCatalog catalog = context.catalog().open(selectTenant(request));
+    long started = context.clock().millis();
+    String id = RestoreStore.createId(started);
+    CatalogState state = catalog.pin(id, PIN_LEASE);
+    RestorePlan plan;
+    RestoreSpec spec;
+    try {
+      plan = planRestore(catalog.getTenant(), state, request);
+      requireTenantHistory(request, state, plan);
+      try (TenantImage image = TenantImages.open(context.storage(), catalog, plan)) {
+        spec = createSpec(id, started, request, plan, selectTables(image, request, plan));
+      }
+    } catch (IOException | RuntimeException e) {
+      catalog.unpin(id);
+      throw e;
+    }
+    context.store().create(spec, plan);
+    return RestoreJob.MACHINE.getInitialState().toStatus(spec, started);
+  }
+
+  public RestoreStatus getJob(String id) throws IOException {
+    return getStatus(requireSpec(id));
+  }
+
+  /** Returns the request that restores the cut of job {@code id} again. */
+  public RestoreRequest getRequest(String id) throws IOException {
+    RestoreSpec spec = requireSpec(id);
+    return spec.request().withCut(spec.tenant(), spec.cut());
+  }
+
+  /** Lists the running jobs and the most recent finished ones, oldest first. */
+  public List<RestoreStatus> listJobs() throws IOException {
+    List<String> all = context.store().listAll();
+    Set<String> ids = new TreeSet<>(context.store().listActive());
+    ids.addAll(all.subList(Math.max(0, all.size() - MAX_LISTED_JOBS), all.size()));
+    List<RestoreStatus> jobs = new ArrayList<>();
+    for (String id : ids) {
+      Optional<RestoreSpec> spec = context.store().findSpec(id);
+      if (spec.isPresent()) {
+        jobs.add(getStatus(spec.get()));
+      }
+    }
+    return jobs;
+  }
+
+  /**
+   * Cancels a job, unless its tables are being published or it has ended otherwise. A resumable job
+   * stays failed, and loses its staging tables.
+   */
+  public RestoreStatus cancel(String id) throws IOException {
+    RestoreSpec spec = requireSpec(id);
+    long now = context.clock().millis();
+    if (context.store().readJob(id).isResumable()) {
+      RestoreJob resolved = discardStaging(id);
+      if (resolved.state() == RestoreStatus.State.FAILED) {
+        return resolved.toStatus(spec, now);
+      }
+    }
+    RestoreJob job =
+        context
+            .store()
+            .commit(
+                id,
+                current ->
+                    current.phase() == RestoreJob.Phase.PUBLISHING
+                        ? Optional.empty()
+                        : Optional.of(
+                            new RestoreJob.Finish(
+                                current.phase(),
+                                RestoreStatus.State.CANCELLED,
+                                now,
+                                List.of(),
+                                null,
+                                null)));
+    if (job.state() != RestoreStatus.State.CANCELLED) {
+      String state = job.finish() == null ? "publishing its tables" : job.state().name();
+      throw new RefusedException(
+          "restore %s is %s and cannot be cancelled".formatted(id, state.toLowerCase(Locale.ROOT)));
+    }
+    return job.toStatus(spec, now);
+  }
+
+  /**
+   * Returns a running or complete job as it is, and continues a resumable one. Any other has lost
+   * its staging tables, so a new job restores the same cut.
+   */
+  public RestoreStatus resume(String id) throws IOException {
+    RestoreSpec spec = requireSpec(id);
+    long now = context.clock().millis();
+    RestoreStatus status =
+        context
+            .store()
+            .commit(
+                id,
+                job ->
+                    job.isResumableAt(now)
+                        ? Optional.of(new RestoreJob.Resolve(true))
+                        : Optional.empty())
+            .toStatus(spec, now);
+    if (status.state() == RestoreStatus.State.RUNNING
+        || status.state() == RestoreStatus.State.COMPLETE) {
+      return status;
+    }
+    return submit(getRequest(id));
+  }
+
+  /** Has the staging tables of a resumable job deleted; changes no other job. */
+  RestoreJob discardStaging(String id) throws IOException {
+    return context.store().commitChange(id, new RestoreJob.Resolve(false));
+  }
+
+  public List<DestructiveOperation> listDestructiveOperations(String tenant) throws IOException {
+    return DestructiveOperation.listOperations(
+        context.catalog().open(requireTenant(tenant)).refresh());
+  }
+
+  private RestoreStatus getStatus(RestoreSpec spec) throws IOException {
+    return context.store().readJob(spec.id()).toStatus(spec, context.clock().millis());
+  }
+
+  private RestoreSpec requireSpec(String id) throws IOException {
+    return context
+        .store()
+        .findSpec(id)
+        .orElseThrow(() -> new RefusedException("there is no restore with the id " + id));
+  }
+
+  private TenantId requireTenant(String tenant) throws IOException {
+    return context
+        .catalog()
+        .findTenant(tenant)
+        .orElseThrow(
+            () ->
+                new RefusedException(
+                    "the repository has no tenant " + tenant + "; run 'tallow status' for a list"));
+  }
+
+  /** A promoted tenant's history before its promotion is in its origin. */
+  private TenantId selectTenant(RestoreRequest request) throws IOException {
+    TenantId tenant = requireTenant(request.tenant());
+    if (request.tenant().contains("@")) {
+      return tenant;
+    }
+    if (request.backupId() != null) {
+      TenantId owner = context.catalog().findTenantOfBackup(request.backupId()).orElse(tenant);
+      Failover ownerFailover = context.catalog().findControls(owner).failover();
+      if (ownerFailover != null && ownerFailover.origin().equals(tenant)) {
+        return owner;
+      }
+    }
+    CatalogState state = context.catalog().open(tenant).refresh();
+    Failover failover = state.controls().failover();
+    if (failover == null) {
+      return tenant;
+    }
+    boolean precedesPromotion =
+        request.backupId() != null
+            ? state.findBackup(request.backupId()).isEmpty()
+            : request.time() != null && request.time() <= failover.syncPoint();
+    return precedesPromotion ? failover.origin() : tenant;
+  }
+
+  /** Writes that never reached the promoted copy are restored only under the full tenant id. */
+  private static void requireTenantHistory(
+      RestoreRequest request, CatalogState state, RestorePlan plan) {
+    for (Controls.Divergence divergence : state.controls().divergences()) {
+      if (!request.tenant().contains("@") && divergence.contains(plan.cut())) {
+        throw new RefusedException(
+            "tenant %s has two histories at %s; restore %s for its promoted copy, or %s for the source's writes that never reached that copy"
+                .formatted(
+                    request.tenant(),
+                    Instant.ofEpochMilli(plan.cut()),
+                    divergence.branch(),
+                    plan.tenant()));
+      }
+    }
+  }
+
+  private static RestorePlan planRestore(
+      TenantId tenant, CatalogState state, RestoreRequest request) {
+    if (request.backupId() != null) {
+      return Chains.planBackup(tenant, state, request.backupId());
+    }
+    String table = findTable(request, tenant);
+    if (request.time() != null) {
+      return Chains.planRestore(
+          tenant, state, request.time(), name -> table == null || table.equals(name));
+    }
+    return table == null
+        ? Chains.planLatest(tenant, state)
+        : Chains.planLatestTable(tenant, state, table);
+  }
+
+  /** Returns the requested table without its namespace; null for all tables. */
+  private static @Nullable String findTable(RestoreRequest request, TenantId tenant) {
+    String name = request.table();
+    String prefix = tenant.name() + ":";
+    return name != null && name.startsWith(prefix) ? name.substring(prefix.length()) : name;
+  }
+
+  private static List<TenantImage.TableImage> selectTables(
+      TenantImage image, RestoreRequest request, RestorePlan plan) {
+    String name = findTable(request, plan.tenant());
+    if (name == null) {
+      return image.getTables();
+    }
+
+    return List.of(
+        image
+            .findTable(name)
+            .orElseThrow(
+                () ->
+                    new RefusedException(
+                        "tenant %s had no table %s at %s; its tables were %s"
+                            .formatted(
+                                plan.tenant().name(),
+                                name,
+                                Instant.ofEpochMilli(plan.cut()),
+                                image.getTables().stream()
+                                    .map(table -> table.getSchema().name())
+                                    .toList()))));
+  }
+
+  private RestoreSpec createSpec(
+      String id,
+      long started,
+      RestoreRequest request,
+      RestorePlan plan,
+      List<TenantImage.TableImage> images)
+      throws IOException {
+    List<RestoreSpec.Table> tables = new ArrayList<>();
+    List<String> warnings = new ArrayList<>();
+    for (TenantImage.TableImage image : images) {
+      String source = image.getSchema().name();
+      String target = Objects.requireNonNullElse(request.toTable(), source);
+      tables.add(new RestoreSpec.Table(source, target));
+      addWarnings(image, target, request, warnings);
+    }
+    Controls controls = context.catalog().findControls(plan.tenant());
+    if (controls.divergences().stream().anyMatch(divergence -> divergence.contains(plan.cut()))) {
+      warnings.add(
+          "the standby was promoted before this cut; the tables hold the source's writes, not those of the promoted copy");
+    }
+    if (controls.failover() != null
+        && plan.anchor().findStored().filter(LocalFullWriter::isExact).isEmpty()) {
+      warnings.add(
+          "release 0.1.0 took this full of a promoted copy, so it may also hold writes that ran during its snapshots");
+    }
+    if (tables.isEmpty()) {
+      warnings.add("the tenant had no tables at the cut; after a drop, restore an earlier time");
+    }
+    boolean namespaceExists =
+        context
+            .getTarget(request)
+            .checkTarget(
+                request.toNamespace(), tables.stream().map(RestoreSpec.Table::target).toList());
+    return new RestoreSpec(
+        id, request, plan.tenant(), plan.cut(), started, !namespaceExists, tables, warnings);
+  }
+
+  private static void addWarnings(
+      TenantImage.TableImage image, String target, RestoreRequest request, List<String> warnings) {
+    if (!image.isEnabled()) {
+      warnings.add(
+          "table %s was disabled at the cut, as it is before any drop or truncation, and is restored disabled; run enable '%s:%1$s' in the HBase shell"
+              .formatted(target, request.toNamespace()));
+    }
+    for (TableSchema.Family family : image.getSchema().families()) {
+      String subject =
+          "family %s of table %s"
+              .formatted(new String(family.name(), StandardCharsets.UTF_8), target);
+      if (family.ttlSeconds() != Integer.MAX_VALUE) {
+        String effect =
+            request.keepTtl()
+                ? "hides the cells that expired after the cut"
+                : "is removed so that the table shows what the source showed at the cut; --keep-ttl keeps it";
+        warnings.add(
+            "%s had a TTL of %d s, which %s".formatted(subject, family.ttlSeconds(), effect));
+      }
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package dev.tallow.remote.standby;
+
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.ColumnResets;
+import dev.tallow.common.model.TableSchema;
+import dev.tallow.common.resolve.LayeredHistory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One row's cells in a step, split by the rules of their families.
+ *
+ * <p>Under HBase's default rules, the order of writes matters only among equal keys, so the newest
+ * cell of each key can be written at once. Under NEW_VERSION_BEHAVIOR, a tombstone's position
+ * matters, so a family with one is resolved against the standby's content instead.
+ */
+final class RowChange {
+  private final byte[] row;
+  private final List<Cell> unordered = new ArrayList<>();
+  private final List<Cell> unlisted = new ArrayList<>();
+  private final List<Cell> ordered = new ArrayList<>();
+  private final Set<byte[]> orderedFamilies = new TreeSet<>(Arrays::compareUnsigned);
+  private final Map<Cell, Cell> resets = new TreeMap<>(TombstoneIndex.BY_COLUMN);
+  private final List<Cell> cells;
+  private @Nullable Set<Cell> columns;
+  private @Nullable TombstoneIndex tombstones;
+
+  /** {@code cells} is not empty, is in {@link Cell#ORDER}, and has only families of the schema. */
+  RowChange(List<Cell> cells, TableSchema schema) {
+    this.cells = cells;
+    this.row = cells.get(0).row();
+    for (Cell cell : cells) {
+      if (cell.type() != CellType.PUT && hasNewVersionBehavior(schema, cell)) {
+        orderedFamilies.add(cell.family());
+      } else if (cell.type() == CellType.COLUMN_RESET) {
+        resets.putIfAbsent(cell, cell);
+      }
+    }
+    Cell previous = null;
+    for (Cell cell : cells) {
+      if (isOrdered(cell)) {
+        ordered.add(cell);
+      } else if (cell.type() != CellType.COLUMN_RESET) {
+        if (previous == null || Cell.compareKeys(previous, cell) != 0) {
+          if (!isDiscarded(cell)) {
+            unordered.add(cell);
+          } else if (schema.keepsDeletedCells(cell.family())) {
+            unlisted.add(cell);
+          }
+        }
+        previous = cell;
+      }
+    }
+  }
+
+  static boolean hasNewVersionBehavior(TableSchema schema, Cell cell) {
+    return schema
+        .findFamily(cell.family())
+        .map(TableSchema.Family::newVersionBehavior)
+        .orElse(false);
+  }
+
+  /**
+   * Returns the puts that a reset omits only because they are deleted, and that KEEP_DELETED_CELLS
+   * retains for time-range scans.
+   */
+  List<Cell> listKeptDeletedPuts(List<Cell> stored) {
+    if (unlisted.isEmpty()) {
+      return List.of();
+    }
+    TombstoneIndex older = new TombstoneIndex(stored);
+    return unlisted.stream()
+        .filter(
+            put -> !older.listMasking(put).isEmpty() || !getTombstones().listMasking(put).isEmpty())
+        .toList();
+  }
+
+  /** Whether a reset shows that the source lost a tombstone of this change or of {@code stored}. */
+  boolean hasLostTombstone(List<Cell> stored) {
+    return Stream.concat(cells.stream(), stored.stream().map(cell -> cell.withPosition(0, 0)))
+        .anyMatch(
+            cell -> {
+              Cell reset = resets.get(cell);
+              return reset != null && ColumnResets.isLostTombstone(reset, cell);
+            });
+  }
+
+  private boolean isDiscarded(Cell cell) {
+    Cell reset = resets.get(cell);
+    return reset != null && cell.type() == CellType.PUT && Cell.compareCommitOrder(cell, reset) < 0;
+  }
+
+  byte[] getRow() {
+    return row;
+  }
+
+  long getRawBytes() {
+    return cells.stream().mapToLong(Cell::rawSize).sum();
+  }
+
+  /** Returns the cells, with distinct keys, that can be written in any order. */
+  List<Cell> getUnorderedCells() {
+    return unordered;
+  }
+
+  /** Returns every put, also those that a reset or an overwrite follows. */
+  List<Cell> listPuts() {
+    return cells.stream().filter(cell -> cell.type() == CellType.PUT).toList();
+  }
+
+  List<Cell> getOrderedCells() {
+    return ordered;
+  }
+
+  boolean isOrdered(Cell cell) {
+    return orderedFamilies.contains(cell.family());
+  }
+
+  /** Whether it deletes from a family whose deleted cells have an order that no read reveals. */
+  boolean changesLayers(TableSchema schema) {
+    return orderedFamilies.stream()
+        .anyMatch(
+            family -> schema.findFamily(family).filter(LayeredHistory::hasLayers).isPresent());
+  }
+
+  boolean hasResets() {
+    return !resets.isEmpty();
+  }
+
+  boolean resetsColumn(Cell cell) {
+    return resets.containsKey(cell);
+  }
+
+  TombstoneIndex getTombstones() {
+    if (tombstones == null) {
+      tombstones = new TombstoneIndex(cells);
+    }
+    return tombstones;
+  }
+
+  /** Whether a stored cell of this row can affect the change or be affected by it. */
+  boolean concerns(Cell stored) {
+    return stored.type() != CellType.PUT || concernsColumn(stored);
+  }
+
+  boolean concernsColumn(Cell stored) {
+    if (columns == null) {
+      columns = new TreeSet<>(TombstoneIndex.BY_COLUMN);
+      columns.addAll(cells);
+    }
+    return columns.contains(stored) || getTombstones().hasFamilyTombstone(stored);
+  }
+
+  /**
+   * Reads from {@code cursor}, and closes it, the cells that concern each of the sorted changes.
+   */
+  static Map<RowChange, List<Cell>> collectCells(List<RowChange> changes, CellCursor cursor)
+      throws IOException {
+    Map<RowChange, List<Cell>> stored = new HashMap<>();
+    try (cursor) {
+      Cell cell = cursor.next();
+      for (RowChange change : changes) {
+        List<Cell> rowCells = new ArrayList<>();
+        for (; cell != null && Arrays.equals(cell.row(), change.row); cell = cursor.next()) {
+          if (change.concerns(cell)) {
+            rowCells.add(cell);
+          }
+        }
+        stored.put(change, rowCells);
+      }
+    }
+    return stored;
+  }
+}

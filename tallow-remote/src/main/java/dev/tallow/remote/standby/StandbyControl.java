@@ -1,0 +1,108 @@
+package dev.tallow.remote.standby;
+
+import dev.tallow.common.config.PolicySettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.config.StandbySettings;
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.catalog.TenantCatalog;
+import java.io.IOException;
+
+/** Changes of the standby's state that need no access to the standby cluster. */
+public final class StandbyControl {
+  private static final String CONSUMER = "standby";
+
+  private StandbyControl() {}
+
+  /**
+   * Enforces {@code policy.standby} and {@code standby.cap}. It runs apart from the applier, which
+   * an unreachable standby can block.
+   */
+  public static void enforcePolicy(TenantCatalog catalog, Settings settings, long time)
+      throws IOException {
+    CatalogState state = catalog.getState();
+    StandbyState standby = state.standby();
+    if (standby.isFinal() || standby.promotionRequested() || state.controls().hold() != null) {
+      return;
+    }
+    boolean disabled = standby.phase() == StandbyState.Phase.DISABLED;
+    long retainedBytes = StandbyStatus.compute(state).retainedBytes();
+    long cap = settings.get(StandbySettings.CAP);
+    if (settings.get(PolicySettings.STANDBY, catalog.getTenant().name()) == disabled) {
+      stopFollowing(
+          catalog,
+          state,
+          disabled ? StandbyState.Phase.NEEDS_BASELINE : StandbyState.Phase.DISABLED);
+    } else if (retainedBytes > cap && catalog.refresh().standby().equals(standby)) {
+      String message =
+          "the standby has %d bytes of log to apply, over standby.cap=%d; it will be re-baselined from the repository"
+              .formatted(retainedBytes, cap);
+      catalog.recordEvent(
+          new Event(
+              time,
+              "cap_breach",
+              catalog.getTenant().name(),
+              CONSUMER,
+              standby.getRetainedFrom(),
+              state.logEnd(),
+              message));
+      stopFollowing(catalog, state, StandbyState.Phase.NEEDS_BASELINE);
+    }
+  }
+
+  /**
+   * Asks the applier to apply the remaining log and make the tenant's copy writable. The phase
+   * becomes PROMOTED when that is done; the watermark is then the last time that the copy holds.
+   */
+  public static void requestPromotion(TenantCatalog catalog) throws IOException {
+    checkPromotable(catalog.getTenant(), catalog.refresh());
+    catalog.updateStandby(StandbyState::withPromotionRequested);
+  }
+
+  /** Throws {@link RefusedException} if the tenant has nothing to promote. */
+  public static void checkPromotable(TenantId tenant, CatalogState state) {
+    if (state.standby().phase() == StandbyState.Phase.PROMOTED) {
+      return;
+    }
+    state.controls().requireNoHold(tenant, "a promotion, which applies the remaining log");
+    if (state.dropped() || state.standby().isFinal()) {
+      throw new RefusedException(
+          "namespace %s was dropped, so it has no standby; use 'tallow restore' instead"
+              .formatted(tenant.name()));
+    }
+    if (StandbyStatus.compute(state).syncPoint() == 0 && Chains.findNewestWindow(state).isEmpty()) {
+      throw new RefusedException(
+          "tenant %s has no standby copy and no complete full; run 'tallow backup list %1$s'"
+              .formatted(tenant.name()));
+    }
+  }
+
+  static void recordEvent(TenantCatalog catalog, long time, String type, String message)
+      throws IOException {
+    catalog.recordEvent(
+        new Event(time, type, catalog.getTenant().name(), CONSUMER, null, null, message));
+  }
+
+  /** Releases the log and revokes the epoch, unless the epoch or phase has changed meanwhile. */
+  static void stopFollowing(TenantCatalog catalog, CatalogState state, StandbyState.Phase phase)
+      throws IOException {
+    long appliedTime = StandbyStatus.computeAppliedTime(state);
+    catalog.updateStandby(
+        current -> {
+          if (current.epoch() != state.standby().epoch()
+              || current.phase() != state.standby().phase()) {
+            return current;
+          }
+          long watermark = Math.max(current.watermark(), appliedTime);
+          return current
+              .withPhase(phase)
+              .withEpoch(current.epoch() + 1)
+              .withProgress(watermark, Math.max(current.target(), watermark), current.replica())
+              .withError(null);
+        });
+  }
+}

@@ -1,0 +1,78 @@
+package dev.tallow.remote.standby;
+
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.TableSchema;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One epoch's handle on a tenant's namespace at the standby. After an {@link IOException} a write
+ * may still be in flight, so the handle must be closed and a new epoch claimed. Every change is
+ * idempotent. The methods that read, write and purge cells are thread-safe.
+ */
+public interface StandbyReplica extends Closeable {
+  /** Applies the properties and grants. Quotas would throttle the applier, so they wait. */
+  void applySettings(NamespaceSettings settings) throws IOException;
+
+  /** Replaces any table of that name with an empty, enabled one. */
+  void createTable(TableSchema schema, List<byte[]> splitKeys) throws IOException;
+
+  void alterTable(TableSchema schema) throws IOException;
+
+  /** Empties a table and leaves it enabled. */
+  void truncateTable(String table) throws IOException;
+
+  void dropTable(String table) throws IOException;
+
+  void setTableEnabled(String table, boolean enabled) throws IOException;
+
+  /** Returns the table's schema, or empty if the table does not exist. */
+  Optional<TableSchema> findSchema(String table) throws IOException;
+
+  /** Lists the start keys of the table's regions. */
+  List<byte[]> listStartKeys(String table) throws IOException;
+
+  void dropAllTables() throws IOException;
+
+  void dropNamespace() throws IOException;
+
+  /** Durably writes sorted cells with distinct keys, each row atomically. */
+  void writeCells(String table, List<Cell> cells) throws IOException;
+
+  /** As {@link #writeCells}, as HFiles. Closes {@code cells}. */
+  void loadCells(String table, CellCursor cells) throws IOException;
+
+  /** Reads the stored puts and tombstones of the sorted {@code rows}, masked puts included. */
+  CellCursor readRawCells(String table, List<byte[]> rows) throws IOException;
+
+  /** As {@link #readRawCells}, for one family in {@code range}. */
+  CellCursor scanRawCells(String table, byte[] family, KeyRange range) throws IOException;
+
+  /** Reads every visible version in the sorted {@code rows}. */
+  CellCursor readVisibleCells(String table, List<byte[]> rows) throws IOException;
+
+  /**
+   * Removes the sorted {@code tombstones}, with the puts that they mask, by a major compaction. The
+   * standby removes no other tombstone before its TTL ends.
+   */
+  void purgeTombstones(String table, List<Cell> tombstones) throws IOException;
+
+  /** Durably replaces the last target. It must precede the changes that it covers. */
+  void recordTarget(StandbyCluster.Target target) throws IOException;
+
+  /**
+   * Stores {@code time} in the standby, where a return to an older state loses it with the cells.
+   *
+   * @throws IOException if the standby's greatest mark is below {@code expectedTime}
+   */
+  void advanceMark(long expectedTime, long time) throws IOException;
+
+  /** Makes the namespace an ordinary, writable one, with {@code settings} if they are known. */
+  void promote(@Nullable NamespaceSettings settings) throws IOException;
+}

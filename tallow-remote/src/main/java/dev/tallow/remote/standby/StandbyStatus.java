@@ -1,0 +1,35 @@
+package dev.tallow.remote.standby;
+
+import dev.tallow.common.model.Segment;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.StandbyState;
+
+/**
+ * What the catalog says about a tenant's standby.
+ *
+ * @param syncPoint the standby holds every write acknowledged up to this time; zero without a copy
+ * @param retainedBytes stored bytes of the log that the repository keeps for the standby
+ */
+public record StandbyStatus(long syncPoint, long retainedBytes) {
+  public static StandbyStatus compute(CatalogState catalog) {
+    return new StandbyStatus(
+        catalog.standby().replica().limitSyncPoint(computeAppliedTime(catalog)),
+        catalog.listSegments(catalog.standby().getRetainedFrom(), Long.MAX_VALUE).stream()
+            .mapToLong(Segment::getStoredBytes)
+            .sum());
+  }
+
+  /** Returns the watermark extended over the idle log that follows it, or zero. */
+  static long computeAppliedTime(CatalogState catalog) {
+    long time = catalog.standby().watermark();
+    if (catalog.standby().phase() == StandbyState.Phase.FOLLOWING) {
+      for (Segment segment : catalog.listSegments(time, Long.MAX_VALUE)) {
+        if (segment.from() > time || !segment.isIdle()) {
+          break;
+        }
+        time = segment.to();
+      }
+    }
+    return time;
+  }
+}

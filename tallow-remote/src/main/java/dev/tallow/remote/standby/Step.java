@@ -1,0 +1,80 @@
+package dev.tallow.remote.standby;
+
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TimedOperation;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.StandbyState;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The log of {@code (from, to]}, applied as a unit. Operations that change a table lie only at its
+ * first instant, so a replay never crosses one and can repeat them before the cells.
+ */
+record Step(long from, long to, List<Operation> operations) {
+  /** Bounds the work that a failure repeats. One segment may exceed it. */
+  private static final long MAX_RAW_BYTES = 512L << 20;
+
+  /**
+   * Returns the pending step, or the next one that ends by {@code reach}; empty if that is idle.
+   */
+  static Optional<Step> plan(CatalogState state, long reach) {
+    StandbyState standby = state.standby();
+    long from =
+        standby.hasPendingStep() ? standby.watermark() : StandbyStatus.computeAppliedTime(state);
+    long to = standby.hasPendingStep() ? standby.target() : findEnd(state, from, reach);
+    if (to <= from) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Step(
+            from, to, listOperations(state, from, to).map(TimedOperation::operation).toList()));
+  }
+
+  private static long findEnd(CatalogState state, long from, long reach) {
+    long end = from;
+    long rawBytes = 0;
+    for (Segment segment : state.listSegments(from, reach)) {
+      rawBytes += segment.getRawBytes();
+      if (end > from && rawBytes > MAX_RAW_BYTES) {
+        break;
+      }
+      if (!segment.isIdle()) {
+        end = Math.min(segment.to(), reach);
+      }
+    }
+    return listOperations(state, from + 1, end)
+        .filter(timed -> !changesOneStore(timed.operation()))
+        .mapToLong(timed -> timed.commitTime() - 1)
+        .min()
+        .orElse(end);
+  }
+
+  private static Stream<TimedOperation> listOperations(CatalogState state, long from, long to) {
+    return state.listSegments(from, to).stream()
+        .flatMap(segment -> segment.operations().stream())
+        .filter(timed -> timed.commitTime() > from && timed.commitTime() <= to);
+  }
+
+  /** Whether {@code operation} is applied by a repair at the end of the step. */
+  static boolean changesOneStore(Operation operation) {
+    return operation instanceof Operation.PurgeTombstones
+        || operation instanceof Operation.UncoverCells;
+  }
+
+  /** Whether the standby may now have tombstones of {@code table} that the source lacks. */
+  boolean purgesTombstones(String table) {
+    return listOperations(Operation.class, table).stream().anyMatch(Step::changesOneStore);
+  }
+
+  <T extends Operation> List<T> listOperations(Class<T> type, String table) {
+    return operations.stream()
+        .filter(
+            operation ->
+                type.isInstance(operation) && operation.findTable().equals(Optional.of(table)))
+        .map(type::cast)
+        .toList();
+  }
+}

@@ -1,0 +1,147 @@
+package dev.tallow.remote.catalog;
+
+import static dev.tallow.remote.catalog.RepositoryFixture.TENANT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.Failover;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.model.TimedOperation;
+import dev.tallow.remote.receive.LogReceiver;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ControlsTest {
+  private RepositoryFixture fixture;
+  private Branches branches;
+
+  @BeforeEach
+  void createRepository(@TempDir Path directory) throws IOException {
+    fixture = new RepositoryFixture(directory);
+    branches = new Branches(fixture.repository);
+  }
+
+  @Test
+  void holdPreventsExpiryAndDeletionUntilItIsReleased() throws IOException {
+    Backup old = fixture.completeFull();
+    fixture.completeFull();
+    fixture.time.addAndGet(60_000);
+    fixture.repository.open(TENANT).setHold(new Controls.Hold(fixture.time.get(), "test"));
+
+    fixture.collect(Map.of("policy.retention", "1s"));
+    assertThatThrownBy(() -> fixture.catalog.expire(old.id())).hasMessageContaining("on hold");
+    assertThat(fixture.list("fulls")).hasSize(2);
+
+    fixture.repository.open(TENANT).setHold(null);
+    fixture.collect(Map.of("policy.retention", "1s"));
+    assertThat(fixture.list("fulls")).hasSize(1);
+  }
+
+  @Test
+  void minimumRetentionOverridesThePolicyAndTheOperator() throws IOException {
+    Backup old = fixture.completeFull();
+    fixture.time.addAndGet(120_000);
+    fixture.completeFull();
+    fixture.time.addAndGet(30_000);
+    Map<String, String> settings =
+        Map.of("policy.retention", "1s", "repository.minimum-retention", "1m");
+
+    fixture.collect(settings);
+    assertThatThrownBy(() -> fixture.catalog.expire(old.id(), Duration.ofMinutes(1)))
+        .hasMessageContaining("repository.minimum-retention");
+    assertThat(fixture.getBackup(old.id()).state()).isEqualTo(Backup.State.COMPLETE);
+
+    fixture.time.addAndGet(30_000);
+    assertThat(fixture.catalog.expire(old.id(), Duration.ofMinutes(1)).state())
+        .isEqualTo(Backup.State.EXPIRED);
+  }
+
+  @Test
+  void erasureWaitsForTheDropAndTheMinimumRetention() throws IOException {
+    long from = fixture.appendRow();
+    Settings settings = new Settings(Map.of("repository.minimum-retention", "1m"));
+    assertThatThrownBy(
+            () -> Eraser.checkErasable(TENANT, fixture.catalog.refresh(), settings, from + 120_000))
+        .hasMessageContaining("still has its namespace");
+
+    fixture.catalog.appendSegments(
+        List.of(
+            new Segment(
+                from,
+                from + 1,
+                List.of(),
+                List.of(new TimedOperation(from + 1, new Operation.DropNamespace())),
+                null)),
+        0);
+    assertThatThrownBy(
+            () -> Eraser.checkErasable(TENANT, fixture.catalog.refresh(), settings, from + 30_000))
+        .hasMessageContaining("repository.minimum-retention");
+    Eraser.checkErasable(TENANT, fixture.catalog.refresh(), settings, from + 120_000);
+  }
+
+  @Test
+  void lateLogDoesNotRecreateAnErasedTenant() throws IOException {
+    fixture.storage.objects().create("tenants/" + TENANT + ".erased", Cell.EMPTY);
+    LogReceiver receiver = new LogReceiver(fixture.repository, fixture.clock, Runnable::run);
+
+    receiver.receiveIdleRanges(Map.of(TENANT, Segment.ofIdle(0, 5)));
+
+    assertThat(fixture.list("catalog")).isEmpty();
+    assertThat(fixture.repository.refreshTenants()).isEmpty();
+  }
+
+  @Test
+  void branchTakesFullsOnScheduleAndKeepsTheFirstAndTheNewest() throws IOException {
+    TenantId branch = promoteTenant();
+    Settings settings = new Settings(Map.of());
+    List<Long> cuts = new ArrayList<>();
+    for (int index = 0; index < 8; index++) {
+      long cut = fixture.time.addAndGet(Duration.ofMinutes(15).toMillis());
+      Backup full = branches.maybeStartFull(branch, settings).orElseThrow();
+      branches.completeFull(branch, full.id(), new Backup.Stored("manifest", cut, cut), 1);
+      assertThat(branches.maybeStartFull(branch, settings)).isEmpty();
+      cuts.add(cut);
+    }
+    new Collector(fixture.repository, () -> settings, fixture.clock).runOnce(branch);
+
+    assertThat(Chains.listWindows(fixture.repository.open(branch).refresh()))
+        .containsExactlyElementsOf(
+            List.of(0, 4, 5, 6, 7).stream()
+                .map(cuts::get)
+                .map(cut -> new Window(cut, cut))
+                .toList());
+  }
+
+  @Test
+  void reportOfAnAbandonedFailbackChangesNothing() throws IOException {
+    TenantId branch = promoteTenant();
+    Failover abandoned = branches.requestFailback(branch);
+    branches.completeStep(branch, branches.revertFailback(branch), 0);
+    Failover current = branches.requestFailback(branch);
+
+    branches.completeStep(branch, abandoned, 0);
+
+    assertThat(current.phase()).isEqualTo(Failover.Phase.REQUESTED);
+    assertThat(fixture.repository.open(branch).refresh().controls().failover()).isEqualTo(current);
+  }
+
+  private TenantId promoteTenant() throws IOException {
+    fixture.completeFull();
+    fixture.catalog.updateStandby(standby -> standby.withPhase(StandbyState.Phase.PROMOTED));
+    branches.reconcileOrigin(TENANT);
+    TenantId branch = fixture.repository.findTenant(TENANT.name()).orElseThrow();
+    assertThat(branch).isNotEqualTo(TENANT);
+    return branch;
+  }
+}

@@ -1,0 +1,135 @@
+package dev.tallow.remote.catalog;
+
+import static dev.tallow.remote.catalog.Backup.State.COMPLETE;
+import static dev.tallow.remote.catalog.Backup.State.FAILED;
+import static dev.tallow.remote.catalog.RepositoryFixture.TENANT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.store.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RepairTest {
+  @TempDir private Path directory;
+  private RepositoryFixture fixture;
+  private Backup full;
+  private Backup first;
+  private Backup second;
+
+  private void buildChain() throws IOException {
+    fixture = new RepositoryFixture(directory);
+    full = fixture.completeFull();
+    fixture.appendRow();
+    first = fixture.catalog.commitIncremental();
+    fixture.appendRow();
+    second = fixture.catalog.commitIncremental();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void correctObjectMakesItsBackupsRestorableAgain(boolean inFull) throws IOException {
+    buildChain();
+    List<Long> expected = readBackup(second);
+    String path = inFull ? getManifestPath(full) : getPartPath(first);
+    byte[] content = removeObject(path);
+    assertThat(verifyTenant().problems()).hasSize(1);
+    Backup baseline = fixture.completeFull();
+    collectAfterOneDay(Map.of());
+
+    ObjectStore objects = fixture.storage.objects();
+    objects.create(path, objects.read(inFull ? getManifestPath(baseline) : getPartPath(second)));
+    assertThat(verifyTenant().quarantined()).singleElement().asString().contains(path);
+    assertThat(listStates()).endsWith(FAILED, FAILED);
+
+    objects.replace(path, content);
+    collectAfterOneDay(Map.of());
+    Verifier.Report report = verifyTenant();
+    collectAfterOneDay(Map.of());
+
+    assertThat(report.problems()).isEmpty();
+    assertThat(report.quarantined()).isEmpty();
+    assertThat(report.windows()).containsExactly(new Window(full.cut(), baseline.cut()));
+    assertThat(readBackup(second)).hasSize(3).isEqualTo(expected);
+    assertThat(new RepositoryFixture(directory).catalog.refresh().garbage().quarantine()).isNull();
+  }
+
+  @Test
+  void backupCompletesOnlyOnceAllOfItsObjectsAreIntact() throws IOException {
+    buildChain();
+    String firstPath = getPartPath(first);
+    byte[] manifest = removeObject(getManifestPath(full));
+    byte[] firstPart = removeObject(firstPath);
+    removeObject(getPartPath(second));
+    assertThat(verifyTenant().problems()).hasSize(3);
+
+    fixture.storage.objects().create(firstPath, firstPart);
+    assertThat(verifyTenant().windows()).isEmpty();
+    assertThat(listStates()).containsExactly(FAILED, FAILED, FAILED);
+
+    fixture.storage.objects().create(getManifestPath(full), manifest);
+    assertThat(verifyTenant().windows()).containsExactly(new Window(full.cut(), first.cut()));
+    assertThat(listStates()).containsExactly(COMPLETE, COMPLETE, FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiryFreesTheQuarantine(boolean byOperator) throws IOException {
+    buildChain();
+    fixture.storage.objects().replace(getPartPath(first), new byte[1]);
+    fixture.storage.objects().replace(getManifestPath(full), new byte[1]);
+    verifyTenant();
+    fixture.completeFull();
+
+    if (byOperator) {
+      for (Backup backup : List.of(full, first, second)) {
+        fixture.catalog.expire(backup.id());
+      }
+    }
+    collectAfterOneDay(byOperator ? Map.of() : Map.of("policy.retention", "1h"));
+
+    assertThat(listStates()).containsOnly(Backup.State.EXPIRED);
+    assertThat(fixture.list("fulls")).hasSize(1);
+    assertThat(fixture.list("log")).hasSize(1);
+    assertThat(fixture.catalog.refresh().garbage().quarantine()).isNull();
+  }
+
+  private String getManifestPath(Backup backup) {
+    return fixture.catalog.getFullDirectory(backup.id()) + "/manifest";
+  }
+
+  private String getPartPath(Backup backup) throws IOException {
+    Segment last = fixture.catalog.refresh().listSegments(backup.cut() - 1, backup.cut()).get(0);
+    return fixture.catalog.getDirectory() + "/" + last.parts().get(0).name();
+  }
+
+  private byte[] removeObject(String path) throws IOException {
+    byte[] content = fixture.storage.objects().read(path);
+    fixture.storage.objects().delete(path);
+    return content;
+  }
+
+  private Verifier.Report verifyTenant() throws IOException {
+    return new Verifier(fixture.repository).verify(TENANT, Verifier.Depth.CHECKSUM);
+  }
+
+  private void collectAfterOneDay(Map<String, String> settings) throws IOException {
+    fixture.time.addAndGet(Duration.ofDays(1).toMillis());
+    fixture.collect(settings);
+  }
+
+  private List<Long> readBackup(Backup backup) throws IOException {
+    return fixture.readLog(Chains.planBackup(TENANT, fixture.catalog.refresh(), backup.id()));
+  }
+
+  private List<Backup.State> listStates() throws IOException {
+    return fixture.catalog.refresh().backups().stream().limit(3).map(Backup::state).toList();
+  }
+}

@@ -1,0 +1,137 @@
+package dev.tallow.remote.catalog;
+
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.FullManifest;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.RunFormat;
+import dev.tallow.common.store.Storage;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** One tenant's catalog on the real file store, with a clock that the test moves. */
+final class RepositoryFixture {
+  static final TenantId TENANT = new TenantId("acme", 1);
+  static final String TABLE = "orders";
+
+  final AtomicLong time = new AtomicLong(1_000_000);
+  final InstantSource clock = () -> Instant.ofEpochMilli(time.get());
+  final Storage storage;
+  final Repository repository;
+  final TenantCatalog catalog;
+
+  RepositoryFixture(Path directory) throws IOException {
+
+    storage = Storages.open(new FileObjectStore(directory));
+    repository = new Repository(storage, clock);
+    catalog = repository.open(TENANT);
+  }
+
+  /** Advances the clock by a second, and appends a segment with one row for that second. */
+  long appendRow() throws IOException {
+    long to = time.addAndGet(1_000);
+    ObjectRef part = storeRow(to);
+    return catalog.appendSegments(
+        List.of(new Segment(catalog.refresh().logEnd(), to, List.of(part), List.of(), null)), 0);
+  }
+
+  ObjectRef storeRow(long commitTime) throws IOException {
+    RunFormat.Writer writer = storage.getRunFormat(TENANT).newWriter(RunFormat.Effort.FAST);
+    byte[] row = Long.toString(commitTime).getBytes(StandardCharsets.UTF_8);
+    writer.append(
+        TABLE,
+        new Cell(
+            row,
+            new byte[] {'f'},
+            Cell.EMPTY,
+            commitTime,
+            CellType.PUT,
+            row,
+            Cell.EMPTY,
+            commitTime,
+            commitTime));
+    RunFormat.Encoded part = writer.finish();
+    return catalog.storePart(part.object(), part.content());
+  }
+
+  long appendGap() throws IOException {
+    Segment gap =
+        Segment.ofGap(
+            catalog.refresh().logEnd(),
+            time.addAndGet(1_000),
+            new Gap(Gap.Cause.CAP_BREACH, "cap reached"));
+    return catalog.appendSegments(List.of(gap), 0);
+  }
+
+  void storeFull(String id, long logFrom, long cut) throws IOException {
+    storeFull(id, new Backup.Stored("manifest", logFrom, cut));
+  }
+
+  void storeFull(String id, Backup.Stored stored) throws IOException {
+    FullManifest manifest =
+        new FullManifest(stored.logFrom(), stored.cut(), NamespaceSettings.DEFAULT, List.of());
+    storage
+        .objects()
+        .create(catalog.getFullDirectory(id) + "/manifest", storage.documents().encode(manifest));
+    catalog.storeFull(id, stored, 1, 1);
+  }
+
+  Backup completeFull() throws IOException {
+    String id = catalog.startFull(Backup.Reason.OPERATOR, false).id();
+    storeFull(id, appendRow(), appendRow());
+    return getBackup(id);
+  }
+
+  Backup getBackup(String id) throws IOException {
+    return catalog.refresh().findBackup(id).orElseThrow();
+  }
+
+  /** Reads every object of the plan, and returns the commit times of its log cells. */
+  List<Long> readLog(RestorePlan plan) throws IOException {
+    FullManifest manifest =
+        storage.readDocument(
+            catalog.getFullDirectory(plan.anchor().id()) + "/manifest", FullManifest.class);
+    List<Long> times = new ArrayList<>();
+    for (Segment segment : plan.log()) {
+      for (ObjectRef part : segment.parts()) {
+        try (CellCursor cells =
+            storage
+                .getRunFormat(TENANT)
+                .open(storage.objects(), catalog.getDirectory(), part)
+                .read(TABLE, KeyRange.ALL)) {
+          for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
+            if (cell.commitTime() > manifest.logFrom() && cell.commitTime() <= plan.cut()) {
+              times.add(cell.commitTime());
+            }
+          }
+        }
+      }
+    }
+    return times;
+  }
+
+  List<ObjectStore.Entry> list(String directory) throws IOException {
+    return storage.objects().list(catalog.getDirectory() + "/" + directory);
+  }
+
+  void collect(Map<String, String> settings) throws IOException {
+    new Collector(repository, () -> new Settings(settings), clock).runOnce(TENANT);
+  }
+}

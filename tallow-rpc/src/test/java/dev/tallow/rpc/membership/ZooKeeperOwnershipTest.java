@@ -1,0 +1,118 @@
+package dev.tallow.rpc.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.Closer;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.work.Ownership;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Map;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryForever;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ZooKeeperOwnershipTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  private final Closer resources = Closer.create();
+  private ZooKeeperServer server;
+  private String quorum;
+  private CuratorFramework client;
+
+  @BeforeEach
+  void startServer(@TempDir File directory) throws Exception {
+    server = new ZooKeeperServer(directory, directory, 2_000);
+    ServerCnxnFactory connections =
+        ServerCnxnFactory.createFactory(new InetSocketAddress("127.0.0.1", 0), 100);
+    connections.startup(server);
+    resources.register(connections::shutdown);
+    quorum = "127.0.0.1:" + connections.getLocalPort();
+    client = resources.register(CuratorFrameworkFactory.newClient(quorum, new RetryForever(100)));
+    client.start();
+  }
+
+  @AfterEach
+  void stopServer() throws IOException {
+    resources.close();
+  }
+
+  private MemberGroup getAgents(String hbaseNode) {
+    return MemberGroup.ofAgents(quorum, new ZKClientConfig(), hbaseNode);
+  }
+
+  private MemberGroup getServers(String repository) {
+    return MemberGroup.ofServers(quorum, new ZKClientConfig(), "/hbase", URI.create(repository));
+  }
+
+  private ZooKeeperOwnership joinGroup(MemberGroup group, String name) throws InterruptedException {
+    return resources.register(
+        new ZooKeeperOwnership(group, new Settings(Map.of("node.name", name))));
+  }
+
+  private static void waitForMembers(Ownership member, String... expected) {
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() -> assertThat(member.getMembers()).containsExactly(expected));
+  }
+
+  @Test
+  void installationsThatShareAnEnsembleShareNoWork() throws Exception {
+    joinGroup(getAgents("/hbase-other"), "other-agent");
+    joinGroup(getServers("hdfs://remote/other"), "other-server");
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> server.getZKDatabase().getDataTree().getEphemeralsCount() == 2);
+
+    joinGroup(getAgents("/hbase"), "a");
+    joinGroup(getServers("hdfs://remote/repository/"), "c");
+
+    waitForMembers(joinGroup(getAgents("/hbase"), "b"), "a", "b");
+    waitForMembers(joinGroup(getServers("hdfs://remote/repository"), "d"), "c", "d");
+    assertThat(ZooKeeperOwnership.listMembers(getAgents("/hbase-other")))
+        .containsExactly("other-agent");
+  }
+
+  @Test
+  void processOfAnotherFormatVersionIsNoMember() throws Exception {
+    MemberGroup group = getAgents("/hbase");
+    Ownership member = joinGroup(group, "new");
+    await().atMost(TIMEOUT).until(() -> !ZooKeeperOwnership.listMembers(group).isEmpty());
+    String node = client.getChildren().forPath("/tallow/agents").get(0);
+
+    client.create().forPath("/tallow/agents/not-a-member", new byte[0]);
+    client
+        .create()
+        .forPath("/tallow/agents/" + node.replaceFirst("new(.*v)[0-9]+$", "old$12"), new byte[0]);
+    joinGroup(group, "other");
+
+    waitForMembers(member, "new", "other");
+  }
+
+  @Test
+  void memberWhoseSessionExpiresJoinsAndWatchesAgain() throws Exception {
+    Ownership expired = joinGroup(getAgents("/hbase"), "a");
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> server.getZKDatabase().getDataTree().getEphemeralsCount() == 1);
+
+    server.getEphemerals().keySet().forEach(server::expire);
+    ZooKeeperOwnership other = joinGroup(getAgents("/hbase"), "b");
+
+    waitForMembers(expired, "a", "b");
+    waitForMembers(other, "a", "b");
+    other.close();
+    waitForMembers(expired, "a");
+  }
+}

@@ -1,0 +1,198 @@
+package dev.tallow.source.capture;
+
+import com.google.common.util.concurrent.Futures;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.store.IoFutures;
+import dev.tallow.common.work.Ownership;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+
+/** Gathers the reads of one pass into batches that fit the shard's free space, and stores them. */
+final class BatchBuilder implements AutoCloseable {
+  private static final int MAX_CONCURRENT_WRITES = 3;
+
+  private final ShardState base;
+  private final Shard shard;
+  private final List<String> members;
+
+  private final ShardBudget budget;
+  private final long freeBytes;
+  private final Executor writers;
+  private final Queue<Future<List<Slice>>> writes = new ArrayDeque<>();
+  private final List<Slice> slices = new ArrayList<>();
+  private final Map<String, List<StreamRead.TenantEntries>> tenants = new TreeMap<>();
+  private long storedBytes;
+  private long rawBytes;
+  private long openRawBytes;
+  private int sliceCount;
+
+  BatchBuilder(
+      ShardState base,
+      Shard shard,
+      Ownership ownership,
+      ShardBudget budget,
+      long usedBytes,
+      Executor writers) {
+    this.base = base;
+    this.shard = shard;
+    this.members = ownership.getMembers();
+
+    this.budget = budget;
+    this.freeBytes = budget.getCaptureBytes() - usedBytes;
+    this.writers = writers;
+  }
+
+  /** Takes a read's entries, or returns false if it must be repeated when there is more space. */
+  boolean tryAdd(StreamRead read) {
+    long size = read.getStoredBytes();
+    if (size > budget.getPinnedBytes()) {
+      Gap gap =
+          new Gap(
+              Gap.Cause.CAP_BREACH,
+              "a WAL entry of %d bytes exceeds the %d bytes that a capture shard can hold; raise log.cap"
+                  .formatted(size, budget.getPinnedBytes()));
+      read.removeTenants()
+          .forEach(
+              (tenant, entries) -> {
+                Slice slice = entries.toSlice(allocateId(), tenant);
+                slices.add(slice.spans().isEmpty() ? slice : Slice.abandon(List.of(slice), gap));
+              });
+      return true;
+    }
+    long limit = storedBytes == 0 ? freeBytes : Math.min(freeBytes, budget.passBytes());
+    if (size > 0 && storedBytes + size > limit) {
+      return false;
+    }
+    storedBytes += size;
+    rawBytes += read.getRawBytes();
+    openRawBytes += read.getRawBytes();
+    read.removeTenants()
+        .forEach(
+            (tenant, entries) ->
+                tenants.computeIfAbsent(tenant, name -> new ArrayList<>()).add(entries));
+    return true;
+  }
+
+  /** Returns the size of all added reads before compression. */
+  long getRawBytes() {
+    return rawBytes;
+  }
+
+  /** Returns the raw bytes that would fill the batch that is not stored yet. */
+  long getOpenSpaceBytes() {
+    return budget.batchBytes() - openRawBytes;
+  }
+
+  /** Records a loss for all the time in which its tenants were not resolved. */
+  void addLoss(WalSource.Loss loss, long latestTime) {
+    for (String tenant : new TreeSet<>(loss.tenants())) {
+      long firstTime = base.getProgress(tenant).time() + 1;
+      String table = loss.table();
+      if (table == null) {
+        Slice.LostRange range = new Slice.LostRange(firstTime, latestTime, loss.gap());
+        slices.add(new Slice(allocateId(), tenant, List.of(), List.of(), null, range));
+      } else {
+        // The table's gap begins at the first marker, and only a full after the second ends it.
+        Operation operation = new Operation.InvalidateTable(table, loss.gap().message());
+        List<Slice.Marker> markers =
+            List.of(
+                new Slice.Marker(table, null, firstTime, 0, operation, null),
+                new Slice.Marker(
+                    table,
+                    null,
+                    Math.max(firstTime, latestTime),
+                    ((base.pass() + 1) << StreamRead.ORDER_BITS) - 1,
+                    operation,
+                    null));
+        slices.add(new Slice(allocateId(), tenant, List.of(), markers, null, null));
+      }
+    }
+  }
+
+  /** Starts to store the open batch if it is nearly full. */
+  void maybeStoreBatch() throws IOException {
+    if (getOpenSpaceBytes() <= budget.batchBytes() / 4) {
+      awaitWrites(MAX_CONCURRENT_WRITES - 1);
+      startWrite();
+    }
+  }
+
+  /** Returns all slices once their batches are durable. */
+  List<Slice> finish() throws IOException {
+    startWrite();
+    awaitWrites(0);
+    return slices;
+  }
+
+  /** Waits for the writes of a failed pass, which the next pass must count as used space. */
+  @Override
+  public void close() throws IOException {
+    if (!writes.isEmpty()) {
+      try {
+        IoFutures.getResult(writes.remove());
+      } finally {
+        close();
+      }
+    }
+  }
+
+  private void awaitWrites(int remainingCount) throws IOException {
+    while (writes.size() > remainingCount) {
+      slices.addAll(IoFutures.getResult(writes.remove()));
+    }
+  }
+
+  /** The tenants of one owner are adjacent, so it reads them together. */
+  private void startWrite() {
+    List<String> names = new ArrayList<>(tenants.keySet());
+    Map<String, String> owners = new HashMap<>();
+    names.forEach(tenant -> owners.put(tenant, Ownership.selectOwner(members, tenant)));
+    names.sort(Comparator.comparing(tenant -> Objects.requireNonNull(owners.get(tenant))));
+    List<Slice> indexes = new ArrayList<>();
+    List<Shard.Content> contents = new ArrayList<>();
+    for (String tenant : names) {
+      List<StreamRead.TenantEntries> reads = Objects.requireNonNull(tenants.get(tenant));
+      String id = allocateId();
+      Slice index =
+          Slice.merge(reads.stream().map(read -> read.toSlice(id, tenant)).toList(), null, null);
+      indexes.add(index);
+      if (!index.spans().isEmpty()) {
+        contents.add(
+            new Shard.Content(
+                reads.stream().flatMap(read -> read.getCells().listFrames().stream()).toList(),
+                reads.stream().mapToLong(read -> read.getCells().getRawBytes()).sum()));
+      }
+    }
+    tenants.clear();
+    openRawBytes = 0;
+    writes.add(Futures.submit(() -> writeBatch(indexes, contents), writers));
+  }
+
+  private List<Slice> writeBatch(List<Slice> indexes, List<Shard.Content> contents)
+      throws IOException {
+    Iterator<Slice.Extent> extents = shard.writeBatch(base, contents).iterator();
+    List<Slice> stored = new ArrayList<>();
+    for (Slice index : indexes) {
+      stored.add(
+          index.spans().isEmpty() ? index : Slice.merge(List.of(index), extents.next(), null));
+    }
+    return stored;
+  }
+
+  private String allocateId() {
+    return base.revision() + "." + sliceCount++;
+  }
+}

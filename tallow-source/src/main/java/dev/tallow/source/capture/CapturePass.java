@@ -1,0 +1,266 @@
+package dev.tallow.source.capture;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+
+/** Derives a shard's next state from one round of samples and reads. */
+final class CapturePass {
+  private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final long SCAN_READ_BYTES = 1 << 20;
+  private static final int SCAN_READ_COUNT = 256;
+
+  private final ShardState base;
+  private final WalSource source;
+  private final ServerCalls calls;
+
+  private final long sampleTime;
+  private final BatchBuilder batch;
+  private Map<StreamId, StreamRead> reads = Map.of();
+  private Map<String, WalSource.Sample> samples = Map.of();
+  private Map<StreamId, Lookahead> lookaheads = Map.of();
+  private long latestTime;
+  private boolean outOfSpace;
+
+  CapturePass(
+      ShardState base, WalSource source, ServerCalls calls, BatchBuilder batch, long sampleTime) {
+    this.base = base;
+    this.source = source;
+    this.calls = calls;
+    this.batch = batch;
+    this.sampleTime = sampleTime;
+  }
+
+  /** Samples and reads {@code servers}, which were listed after the sample time was taken. */
+  void read(
+      List<String> servers,
+      InstantSource clock,
+      ShardBudget budget,
+      long usedBytes,
+      PassReader.Window window)
+      throws IOException, InterruptedException {
+    List<String> unfinished =
+        servers.stream().filter(server -> !base.getServer(server).finished()).toList();
+    samples = calls.callEach("sample", unfinished, SAMPLE_TIMEOUT, source::sample);
+    latestTime = Math.max(sampleTime, clock.millis());
+    Map<StreamId, WalPosition> ends = Maps.toMap(listUnreadStreams(), this::getEnd);
+    PassReader reader =
+        new PassReader(
+            base, source, calls, batch, ends, sampleTime, latestTime, startReadTimer(clock));
+    reads = reader.readStreams(budget, usedBytes, window);
+    outOfSpace = reader.isOutOfSpace();
+  }
+
+  /** Returns a condition that holds for the next {@link PassReader#MAX_READ_TIME}. */
+  private static BooleanSupplier startReadTimer(InstantSource clock) {
+    long deadline = clock.millis() + PassReader.MAX_READ_TIME.toMillis();
+    return () -> clock.millis() < deadline;
+  }
+
+  /** Scans the backlog that {@link #read} left, without storing it. */
+  void scanBacklog(InstantSource clock) throws InterruptedException {
+    Map<StreamId, ServerCursor.StreamCursor> backlogs = new LinkedHashMap<>();
+    for (StreamId stream : listUnreadStreams()) {
+      StreamRead read = reads.get(stream);
+      ServerCursor.StreamCursor cursor =
+          read == null ? base.getCursor(stream) : read.getCursor(sampleTime);
+      if (read == null || cursor.backlogged()) {
+        backlogs.put(stream, cursor);
+      }
+    }
+    BooleanSupplier hasTimeLeft = startReadTimer(clock);
+    lookaheads =
+        calls.callEach(
+            "scan",
+            backlogs.keySet(),
+            PassReader.READ_TIMEOUT,
+            stream ->
+                scanStream(stream, Objects.requireNonNull(backlogs.get(stream)), hasTimeLeft));
+  }
+
+  private Lookahead scanStream(
+      StreamId stream, ServerCursor.StreamCursor cursor, BooleanSupplier hasTimeLeft)
+      throws IOException {
+    Lookahead lookahead =
+        Objects.requireNonNullElse(cursor.lookahead(), Lookahead.startAt(cursor.position()));
+    for (int i = 0; i < SCAN_READ_COUNT && lookahead.pass() <= base.pass(); i++) {
+      WalSource.Read read =
+          source.read(
+              stream.server(),
+              stream.stream(),
+              lookahead.position(),
+              getEnd(stream),
+              SCAN_READ_BYTES);
+      if (!read.losses().isEmpty()) {
+        // Any epoch may have had entries there, so only capturing the loss can pass it.
+        break;
+      }
+      lookahead = lookahead.extend(read, base.pass() + 1);
+      if (!hasTimeLeft.getAsBoolean()) {
+        break;
+      }
+    }
+    return lookahead;
+  }
+
+  /** Whether the read of the most delayed stream did not fit. */
+  boolean isOutOfSpace() {
+    return outOfSpace;
+  }
+
+  private List<StreamId> listUnreadStreams() {
+    List<StreamId> streams = new ArrayList<>();
+    samples.forEach(
+        (server, sample) ->
+            new TreeSet<>(sample.ends().keySet())
+                .stream()
+                    .map(stream -> new StreamId(server, stream))
+                    .filter(stream -> !isAtEnd(stream))
+                    .forEach(streams::add));
+    return streams;
+  }
+
+  /** Stores the last batch and returns the change that commits the pass. */
+  ShardChange.Capture finish(List<String> servers, PendingSamples pending)
+      throws IOException, InterruptedException {
+    Map<String, ServerCursor> cursors = new TreeMap<>(base.servers());
+    cursors.entrySet().removeIf(entry -> entry.getValue().finished());
+    for (String server : servers) {
+      WalSource.Sample sample = samples.get(server);
+      cursors.put(
+          server, sample == null ? base.getServer(server) : advanceServer(server, sample, pending));
+    }
+    Map<String, Map<String, ShardState.Mark>> marks = new TreeMap<>();
+    long walBytes = 0;
+    for (Map.Entry<StreamId, StreamRead> read : reads.entrySet()) {
+      marks
+          .computeIfAbsent(read.getKey().server(), server -> new HashMap<>())
+          .putAll(read.getValue().getMarks());
+      walBytes += read.getValue().getWalBytes();
+    }
+    Map<String, Progress> delays = new TreeMap<>();
+    Progress progress = resolve(servers, cursors, delays);
+    List<Slice> slices = batch.finish();
+    return new ShardChange.Capture(sampleTime, progress, delays, cursors, marks, slices, walBytes);
+  }
+
+  private ServerCursor advanceServer(
+      String server, WalSource.Sample sample, PendingSamples pending) {
+    ServerCursor previous = base.getServer(server);
+    Map<String, ServerCursor.StreamCursor> streams = new TreeMap<>(previous.streams());
+    List<WalSource.Loss> losses = new ArrayList<>();
+    Set<String> lossIds = new TreeSet<>(previous.lossIds());
+    sample.losses().stream().filter(loss -> lossIds.add(loss.id())).forEach(losses::add);
+    Progress progress = getCompleteProgress();
+    for (String name : new TreeSet<>(sample.ends().keySet())) {
+      StreamId stream = new StreamId(server, name);
+      ServerCursor.StreamCursor cursor = base.getCursor(stream);
+      StreamRead read = reads.get(stream);
+      if (read != null) {
+        cursor = read.getCursor(sampleTime);
+        losses.addAll(read.listLosses());
+      } else if (isAtEnd(stream)) {
+        long nextTime = Math.max(cursor.nextTime(), sampleTime + 1);
+        cursor = new ServerCursor.StreamCursor(cursor.position(), nextTime, false, null);
+      } else {
+        cursor = cursor.withBacklog(cursor.lookahead());
+      }
+      if (lookaheads.containsKey(stream)) {
+        cursor = cursor.withBacklog(lookaheads.get(stream));
+      }
+      streams.put(name, cursor);
+      if (cursor.backlogged()) {
+        long scannedPass = cursor.lookahead() == null ? 0 : cursor.lookahead().pass();
+        progress = progress.limitTo(new Progress(cursor.nextTime() - 1, 0, scannedPass, server));
+      }
+    }
+    losses.forEach(loss -> batch.addLoss(loss, latestTime));
+    boolean finished =
+        sample.finished() && progress.blockingServer() == null && sample.heldTenants().isEmpty();
+    Set<String> heldTenants = new TreeSet<>(sample.heldTenants());
+    PendingSamples.Captured captured =
+        pending
+            .advanceServer(server, base.pass() + 1, sample, ends -> hasReached(streams, ends))
+            .orElse(new PendingSamples.Captured(0, previous.heldTenants()));
+    if (progress.blockingServer() != null) {
+      // The entry that ends a hold may still be unread.
+      heldTenants.addAll(captured.heldTenants());
+      progress = progress.raiseTo(new Progress(0, captured.pass(), 0, null));
+    }
+    return new ServerCursor(
+        streams, progress.raiseTo(previous.progress()), heldTenants, lossIds, finished);
+  }
+
+  private boolean hasReached(
+      Map<String, ServerCursor.StreamCursor> streams, Map<String, WalPosition> ends) {
+    return ends.entrySet().stream()
+        .allMatch(
+            end ->
+                source.hasReached(
+                    streams.getOrDefault(end.getKey(), ServerCursor.StreamCursor.NEW).position(),
+                    end.getValue()));
+  }
+
+  /** Fills {@code delays} and returns the progress of all other tenants. */
+  private Progress resolve(
+      List<String> servers, Map<String, ServerCursor> cursors, Map<String, Progress> delays)
+      throws InterruptedException {
+    Map<String, Progress> lagging = new TreeMap<>();
+    Map<String, Progress> limits = new HashMap<>();
+    for (String server : servers) {
+      ServerCursor cursor = Objects.requireNonNull(cursors.get(server));
+      if (!cursor.finished() && cursor.progress().pass() <= base.pass()) {
+        lagging.put(server, cursor.progress().withBlockingServer(server));
+      }
+      for (String tenant : cursor.heldTenants()) {
+        limits.merge(tenant, Progress.NONE.withBlockingServer(server), Progress::limitTo);
+      }
+    }
+    Map<String, Set<String>> tenantsByServer =
+        calls.callEach("list tenants on", lagging.keySet(), SAMPLE_TIMEOUT, source::listTenantsOn);
+    Progress common = getCompleteProgress();
+    for (Map.Entry<String, Progress> server : lagging.entrySet()) {
+      Set<String> tenants = tenantsByServer.get(server.getKey());
+      if (tenants == null) {
+        common = common.limitTo(server.getValue());
+      } else {
+        tenants.forEach(tenant -> limits.merge(tenant, server.getValue(), Progress::limitTo));
+      }
+    }
+    Progress result = common.raiseTo(base.progress());
+    for (String tenant : Sets.union(limits.keySet(), base.delays().keySet())) {
+      Progress progress =
+          common.limitTo(limits.getOrDefault(tenant, common)).raiseTo(base.getProgress(tenant));
+      if (!progress.equals(result)) {
+        delays.put(tenant, progress);
+      }
+    }
+    return result;
+  }
+
+  private Progress getCompleteProgress() {
+    return new Progress(sampleTime, base.pass() + 1, base.pass() + 1, null);
+  }
+
+  private WalPosition getEnd(StreamId stream) {
+    WalSource.Sample sample = Objects.requireNonNull(samples.get(stream.server()));
+    return Objects.requireNonNull(sample.ends().get(stream.stream()));
+  }
+
+  private boolean isAtEnd(StreamId stream) {
+    return base.getCursor(stream).position().equals(getEnd(stream));
+  }
+}

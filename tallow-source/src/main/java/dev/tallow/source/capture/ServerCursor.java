@@ -1,0 +1,43 @@
+package dev.tallow.source.capture;
+
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far one server is captured.
+ *
+ * @param progress for the tenants on the server, apart from {@code heldTenants}
+ * @param lossIds the losses that are already recorded
+ * @param finished whether the server is dead and captured to its end
+ */
+public record ServerCursor(
+    Map<String, StreamCursor> streams,
+    Progress progress,
+    Set<String> heldTenants,
+    Set<String> lossIds,
+    boolean finished) {
+
+  static final ServerCursor NEW =
+      new ServerCursor(Map.of(), Progress.NONE, Set.of(), Set.of(), false);
+
+  /**
+   * How far one stream is captured.
+   *
+   * @param nextTime the least provisional time of the next entry
+   * @param backlogged whether the last read stopped before the sampled end
+   * @param lookahead what is known about the backlog, if it was scanned
+   */
+  public record StreamCursor(
+      WalPosition position, long nextTime, boolean backlogged, @Nullable Lookahead lookahead) {
+    static final StreamCursor NEW = new StreamCursor(WalPosition.START, 0, false, null);
+
+    StreamCursor withBacklog(@Nullable Lookahead newLookahead) {
+      return new StreamCursor(position, nextTime, true, newLookahead);
+    }
+  }
+
+  StreamCursor getStream(String stream) {
+    return streams.getOrDefault(stream, StreamCursor.NEW);
+  }
+}

@@ -1,0 +1,113 @@
+package dev.tallow.source.capture;
+
+import dev.tallow.common.work.Ownership;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+
+/**
+ * Moves the WAL entries of one shard's servers into batches. Any number of processes may run it for
+ * one shard, since a pass commits only on top of the state that it started from. Not thread-safe.
+ */
+public final class ShardCapture {
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Shards shards;
+  private final Shard shard;
+  private final WalSource source;
+  private final Ownership ownership;
+  private final InstantSource clock;
+  private final ServerCalls calls;
+  private final Executor executor;
+  private final PassReader.Window window = new PassReader.Window();
+  private final PendingSamples pendingSamples = new PendingSamples();
+  private final Map<String, Map<String, WalPosition>> released = new ConcurrentHashMap<>();
+
+  /** How a pass ended. */
+  public enum Outcome {
+    /** There is too little log, or too little space, for a pass before the next interval. */
+    WAITING,
+    /** It read part of a backlog, so the next pass should follow at once. */
+    BACKLOGGED,
+    /** The most delayed stream cannot advance until batches are freed. */
+    OUT_OF_SPACE
+  }
+
+  /** Calls to {@code source} and batch writes run on {@code executor}: one thread for each. */
+  public ShardCapture(
+      Shards shards,
+      Shard shard,
+      WalSource source,
+      Ownership ownership,
+      InstantSource clock,
+      Executor executor) {
+    this.shards = shards;
+    this.shard = shard;
+    this.source = source;
+    this.ownership = ownership;
+    this.clock = clock;
+    this.calls = new ServerCalls(executor);
+    this.executor = executor;
+  }
+
+  public Outcome runOnce() throws IOException, InterruptedException {
+    ShardState base = shard.refresh();
+    long usedBytes = shard.deleteUnusedBatches(base);
+    // Following the newest shard keeps the shards together when one agent's clock is wrong.
+    long sampleTime =
+        Math.max(Math.max(clock.millis(), base.sampleTime() + 1), shards.getView().getSampleTime());
+    List<String> servers =
+        source.listServers().stream()
+            .filter(server -> shards.selectShard(server) == shard)
+            .sorted()
+            .toList();
+    ShardBudget budget = shards.getBudget().shareHeap(shards.listOwnedShards(ownership).size());
+    pendingSamples.startPass(base.pass(), servers);
+    CapturePass pass;
+    ShardChange.Capture change;
+    try (BatchBuilder batches =
+        new BatchBuilder(base, shard, ownership, budget, usedBytes, executor)) {
+      pass = new CapturePass(base, source, calls, batches, sampleTime);
+      pass.read(servers, clock, budget, usedBytes, window);
+      if (shards.getView().needsLookahead(budget)) {
+        pass.scanBacklog(clock);
+      }
+      change = pass.finish(servers, pendingSamples);
+    }
+    ShardState committed = shard.commit(base, change);
+    if (committed.sampleTime() == sampleTime && committed.servers().equals(change.servers())) {
+      pendingSamples.recordCommit(base.pass() + 1);
+    }
+    released.keySet().retainAll(servers);
+    calls.callEach(
+        "release",
+        servers,
+        RELEASE_TIMEOUT,
+        server -> release(server, committed.getServer(server)));
+    if (pass.isOutOfSpace()) {
+      return Outcome.OUT_OF_SPACE;
+    }
+    // In a nearly full shard, each further pass would cost a commit and store half as much.
+    boolean hasSpace = budget.computePassLimit(usedBytes) >= budget.batchBytes() / 4;
+    return change.walBytes() > 0 && committed.isBacklogged() && hasSpace
+        ? Outcome.BACKLOGGED
+        : Outcome.WAITING;
+  }
+
+  private boolean release(String server, ServerCursor cursor) throws IOException {
+    Map<String, WalPosition> positions = new TreeMap<>();
+    cursor.streams().forEach((stream, position) -> positions.put(stream, position.position()));
+    if (cursor.finished()) {
+      source.retire(server);
+    } else if (!positions.equals(released.getOrDefault(server, Map.of()))) {
+      source.release(server, positions);
+      released.put(server, positions);
+    }
+    return true;
+  }
+}

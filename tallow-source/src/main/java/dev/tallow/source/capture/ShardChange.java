@@ -1,0 +1,31 @@
+package dev.tallow.source.capture;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A transition of a {@link ShardState}. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+public sealed interface ShardChange {
+
+  /**
+   * Commits cursors together with the slices of what was read up to them.
+   *
+   * @param servers all of the shard's servers
+   * @param marks only those that changed
+   */
+  record Capture(
+      long sampleTime,
+      Progress progress,
+      Map<String, Progress> delays,
+      Map<String, ServerCursor> servers,
+      Map<String, Map<String, ShardState.Mark>> marks,
+      List<Slice> slices,
+      long walBytes)
+      implements ShardChange {}
+
+  /** Removes slices that are sealed, or that {@code added} replaces. */
+  record Replace(Set<String> removedIds, List<Slice> added, Map<String, Long> collectedTo)
+      implements ShardChange {}
+}

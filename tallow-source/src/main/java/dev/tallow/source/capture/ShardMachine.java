@@ -1,0 +1,81 @@
+package dev.tallow.source.capture;
+
+import dev.tallow.common.store.CommitLog;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Applies the changes of a capture shard. */
+final class ShardMachine implements CommitLog.StateMachine<ShardState, ShardChange> {
+  /** HBase rewrites an entry within its WAL sync timeout, five minutes by default, or aborts. */
+  private static final long MARK_RETENTION_MILLIS = Duration.ofHours(1).toMillis();
+
+  @Override
+  public Class<ShardState> getStateType() {
+    return ShardState.class;
+  }
+
+  @Override
+  public Class<ShardChange> getChangeType() {
+    return ShardChange.class;
+  }
+
+  @Override
+  public ShardState getInitialState() {
+    return ShardState.EMPTY;
+  }
+
+  @Override
+  public ShardState apply(ShardState state, ShardChange change) {
+    return change instanceof ShardChange.Capture capture
+        ? applyCapture(state, capture)
+        : applyReplace(state, (ShardChange.Replace) change);
+  }
+
+  private static ShardState applyCapture(ShardState state, ShardChange.Capture capture) {
+    Map<String, Map<String, ShardState.Mark>> marks = new TreeMap<>();
+    capture
+        .servers()
+        .forEach(
+            (server, cursor) -> {
+              Map<String, ShardState.Mark> merged =
+                  new HashMap<>(state.marks().getOrDefault(server, Map.of()));
+              merged.putAll(capture.marks().getOrDefault(server, Map.of()));
+              // Measured on the server's own progress, so an outage of the agents expires nothing.
+              long expiry = cursor.progress().time() - MARK_RETENTION_MILLIS;
+              merged.values().removeIf(mark -> mark.time() < expiry);
+              marks.put(server, merged);
+            });
+    return new ShardState(
+        state.revision() + 1,
+        state.pass() + 1,
+        capture.sampleTime(),
+        capture.progress(),
+        capture.delays(),
+        capture.servers(),
+        marks,
+        Stream.concat(state.slices().stream(), capture.slices().stream()).toList(),
+        state.collectedTo(),
+        state.walBytes() + capture.walBytes());
+  }
+
+  private static ShardState applyReplace(ShardState state, ShardChange.Replace replace) {
+    Map<String, Long> collectedTo = new HashMap<>(state.collectedTo());
+    replace.collectedTo().forEach((tenant, time) -> collectedTo.merge(tenant, time, Math::max));
+    Stream<Slice> kept =
+        state.slices().stream().filter(slice -> !replace.removedIds().contains(slice.id()));
+    return new ShardState(
+        state.revision() + 1,
+        state.pass(),
+        state.sampleTime(),
+        state.progress(),
+        state.delays(),
+        state.servers(),
+        state.marks(),
+        Stream.concat(kept, replace.added().stream()).toList(),
+        collectedTo,
+        state.walBytes());
+  }
+}

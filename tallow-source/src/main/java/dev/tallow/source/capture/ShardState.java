@@ -1,0 +1,72 @@
+package dev.tallow.source.capture;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * The durable state of one capture shard.
+ *
+ * @param revision the number of changes; each change is conditional on it
+ * @param pass the number of capture passes
+ * @param sampleTime taken before the last pass listed its servers
+ * @param progress of every tenant that {@code delays} lacks
+ * @param marks by server, then by epoch or bulk load: what identifies a rewritten entry
+ * @param collectedTo by tenant: slices with final times up to this one may have been removed
+ * @param walBytes raw WAL captured since the first start
+ */
+public record ShardState(
+    long revision,
+    long pass,
+    long sampleTime,
+    Progress progress,
+    Map<String, Progress> delays,
+    Map<String, ServerCursor> servers,
+    Map<String, Map<String, Mark>> marks,
+    List<Slice> slices,
+    Map<String, Long> collectedTo,
+    long walBytes) {
+
+  static final ShardState EMPTY =
+      new ShardState(0, 0, 0, Progress.NONE, Map.of(), Map.of(), Map.of(), List.of(), Map.of(), 0);
+
+  /** The last sequence id of an epoch, and the sample time at which it was captured. */
+  public record Mark(long sequenceId, long time) {}
+
+  public Progress getProgress(String tenant) {
+    return delays.getOrDefault(tenant, progress);
+  }
+
+  ServerCursor getServer(String server) {
+    return servers.getOrDefault(server, ServerCursor.NEW);
+  }
+
+  ServerCursor.StreamCursor getCursor(StreamId stream) {
+    return getServer(stream.server()).getStream(stream.stream());
+  }
+
+  /** Returns the size of each batch object that a slice refers to, by name. */
+  public Map<String, Integer> getBatchSizes() {
+    Map<String, Integer> sizes = new HashMap<>();
+    for (Slice slice : slices) {
+      if (slice.extent() != null) {
+        sizes.put(slice.extent().batch(), slice.extent().batchSize());
+      }
+    }
+    return sizes;
+  }
+
+  public long getBatchBytes() {
+    return getBatchSizes().values().stream().mapToLong(Integer::longValue).sum();
+  }
+
+  /** Whether a stream has durable entries that the last pass left unread. */
+  public boolean isBacklogged() {
+    return streamCursors().anyMatch(ServerCursor.StreamCursor::backlogged);
+  }
+
+  Stream<ServerCursor.StreamCursor> streamCursors() {
+    return servers.values().stream().flatMap(server -> server.streams().values().stream());
+  }
+}

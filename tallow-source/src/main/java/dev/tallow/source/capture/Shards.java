@@ -1,0 +1,132 @@
+package dev.tallow.source.capture;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Futures;
+import dev.tallow.common.config.CaptureSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.config.SpoolSettings;
+import dev.tallow.common.store.IoFutures;
+import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Ownership;
+import dev.tallow.source.spool.CapBudget;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** The capture shards of a spool, and this process's view of them. Thread-safe. */
+public final class Shards {
+  static final String DIRECTORY = "capture";
+  private static final String LAYOUT = DIRECTORY + "/layout";
+
+  private static final int DEFAULT_SHARD_COUNT = 8;
+  private static final int MAX_DEFAULT_SHARD_COUNT = 24;
+  private static final long LARGE_SHARD_BYTES = 20_000_000_000L;
+  private static final long MIN_SHARD_BYTES = 32 << 20;
+
+  private final List<Shard> shards;
+  private final Supplier<Settings> settings;
+  private final Executor readers;
+  private volatile CaptureView view;
+
+  /** Fixed by the first agent, because cursors belong to the shard that their server hashes to. */
+  public record Layout(int shardCount) {}
+
+  private Shards(Storage storage, Supplier<Settings> settings, int shardCount, Executor readers) {
+    this.readers = readers;
+    this.settings = settings;
+    this.shards = IntStream.range(0, shardCount).mapToObj(i -> new Shard(i, storage)).toList();
+    this.view = new CaptureView(Collections.nCopies(shardCount, ShardState.EMPTY));
+  }
+
+  public static Shards open(Storage storage, Supplier<Settings> settings) throws IOException {
+    return open(storage, settings, Runnable::run);
+  }
+
+  /** {@link #refresh} reads the shards concurrently on {@code readers}. */
+  public static Shards open(Storage storage, Supplier<Settings> settings, Executor readers)
+      throws IOException {
+    Layout configured =
+        new Layout(
+            settings
+                .get()
+                .find(CaptureSettings.SHARDS)
+                .orElseGet(() -> selectShardCount(settings.get())));
+    // Only a running agent can drain a full spool, so a restart must not need to write.
+    if (storage.objects().list(DIRECTORY).stream()
+        .noneMatch(entry -> LAYOUT.equals(DIRECTORY + "/" + entry.name()))) {
+      storage.objects().create(LAYOUT, storage.documents().encode(configured));
+    }
+    return new Shards(
+        storage, settings, storage.readDocument(LAYOUT, Layout.class).shardCount(), readers);
+  }
+
+  /**
+   * A shard captures at most its space per pass, so a small cap is not divided into tiny shares. A
+   * large cap implies a high write rate, which needs more agents.
+   */
+  private static int selectShardCount(Settings settings) {
+    long batchBytes = new CapBudget(settings.get(SpoolSettings.CAP)).getBatchBytes();
+    long preferredCount =
+        Longs.constrainToRange(
+            batchBytes / LARGE_SHARD_BYTES, DEFAULT_SHARD_COUNT, MAX_DEFAULT_SHARD_COUNT);
+    return (int) Math.max(1, Math.min(preferredCount, batchBytes / MIN_SHARD_BYTES));
+  }
+
+  public List<Shard> listShards() {
+    return shards;
+  }
+
+  /** Deals the shards out in turn, since hashing so few keys would load the agents unevenly. */
+  public List<Shard> listOwnedShards(Ownership ownership) {
+    List<String> members = ownership.getMembers().stream().sorted().toList();
+    int memberIndex = members.indexOf(ownership.getSelf());
+    return shards.stream()
+        .filter(shard -> shard.getIndex() % members.size() == memberIndex)
+        .toList();
+  }
+
+  Shard selectShard(String server) {
+    int hash = Hashing.murmur3_32_fixed().hashUnencodedChars(server).asInt();
+    return shards.get(Math.floorMod(hash, shards.size()));
+  }
+
+  public ShardBudget getBudget() {
+    return ShardBudget.of(new CapBudget(settings.get().get(SpoolSettings.CAP)), shards.size());
+  }
+
+  /** Returns the last view. No view is older than one that was returned before. */
+  public CaptureView getView() {
+    return view;
+  }
+
+  /** Returns a view that includes every commit completed before this call. */
+  public CaptureView refresh() throws IOException {
+    List<Future<ShardState>> reads = new ArrayList<>();
+    shards.forEach(shard -> reads.add(Futures.submit(shard::refresh, readers)));
+    List<ShardState> states = new ArrayList<>();
+    for (Future<ShardState> read : reads) {
+      states.add(IoFutures.getResult(read));
+    }
+    return advanceView(states);
+  }
+
+  /** Returns a view that includes every commit that this process has made or read. */
+  public CaptureView updateView() throws IOException {
+    List<ShardState> states = new ArrayList<>();
+    for (Shard shard : shards) {
+      states.add(shard.getState());
+    }
+    return advanceView(states);
+  }
+
+  private synchronized CaptureView advanceView(List<ShardState> states) {
+    view = view.advanceTo(states);
+    return view;
+  }
+}

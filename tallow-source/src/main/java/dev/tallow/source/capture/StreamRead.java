@@ -1,0 +1,199 @@
+package dev.tallow.source.capture;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One round's read of a stream: its entries without duplicates, with provisional times, by tenant.
+ * The cursor, marks, losses and WAL bytes include the earlier rounds of the pass.
+ */
+final class StreamRead {
+  /** The low bits of a marker's order, which count the markers of one read. */
+  static final int ORDER_BITS = 28;
+
+  private static final long NO_SEQUENCE_ID = Long.MIN_VALUE;
+
+  private final ShardState base;
+  private final long latestTime;
+
+  private final Map<String, ShardState.Mark> previousMarks;
+  private final Map<String, ShardState.Mark> marks = new HashMap<>();
+  private final List<WalSource.Loss> losses = new ArrayList<>();
+  private Map<String, TenantEntries> tenants = new TreeMap<>();
+  private WalPosition position;
+  private @Nullable Lookahead lookahead;
+  private boolean reachedEnd;
+  private long walBytes;
+  private long lastTime;
+  private long order;
+
+  /** What the read holds for one tenant. */
+  static final class TenantEntries {
+    private final Map<String, Slice.Span> spans = new LinkedHashMap<>();
+    private final List<Slice.Marker> markers = new ArrayList<>();
+    private final SliceCodec cells = new SliceCodec();
+
+    Slice toSlice(String id, String tenant) {
+      return new Slice(id, tenant, List.copyOf(spans.values()), markers, null, null);
+    }
+
+    SliceCodec getCells() {
+      return cells;
+    }
+  }
+
+  /** Starts at the stream's cursor, and clamps write times from there to {@code latestTime}. */
+  StreamRead(ShardState base, StreamId stream, long latestTime) {
+    ServerCursor.StreamCursor cursor = base.getCursor(stream);
+    this.base = base;
+    this.latestTime = latestTime;
+
+    this.previousMarks = base.marks().getOrDefault(stream.server(), Map.of());
+    this.position = cursor.position();
+    this.lookahead = cursor.lookahead();
+    this.lastTime = cursor.nextTime();
+    this.order = base.pass() << ORDER_BITS;
+  }
+
+  /** Continues {@code previous}, which stays valid if this read is discarded. */
+  StreamRead(StreamRead previous) {
+    this.base = previous.base;
+    this.latestTime = previous.latestTime;
+
+    this.previousMarks = previous.previousMarks;
+    this.position = previous.position;
+    this.lookahead = previous.lookahead;
+    this.lastTime = previous.lastTime;
+    this.order = previous.order;
+    this.walBytes = previous.walBytes;
+    marks.putAll(previous.marks);
+    losses.addAll(previous.losses);
+  }
+
+  /** Adds the entries after {@link #getPosition}; returns whether another call may yield more. */
+  boolean append(WalSource.Read read) {
+    boolean advanced = !read.next().equals(position);
+    lookahead =
+        lookahead == null || !read.losses().isEmpty()
+            ? null
+            : lookahead.skipEntries(read.entries().size());
+    position = read.next();
+    reachedEnd = read.reachedEnd();
+    walBytes += read.walBytes();
+    read.losses().stream().filter(loss -> !losses.contains(loss)).forEach(losses::add);
+    read.entries().forEach(this::add);
+    return advanced && !reachedEnd;
+  }
+
+  /** Ends the read; {@link #getStoredBytes} is final afterwards. */
+  void compress() {
+    tenants.values().forEach(entries -> entries.cells.closeFrame());
+  }
+
+  private void add(WalEntry entry) {
+    String epochKey = Slice.formatEpochKey(entry.table(), entry.epoch());
+    if (markRewritten(entry, epochKey)) {
+      return;
+    }
+    lastTime = Math.max(lastTime, Math.min(entry.writeTime(), latestTime));
+    // A tenant that was not on this server may be resolved beyond the stream.
+    long time = Math.max(lastTime, base.getProgress(entry.tenant()).time() + 1);
+    TenantEntries target = tenants.computeIfAbsent(entry.tenant(), tenant -> new TenantEntries());
+    if (entry.payload() instanceof WalEntry.Cells cells) {
+      target.cells.append(epochKey, time, entry.sequenceId(), cells.cells());
+      target.spans.merge(
+          epochKey, new Slice.Span(entry.table(), entry.epoch(), time, time), Slice.Span::extend);
+    } else if (entry.payload() instanceof WalEntry.StoreFiles files) {
+      target.markers.add(
+          new Slice.Marker(
+              entry.table(), entry.epoch(), time, order++, files.operation(), files.reference()));
+    } else {
+      target.markers.add(
+          new Slice.Marker(
+              entry.table(),
+              entry.epoch(),
+              time,
+              order++,
+              entry.payload() instanceof WalEntry.Change change ? change.operation() : null,
+              entry.payload() instanceof WalEntry.BulkLoad load ? load.reference() : null));
+    }
+  }
+
+  /**
+   * Records the entry and returns whether it was seen before. Operations are idempotent, and an
+   * opening is synced before its epoch has other entries, so both may repeat.
+   */
+  private boolean markRewritten(WalEntry entry, String epochKey) {
+    if (entry.payload() instanceof WalEntry.BulkLoad load) {
+      return !advanceMark(load.reference(), 0);
+    }
+    if (entry.payload() instanceof WalEntry.StoreFiles files) {
+      return !advanceMark(files.reference(), 0);
+    }
+    if (entry.epoch() == null || entry.payload() instanceof WalEntry.Change) {
+      return false;
+    }
+    String key = entry.tenant() + ":" + epochKey;
+    if (entry.payload() instanceof WalEntry.Cells) {
+      return !advanceMark(key, entry.sequenceId());
+    }
+    // Truncating a region restarts its sequence ids under the same name.
+    marks.put(key, new ShardState.Mark(NO_SEQUENCE_ID, latestTime));
+    return false;
+  }
+
+  private boolean advanceMark(String key, long sequenceId) {
+    ShardState.Mark mark = marks.getOrDefault(key, previousMarks.get(key));
+    if (mark != null && sequenceId <= mark.sequenceId()) {
+      return false;
+    }
+    marks.put(key, new ShardState.Mark(sequenceId, latestTime));
+    return true;
+  }
+
+  /** Returns the cursor after this read, whose sample began after {@code sampleTime}. */
+  ServerCursor.StreamCursor getCursor(long sampleTime) {
+    return reachedEnd
+        ? new ServerCursor.StreamCursor(position, Math.max(lastTime, sampleTime + 1), false, null)
+        : new ServerCursor.StreamCursor(position, lastTime, true, lookahead);
+  }
+
+  WalPosition getPosition() {
+    return position;
+  }
+
+  long getLastTime() {
+    return lastTime;
+  }
+
+  long getRawBytes() {
+    return tenants.values().stream().mapToLong(entries -> entries.cells.getRawBytes()).sum();
+  }
+
+  long getStoredBytes() {
+    return tenants.values().stream().mapToLong(entries -> entries.cells.getStoredBytes()).sum();
+  }
+
+  long getWalBytes() {
+    return walBytes;
+  }
+
+  List<WalSource.Loss> listLosses() {
+    return losses;
+  }
+
+  Map<String, ShardState.Mark> getMarks() {
+    return marks;
+  }
+
+  Map<String, TenantEntries> removeTenants() {
+    Map<String, TenantEntries> removed = tenants;
+    tenants = new TreeMap<>();
+    return removed;
+  }
+}

@@ -1,0 +1,111 @@
+package dev.tallow.source.capture;
+
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.Operation;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The source cluster's write-ahead logs. Each server has one or more streams, each a sequence of
+ * files, and each region epoch writes to one stream. The master's journal of operations appears as
+ * one more server. Implementations are thread-safe.
+ */
+public interface WalSource {
+  /**
+   * Lists every server that may have entries beyond its released positions, live or dead. A server
+   * that wrote an entry before this call is included unless it was retired.
+   */
+  Set<String> listServers() throws IOException;
+
+  /** Lists the namespaces that exist now, without {@code hbase}. */
+  Set<String> listTenants() throws IOException;
+
+  /** Whether the namespace exists now. */
+  default boolean hasTenant(String tenant) throws IOException {
+    return listTenants().contains(tenant);
+  }
+
+  /**
+   * Returns how far the server's streams are durable. The result covers every change acknowledged
+   * before this call.
+   *
+   * @throws IOException if that is unknown now: the server does not answer, or its WALs await
+   *     recovery
+   */
+  Sample sample(String server) throws IOException;
+
+  /** Lists the tenants that may have had a region on the server before this call. */
+  Set<String> listTenantsOn(String server) throws IOException;
+
+  /**
+   * Reads entries after {@code from}, up to {@code end} or about {@code maxBytes} of WAL. After a
+   * stream failure, HBase writes unacknowledged entries again, so an entry may appear twice.
+   */
+  Read read(String server, String stream, WalPosition from, WalPosition end, long maxBytes)
+      throws IOException;
+
+  /** Whether a stream that is read up to {@code position} is known to be read up to {@code end}. */
+  default boolean hasReached(WalPosition position, WalPosition end) {
+    return position.file().equals(end.file()) && position.offset() >= end.offset();
+  }
+
+  /** Reads the cells of a bulk load in order, with the sequence id that HBase orders them by. */
+  CellCursor readBulkLoad(String reference) throws IOException;
+
+  /** Reads the cells of a store's files that {@code change} uncovers at {@code ttlTime}. */
+  CellCursor readUncoveredCells(String reference, Operation.UncoverCells change, long ttlTime)
+      throws IOException;
+
+  /** Ends the hold on the files of a bulk load or a store. */
+  void releaseBulkLoad(String reference) throws IOException;
+
+  /** Ends the hold on the server's WALs before these durably captured positions, by stream. */
+  void release(String server, Map<String, WalPosition> positions) throws IOException;
+
+  /** Forgets a finished server whose streams are durably captured to their ends. */
+  void retire(String server) throws IOException;
+
+  /**
+   * A server's durable positions.
+   *
+   * @param ends by stream
+   * @param finished whether the server is dead and {@code ends} are final
+   * @param heldTenants tenants that the sample is incomplete for, such as those with a bulk load
+   *     whose outcome is unknown; their resolved time must not advance
+   * @param losses changes since the server started that no stream holds. A loss is reported by
+   *     every later sample, under the same id.
+   */
+  record Sample(
+      Map<String, WalPosition> ends,
+      boolean finished,
+      Set<String> heldTenants,
+      List<Loss> losses) {}
+
+  /**
+   * The result of a read.
+   *
+   * @param walBytes bytes of WAL consumed
+   * @param losses entries that were skipped because their file is gone, shortened or damaged
+   */
+  record Read(
+      List<WalEntry> entries,
+      WalPosition next,
+      boolean reachedEnd,
+      long walBytes,
+      List<Loss> losses) {}
+
+  /**
+   * Changes of {@code tenants} that cannot be captured, all made before the loss was reported.
+   *
+   * @param table the only table that they concern; null for all
+   */
+  record Loss(String id, Set<String> tenants, Gap gap, @Nullable String table) {
+    public Loss(String id, Set<String> tenants, Gap gap) {
+      this(id, tenants, gap, null);
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package dev.tallow.source.full;
+
+import dev.tallow.common.full.ChunkCutter;
+import dev.tallow.common.full.ChunkReply;
+import dev.tallow.common.full.ChunkReply.Outcome;
+import dev.tallow.common.full.ChunkRequest;
+import dev.tallow.common.full.ChunkRequest.Step;
+import dev.tallow.common.full.FullRemote;
+import dev.tallow.common.full.RowSketch;
+import dev.tallow.common.full.Rows;
+import dev.tallow.common.full.SequenceProbes;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.resolve.MaskedCells;
+import dev.tallow.common.store.RunFormat;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the server store one range's chunks, sending as little as it can. */
+final class ChunkSender {
+  private static final int MIN_SYMBOL_BATCH = 64;
+
+  /** A sketch is abandoned once it costs a third of the encoded chunk. */
+  private static final int SKETCH_BUDGET_DIVISOR = 3;
+
+  private final FullRemote remote;
+  private final RunFormat format;
+  private final FullRemote.RangeTask task;
+  private final ChunkPipeline pipeline;
+  private final long minUploadRawBytes;
+  private final List<ObjectRef> earlierRuns = new ArrayList<>();
+
+  /** A chunk below {@code minUploadRawBytes} is not worth a separate upload and commit. */
+  ChunkSender(
+      FullRemote remote,
+      RunFormat format,
+      FullRemote.RangeTask task,
+      ChunkPipeline pipeline,
+      long minUploadRawBytes) {
+    this.remote = remote;
+    this.format = format;
+    this.task = task;
+    this.pipeline = pipeline;
+    this.minUploadRawBytes = minUploadRawBytes;
+  }
+
+  /** The piece is durable at the remote site once the pipeline has completed. */
+  void send(ChunkCutter.Piece piece) throws IOException, InterruptedException {
+    Transfer transfer = new Transfer(piece);
+    boolean wholeChunk = !piece.continues() && earlierRuns.isEmpty();
+    if (task.compare() && wholeChunk) {
+      // The server compares only a range's next chunk.
+      pipeline.waitUntilEmpty();
+      if (transfer.sendDifferences()) {
+        return;
+      }
+    }
+    // The background requests refer to the encoded run only, so the cells are freed.
+    RunFormat.Encoded run = transfer.getEncoded();
+    byte[] payload = run.content();
+    if (wholeChunk && !task.compare() && run.object().rawBytes() > minUploadRawBytes) {
+      ChunkRequest upload = transfer.buildRunRequest(Step.UPLOAD, run);
+      ChunkRequest commit = transfer.buildRunRequest(Step.COMMIT, run);
+      pipeline.addUpload(
+          payload.length,
+          () -> remote.sendChunk(upload, payload),
+          () -> remote.sendChunk(commit, Cell.EMPTY));
+      return;
+    }
+    ChunkRequest request =
+        transfer.buildRunRequest(piece.continues() ? Step.RUN : Step.LAST_RUN, run);
+    pipeline.addOrdered(payload.length, () -> remote.sendChunk(request, payload));
+    if (piece.continues()) {
+      earlierRuns.add(run.object());
+    } else {
+      earlierRuns.clear();
+    }
+  }
+
+  private final class Transfer {
+    private final KeyRange keys;
+    private final Rows rows;
+    private final byte[] digest;
+    private RunFormat.@Nullable Encoded encoded;
+
+    Transfer(ChunkCutter.Piece piece) {
+      keys = piece.keys();
+      rows = new Rows(piece.cells());
+      digest = rows.computeDigest();
+    }
+
+    RunFormat.Encoded getEncoded() {
+      if (encoded == null) {
+        encoded = encode(rows.getCells());
+      }
+      return encoded;
+    }
+
+    /** Returns whether the server could build and store the chunk. */
+    boolean sendDifferences() throws IOException, InterruptedException {
+      ChunkReply reply = call(Step.COMPARE, 0, Cell.EMPTY);
+      List<ChunkReply.Hole> holes = reply.holes();
+      List<Cell> newCells =
+          holes.isEmpty()
+              ? List.of()
+              : listCanonicalCells().stream()
+                  .filter(cell -> holes.stream().anyMatch(hole -> hole.contains(cell.timestamp())))
+                  .toList();
+      if (!newCells.isEmpty()) {
+        if (newCells.size() == listCanonicalCells().size()) {
+          return false;
+        }
+        reply = sendRun(Step.CELLS, encode(newCells));
+      }
+      if (reply.outcome() == Outcome.DIFFERS) {
+        reply = sendProbedCells();
+      }
+      if (reply.outcome() == Outcome.DIFFERS) {
+        reply = sendSketch(Math.abs(reply.rowCount() - rows.getRowCount()));
+      }
+      if (reply.outcome() == Outcome.NEEDS_ROWS) {
+        Set<Long> ids = RowSketch.unpackIds(reply.missing());
+        reply = sendRun(Step.ROWS, encode(rows.selectRows(ids::contains)));
+      }
+      return reply.outcome() == Outcome.STORED;
+    }
+
+    /** The server would discard a masked cell that arrives without its row. */
+    private List<Cell> listCanonicalCells() {
+      return rows.getCells().stream().filter(cell -> !MaskedCells.isMarked(cell)).toList();
+    }
+
+    private ChunkReply sendProbedCells() throws IOException, InterruptedException {
+      SequenceProbes probes = new SequenceProbes(listCanonicalCells());
+      ChunkReply reply = call(Step.PROBES, 0, probes.pack());
+      List<Cell> missing = probes.selectMissingCells(reply.missing());
+      return missing.isEmpty() ? reply : sendRun(Step.CELLS, encode(missing));
+    }
+
+    private ChunkReply sendSketch(int minDifferenceCount) throws IOException, InterruptedException {
+      RowSketch sketch = new RowSketch(rows.listRowIds());
+      long maxSymbolCount = getEncoded().object().size() / SKETCH_BUDGET_DIVISOR / Long.BYTES;
+      int batch = MIN_SYMBOL_BATCH + minDifferenceCount * 4 / 3;
+      ChunkReply reply = ChunkReply.of(Outcome.NEEDS_SYMBOLS);
+      while (reply.outcome() == Outcome.NEEDS_SYMBOLS
+          && sketch.getSymbolCount() + batch <= maxSymbolCount) {
+        int index = sketch.getSymbolCount();
+        byte[] symbols = RowSketch.packSymbols(sketch.nextSymbols(batch));
+        reply = call(Step.SYMBOLS, index, symbols);
+        batch = MIN_SYMBOL_BATCH + sketch.getSymbolCount() / 6;
+      }
+      return reply;
+    }
+
+    private ChunkReply sendRun(Step step, RunFormat.Encoded run)
+        throws IOException, InterruptedException {
+      return remote.sendChunk(buildRunRequest(step, run), run.content());
+    }
+
+    ChunkRequest buildRunRequest(Step step, RunFormat.Encoded run) {
+      List<ObjectRef> runs = new ArrayList<>(earlierRuns);
+      runs.add(run.object());
+      return new ChunkRequest(task.id(), keys, step, digest, 0, runs, task.baseline());
+    }
+
+    private ChunkReply call(Step step, int symbolIndex, byte[] payload)
+        throws IOException, InterruptedException {
+      return remote.sendChunk(
+          new ChunkRequest(task.id(), keys, step, digest, symbolIndex, List.of(), task.baseline()),
+          payload);
+    }
+
+    private RunFormat.Encoded encode(List<Cell> cells) {
+      return Rows.encode(format, task.table(), cells);
+    }
+  }
+}

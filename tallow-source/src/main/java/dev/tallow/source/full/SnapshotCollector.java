@@ -1,0 +1,100 @@
+package dev.tallow.source.full;
+
+import dev.tallow.common.config.FullSettings;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes the snapshots that no full needs, and enforces {@code full.pinned-cap} even with the link
+ * down. Deleting a needed snapshot is safe: its full finds it missing and takes another.
+ */
+public final class SnapshotCollector {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotCollector.class);
+
+  private final FullAgentContext context;
+  private final SnapshotTaker taker;
+  private volatile long pinnedBytes;
+
+  public SnapshotCollector(FullAgentContext context) {
+    this.context = context;
+    taker = new SnapshotTaker(context, () -> pinnedBytes > getPinnedCap());
+  }
+
+  /** Returns the taker whose uncommitted snapshots this collector keeps. */
+  public SnapshotTaker getTaker() {
+    return taker;
+  }
+
+  /** Returns the size of the archived files that all agents' snapshots keep, as last measured. */
+  public long getPinnedBytes() {
+    return pinnedBytes;
+  }
+
+  /** Deletes the unneeded snapshots of this agent's tenants. */
+  public void deleteUnneededSnapshots() throws IOException, InterruptedException {
+    Map<String, String> tenants = context.source().listSnapshots();
+    // A snapshot that is committed after this line was uncommitted here, so one check keeps it.
+    Set<String> uncommitted = taker.listUncommittedSnapshots();
+    Map<String, Set<String>> needed = new HashMap<>();
+    for (Map.Entry<String, String> snapshot : tenants.entrySet()) {
+      String tenant = snapshot.getValue();
+      if (!context.ownership().owns(tenant) || uncommitted.contains(snapshot.getKey())) {
+        continue;
+      }
+      try {
+        if (!needed.containsKey(tenant)) {
+          needed.put(tenant, listNeededSnapshots(tenant));
+        }
+        if (!needed.get(tenant).contains(snapshot.getKey())) {
+          context.source().deleteSnapshot(snapshot.getKey());
+        }
+      } catch (IOException e) {
+        LOG.warn("snapshot {} of {} stays for now: {}", snapshot.getKey(), tenant, e.toString());
+      }
+    }
+  }
+
+  private Set<String> listNeededSnapshots(String tenant) throws IOException, InterruptedException {
+    return !context.spool().open(tenant).getState().mode().isProtected()
+        ? Set.of()
+        : context.remote().listNeededSnapshots(tenant).names();
+  }
+
+  /** Measures pinned files, and deletes the snapshots that pin most until the rest fit the cap. */
+  public void enforcePinnedCap() throws IOException {
+    Map<String, String> tenants = context.source().listSnapshots();
+    Map<String, Long> sizes = new HashMap<>();
+    for (String name : tenants.keySet()) {
+      sizes.put(name, context.source().measurePinnedBytes(name));
+    }
+    long total = sizes.values().stream().mapToLong(Long::longValue).sum();
+    pinnedBytes = total;
+    List<Map.Entry<String, Long>> largestFirst = new ArrayList<>(sizes.entrySet());
+    largestFirst.sort(Map.Entry.<String, Long>comparingByValue().reversed());
+    for (Map.Entry<String, Long> snapshot : largestFirst) {
+      if (total <= getPinnedCap()) {
+        break;
+      }
+      if (context.ownership().owns(Objects.requireNonNull(tenants.get(snapshot.getKey())))) {
+        LOG.warn(
+            "deleting snapshot {}, which pins {} of {} bytes, to stay under full.pinned-cap",
+            snapshot.getKey(),
+            snapshot.getValue(),
+            total);
+        context.source().deleteSnapshot(snapshot.getKey());
+      }
+      total -= snapshot.getValue();
+    }
+  }
+
+  private long getPinnedCap() {
+    return context.settings().get().get(FullSettings.PINNED_CAP);
+  }
+}

@@ -1,0 +1,187 @@
+package dev.tallow.source.full;
+
+import dev.tallow.common.full.FullRemote;
+import dev.tallow.common.full.FullRemote.SnapshotRequest;
+import dev.tallow.common.full.SnapshotSource;
+import dev.tallow.common.full.TableSnapshot;
+import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.source.capture.CaptureClock;
+import dev.tallow.source.spool.SpoolState;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers snapshot requests on a tenant's owner. The order is what makes a full exact: keep log,
+ * take {@code logFrom}, list tables, take snapshots, then take {@code cut} from a barrier. Nothing
+ * is durable until the server has the answer, so after a crash the request is simply answered
+ * again.
+ */
+public final class SnapshotTaker {
+  /** An answer that no server has asked for during this long is dropped with its snapshots. */
+  private static final Duration ABANDON_TIMEOUT = Duration.ofMinutes(2);
+
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+
+  private final FullAgentContext context;
+  private final BooleanSupplier pinnedCapReached;
+  private final SnapshotGate gate;
+  private final Map<String, Answer> answers = new ConcurrentHashMap<>();
+
+  SnapshotTaker(FullAgentContext context, BooleanSupplier pinnedCapReached) {
+    this.context = context;
+    this.pinnedCapReached = pinnedCapReached;
+    gate =
+        new SnapshotGate(
+            context.settings(), context.clock(), () -> context.ownership().getMembers().size());
+  }
+
+  /** Tells the server how large a queued full is. */
+  public void reportSize(FullRemote.FullId full) throws IOException, InterruptedException {
+    long sourceBytes = context.source().measureTenantBytes(full.tenant().name());
+    context.remote().reportSize(new FullRemote.SizeReport(full, sourceBytes));
+  }
+
+  /** Takes the request as far as it can go now. Calls for one tenant must not overlap. */
+  public void runOnce(SnapshotRequest request) throws IOException, InterruptedException {
+    String tenant = request.full().tenant().name();
+    Answer answer = answers.get(tenant);
+    if (answer == null || !answer.satisfies(request)) {
+      answers.remove(tenant);
+      SpoolState spool = context.spool().open(tenant).refresh();
+      if (spool.mode() != SpoolState.Mode.ACTIVE
+          || !request.full().tenant().equals(spool.tenant())
+          || pinnedCapReached.getAsBoolean()) {
+        return;
+      }
+      spool = context.spool().open(tenant).admitBaseline();
+      answer = new Answer(request, Math.max(request.notBefore(), spool.sealedTo()));
+      answers.put(tenant, answer);
+    }
+    // A committed answer ages, so a repository that lost the commit gets a new answer.
+    if (answer.committed) {
+      return;
+    }
+    answer.advancedAt = Long.MAX_VALUE;
+    try {
+      answer.advance();
+    } finally {
+      answer.advancedAt = context.clock().millis();
+    }
+  }
+
+  /** Lists the snapshots that exist, or may soon, and that no server knows of yet. */
+  Set<String> listUncommittedSnapshots() {
+    long deadline = context.clock().millis() - ABANDON_TIMEOUT.toMillis();
+    answers.values().removeIf(answer -> answer.advancedAt < deadline);
+    return answers.values().stream()
+        .flatMap(answer -> answer.snapshotNames.stream())
+        .collect(Collectors.toSet());
+  }
+
+  private record Listing(long logFrom, NamespaceSettings settings, Deque<String> pendingTables) {}
+
+  private final class Answer {
+    private final SnapshotRequest request;
+    private final String tenant;
+    private final long minLogFrom;
+    private final Set<String> snapshotNames = ConcurrentHashMap.newKeySet();
+    private final List<TableSnapshot> snapshots = new ArrayList<>();
+    private @Nullable Listing listing;
+    private CaptureClock.@Nullable Barrier barrier;
+    private boolean committed;
+    private long retryTime;
+    private volatile long advancedAt = Long.MAX_VALUE;
+
+    Answer(SnapshotRequest request, long minLogFrom) {
+      this.request = request;
+      this.minLogFrom = minLogFrom;
+      tenant = request.full().tenant().name();
+    }
+
+    boolean satisfies(SnapshotRequest other) {
+      long logFrom = listing == null ? minLogFrom : listing.logFrom();
+      return request.full().equals(other.full())
+          && request.generation() == other.generation()
+          && (committed || logFrom >= other.notBefore());
+    }
+
+    void advance() throws IOException, InterruptedException {
+      if (context.clock().millis() < retryTime || barrier == null && !takeSnapshots()) {
+        return;
+      }
+      if (barrier == null) {
+        barrier = context.captureClock().startBarrier(tenant);
+      }
+      OptionalLong cut = barrier.poll();
+      if (cut.isPresent() && listing != null) {
+        context
+            .remote()
+            .addSnapshots(
+                new FullRemote.Snapshots(
+                    request,
+                    listing.logFrom(),
+                    Math.max(cut.getAsLong(), listing.logFrom()),
+                    listing.settings(),
+                    snapshots));
+        committed = true;
+        snapshotNames.clear();
+      }
+    }
+
+    /** Returns whether every snapshot is taken. A failure keeps the earlier tables' snapshots. */
+    private boolean takeSnapshots() throws IOException, InterruptedException {
+      while (listing == null || !listing.pendingTables().isEmpty()) {
+        OptionalLong resolvedTime = context.captureClock().getResolvedTime(tenant);
+        if (resolvedTime.orElse(Long.MIN_VALUE) < minLogFrom || !gate.tryEnter()) {
+          return false;
+        }
+        try {
+          if (listing == null) {
+            listing = listTables(resolvedTime.getAsLong());
+          }
+          takeNextSnapshot(listing.pendingTables());
+        } finally {
+          gate.leave();
+        }
+      }
+      return true;
+    }
+
+    private Listing listTables(long logFrom) throws IOException {
+      SnapshotSource source = context.source();
+      Collection<String> tables =
+          request.tables() == null ? source.listTables(tenant) : request.tables();
+      return new Listing(logFrom, source.readSettings(tenant), new ArrayDeque<>(tables));
+    }
+
+    private void takeNextSnapshot(Deque<String> pendingTables)
+        throws IOException, InterruptedException {
+      String table = pendingTables.peek();
+      if (table == null) {
+        return;
+      }
+      String name = context.source().newSnapshotName();
+      snapshotNames.add(name);
+      try {
+        context.source().takeSnapshot(tenant, table, name).ifPresent(snapshots::add);
+      } catch (IOException | RuntimeException e) {
+        snapshotNames.remove(name);
+        retryTime = context.clock().millis() + RETRY_DELAY.toMillis();
+        throw e;
+      }
+      pendingTables.remove();
+    }
+  }
+}

@@ -1,0 +1,379 @@
+package dev.tallow.source.sequence;
+
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import dev.tallow.common.config.CaptureSettings;
+import dev.tallow.common.config.SelectionSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.store.IoFutures;
+import dev.tallow.common.store.ObjectStore;
+import dev.tallow.source.capture.CaptureView;
+import dev.tallow.source.capture.Shard;
+import dev.tallow.source.capture.ShardBudget;
+import dev.tallow.source.capture.ShardCapture;
+import dev.tallow.source.capture.ShardChange;
+import dev.tallow.source.capture.ShardState;
+import dev.tallow.source.capture.Shards;
+import dev.tallow.source.capture.Slice;
+import dev.tallow.source.capture.WalSource;
+import dev.tallow.source.spool.Spool;
+import dev.tallow.source.spool.SpoolState;
+import dev.tallow.source.spool.TenantSpool;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Frees one shard's batches. It removes slices that are sealed, copies those of stalled tenants out
+ * of shared batches, and as a last resort replaces a stalled tenant's cells by a gap. Not
+ * thread-safe.
+ */
+public final class BatchCollector {
+  private static final Logger LOG = LoggerFactory.getLogger(BatchCollector.class);
+  private static final int MIN_BATCHES_TO_MERGE = 16;
+
+  private final Shards shards;
+  private final Shard shard;
+  private final ObjectStore objects;
+  private final Spool spool;
+  private final WalSource source;
+  private final Supplier<Settings> settings;
+  private final InstantSource clock;
+  private final Executor readers;
+  private final Map<String, Long> refreshTimes = new ConcurrentHashMap<>();
+  private final Map<String, Stall> stalls = new HashMap<>();
+  private @Nullable Future<SealedTimes> startedRead;
+  private long observationTime;
+
+  /** What the tenants' queues held at or after this process's time {@code startTime}. */
+  private record SealedTimes(long startTime, Map<String, Long> byTenant) {}
+
+  /** A tenant with slices has been at {@code logTime} since this process's time {@code since}. */
+  private record Stall(long logTime, long since) {}
+
+  /** Tenants' queues and live slices are read concurrently on {@code readers}. */
+  public BatchCollector(
+      Shards shards,
+      Shard shard,
+      ObjectStore objects,
+      Spool spool,
+      WalSource source,
+      Supplier<Settings> settings,
+      InstantSource clock,
+      Executor readers) {
+    this.readers = readers;
+    this.shards = shards;
+    this.shard = shard;
+    this.objects = objects;
+    this.spool = spool;
+    this.source = source;
+    this.settings = settings;
+    this.clock = clock;
+  }
+
+  /**
+   * Frees what it can after a capture pass that ended with {@code outcome}. During a backlog, the
+   * queues are read for the next call while the next pass runs.
+   */
+  public void runOnce(ShardCapture.Outcome outcome) throws IOException {
+    Future<SealedTimes> read = startedRead;
+    startedRead = null;
+    if (shard.getState().slices().isEmpty()) {
+      stalls.clear();
+      return;
+    }
+    long bytesBefore = shard.getState().getBatchBytes();
+    boolean backlogged = outcome == ShardCapture.Outcome.BACKLOGGED;
+    compactBatches(
+        removeSealedSlices(IoFutures.getResult(read != null && backlogged ? read : startRead())));
+    ShardState state = shard.getState();
+    boolean blocked =
+        outcome == ShardCapture.Outcome.OUT_OF_SPACE && state.getBatchBytes() >= bytesBefore;
+    abandonStalledTenant(state, blocked ? 0 : shards.getBudget().getPinnedBytes());
+    if (backlogged) {
+      startedRead = startRead();
+    }
+  }
+
+  private Future<SealedTimes> startRead() throws IOException {
+    long startTime = clock.millis();
+    Map<String, ListenableFuture<Long>> reads = new HashMap<>();
+    groupByTenant(shard.getState().slices().stream())
+        .forEach(
+            (tenant, slices) ->
+                reads.put(tenant, Futures.submit(() -> readSealedTime(tenant, slices), readers)));
+    return Futures.whenAllComplete(reads.values())
+        .call(
+            () -> {
+              Map<String, Long> times = new HashMap<>();
+              for (Map.Entry<String, ListenableFuture<Long>> read : reads.entrySet()) {
+                times.put(read.getKey(), IoFutures.getResult(read.getValue()));
+              }
+              // After the sealed times, so the view holds every entry that decided final times.
+              shards.refresh();
+              return new SealedTimes(startTime, times);
+            },
+            readers);
+  }
+
+  private ShardState removeSealedSlices(SealedTimes sealedTimes) throws IOException {
+    observationTime = sealedTimes.startTime();
+    CaptureView view = shards.updateView();
+    ShardState state = view.getState(shard);
+    Set<String> removedIds = new TreeSet<>();
+    Map<String, Long> collectedTo = new TreeMap<>();
+    Map<String, List<Slice>> slicesByTenant = groupByTenant(state.slices().stream());
+    for (Map.Entry<String, List<Slice>> entry : slicesByTenant.entrySet()) {
+      String tenant = entry.getKey();
+      Timeline timeline = new Timeline(view.listSlices(tenant));
+      long sealedTo = sealedTimes.byTenant().getOrDefault(tenant, 0L);
+      long collectableTime = timeline.getCollectableTime(sealedTo);
+      long waitTime = view.getProgress(tenant).time();
+      for (Slice slice : entry.getValue()) {
+        waitTime = Math.min(waitTime, timeline.getFirstTimeAfter(slice, sealedTo));
+        if (timeline.getLastTime(slice) <= collectableTime && releaseBulkLoads(slice)) {
+          removedIds.add(slice.id());
+          collectedTo.put(tenant, collectableTime);
+        }
+      }
+      Stall current = new Stall(Math.max(sealedTo, waitTime), clock.millis());
+      stalls.merge(tenant, current, (old, now) -> old.logTime() == now.logTime() ? old : now);
+    }
+    stalls.keySet().retainAll(slicesByTenant.keySet());
+    refreshTimes.keySet().retainAll(slicesByTenant.keySet());
+    return removedIds.isEmpty()
+        ? state
+        : shard.commit(state, new ShardChange.Replace(removedIds, List.of(), collectedTo));
+  }
+
+  /** Returns a time up to which the tenant needs no slice; zero if its queue cannot be read. */
+  private long readSealedTime(String tenant, List<Slice> slices) {
+    long now = clock.millis();
+    long interval =
+        SealTiming.getIntervalMillis(settings.get(), shards.getView(), shards.getBudget());
+    try {
+      TenantSpool queue = spool.open(tenant);
+      if (!SelectionSettings.isIncluded(settings.get(), tenant)) {
+        // Read first: a later registration's baseline then holds every change up to this time.
+        long resolvedTime = shards.getView().getProgress(tenant).time();
+        SpoolState state = queue.refresh();
+        return state.tenant() == null ? Math.max(state.sealedTo(), resolvedTime) : state.sealedTo();
+      }
+      long knownTime = queue.getState().sealedTo();
+      if (Math.abs(now - refreshTimes.computeIfAbsent(tenant, name -> now)) < interval
+          && !isSealDue(tenant, slices, knownTime, interval)) {
+        return knownTime;
+      }
+      refreshTimes.put(tenant, now);
+      SpoolState state = queue.refresh();
+      if (state.tenant() == null) {
+        // Losses and repeated drops of a namespace that is gone are never sealed.
+        Timeline timeline = new Timeline(shards.refresh().listSlices(tenant));
+        if (!timeline.hasContentAfter(state.sealedTo()) && !source.hasTenant(tenant)) {
+          return Math.max(state.sealedTo(), timeline.getLastTime());
+        }
+      }
+      return state.sealedTo();
+    } catch (IOException e) {
+      LOG.warn("cannot read how far tenant {} is sealed: {}", tenant, e.toString());
+      return 0;
+    }
+  }
+
+  /** Whether the tenant's owner should have sealed one of {@code slices} after {@code sealedTo}. */
+  private boolean isSealDue(String tenant, List<Slice> slices, long sealedTo, long intervalMillis) {
+    CaptureView view = shards.getView();
+    long dueTime =
+        Math.max(
+            sealedTo + intervalMillis <= view.getProgress(tenant).time()
+                ? view.getProgress(tenant).time() - intervalMillis / 2
+                : 0,
+            view.getEarlySealTime(tenant, shards.getBudget()));
+    return slices.stream()
+        .mapToLong(Slice::getLastCellTime)
+        .anyMatch(time -> time > sealedTo && time <= dueTime);
+  }
+
+  private boolean releaseBulkLoads(Slice slice) {
+    try {
+      for (Slice.Marker marker : slice.markers()) {
+        if (marker.bulkLoad() != null) {
+          source.releaseBulkLoad(marker.bulkLoad());
+        }
+      }
+      return true;
+    } catch (IOException e) {
+      LOG.warn("cannot release a bulk load of tenant {}: {}", slice.tenant(), e.toString());
+      return false;
+    }
+  }
+
+  /** Abandons the largest stalled tenant if all of them hold more than {@code limitBytes}. */
+  private void abandonStalledTenant(ShardState state, long limitBytes) throws IOException {
+    // The log after a loss restores nothing before a new baseline, so it gets no second timeout.
+    Set<String> broken =
+        state.slices().stream()
+            .filter(slice -> slice.lostRange() != null)
+            .map(Slice::tenant)
+            .collect(Collectors.toSet());
+    Duration timeout = settings.get().get(CaptureSettings.STALL_TIMEOUT);
+    List<Slice> stalled =
+        state.slices().stream()
+            .filter(slice -> slice.extent() != null)
+            .filter(slice -> broken.contains(slice.tenant()) || isStalled(slice.tenant(), timeout))
+            .toList();
+    if (sumBytes(stalled) <= limitBytes) {
+      return;
+    }
+    List<Slice> largest =
+        Collections.max(
+            groupByTenant(stalled.stream()).values(),
+            Comparator.comparingLong(BatchCollector::sumBytes));
+    String tenant = largest.get(0).tenant();
+    String server = shards.getView().getProgress(tenant).blockingServer();
+    String cause =
+        isStalled(tenant, timeout) ? "for " + timeout.toSeconds() + " s" : "after a loss";
+    String message =
+        "the log could not be sealed %s%s, and it filled a capture shard of %d bytes; raise log.cap"
+            .formatted(
+                cause,
+                server == null ? "" : " because of " + server,
+                shards.getBudget().totalBytes());
+    abandon(state, largest, new Gap(Gap.Cause.CAP_BREACH, message));
+  }
+
+  private void abandon(ShardState state, List<Slice> slices, Gap gap) throws IOException {
+    LOG.warn("tenant {} loses captured log: {}", slices.get(0).tenant(), gap.message());
+    replace(state, slices, List.of(Slice.abandon(slices, gap)));
+  }
+
+  private void compactBatches(ShardState state) throws IOException {
+    ShardBudget budget = shards.getBudget();
+    boolean pressure = state.getBatchBytes() > budget.getPinnedBytes();
+    Duration age = settings.get().get(CaptureSettings.SEAL_INTERVAL).multipliedBy(3);
+    Map<String, List<Slice>> slicesByBatch = new TreeMap<>();
+    for (Slice slice : state.slices()) {
+      if (slice.extent() != null) {
+        slicesByBatch.computeIfAbsent(slice.extent().batch(), name -> new ArrayList<>()).add(slice);
+      }
+    }
+    List<List<Slice>> candidates =
+        slicesByBatch.values().stream()
+            .filter(
+                slices ->
+                    pressure
+                        ? isWorthCopying(slices)
+                        : slices.stream().allMatch(slice -> isStalled(slice.tenant(), age)))
+            .sorted(Comparator.comparingLong(BatchCollector::sumBytes))
+            .toList();
+    if (candidates.size() < (pressure ? 1 : MIN_BATCHES_TO_MERGE)) {
+      return;
+    }
+    long remainingBytes =
+        Math.min(budget.batchBytes(), budget.totalBytes() - shard.deleteUnusedBatches(state));
+    List<Slice> selected = new ArrayList<>();
+    int batchCount = 0;
+    for (List<Slice> slices : candidates) {
+      remainingBytes -= sumBytes(slices);
+      if (remainingBytes >= 0) {
+        selected.addAll(slices);
+        batchCount++;
+      }
+    }
+    if (batchCount >= (pressure ? 1 : MIN_BATCHES_TO_MERGE)) {
+      copySlices(state, selected);
+    }
+  }
+
+  /**
+   * Slices that merely wait for a backlog or the next seal free their batch without help, so they
+   * are copied only if that frees three times their size.
+   */
+  private boolean isWorthCopying(List<Slice> slices) {
+    long batchSize = getExtent(slices.get(0)).batchSize();
+    Duration shortStall = SealTiming.getShortStall(settings.get());
+    if (slices.stream().anyMatch(slice -> isStalled(slice.tenant(), shortStall))) {
+      return sumBytes(slices) * 4 <= batchSize * 3;
+    }
+    CaptureView view = shards.getView();
+    return sumBytes(slices) * 4 <= batchSize
+        && slices.stream()
+            .anyMatch(slice -> slice.getLastCellTime() > view.getProgress(slice.tenant()).time());
+  }
+
+  private void copySlices(ShardState state, List<Slice> selected) throws IOException {
+    Collection<List<Slice>> groups = groupByTenant(selected.stream()).values();
+    Map<String, Future<byte[]>> reads = new HashMap<>();
+    for (Slice slice : selected) {
+      reads.put(
+          slice.id(),
+          Futures.submit(() -> SliceReader.readUncached(objects, getExtent(slice)), readers));
+    }
+    List<Shard.Content> contents = new ArrayList<>();
+    for (List<Slice> slices : groups) {
+      List<byte[]> pieces = new ArrayList<>();
+      for (Slice slice : slices) {
+        try {
+          pieces.add(IoFutures.getResult(Objects.requireNonNull(reads.get(slice.id()))));
+        } catch (IOException e) {
+          if (!SliceReader.isPermanent(e)) {
+            throw e;
+          }
+          Gap gap = new Gap(Gap.Cause.CAPTURE_LOSS, "a batch cannot be read: " + e.getMessage());
+          abandon(state, List.of(slice), gap);
+          return;
+        }
+      }
+      contents.add(new Shard.Content(pieces, slices.stream().mapToLong(Slice::getRawBytes).sum()));
+    }
+    Iterator<Slice.Extent> extents = shard.writeBatch(state, contents).iterator();
+    List<Slice> copies = new ArrayList<>();
+    groups.forEach(slices -> copies.add(Slice.merge(slices, extents.next(), null)));
+    replace(state, selected, copies);
+  }
+
+  private void replace(ShardState state, List<Slice> removed, List<Slice> added)
+      throws IOException {
+    Set<String> ids = removed.stream().map(Slice::id).collect(Collectors.toSet());
+    shard.commit(state, new ShardChange.Replace(ids, added, Map.of()));
+  }
+
+  private boolean isStalled(String tenant, Duration duration) {
+    Stall stall = stalls.get(tenant);
+    return stall != null && observationTime - stall.since() >= duration.toMillis();
+  }
+
+  private static Map<String, List<Slice>> groupByTenant(Stream<Slice> slices) {
+    return slices.collect(Collectors.groupingBy(Slice::tenant, TreeMap::new, Collectors.toList()));
+  }
+
+  private static Slice.Extent getExtent(Slice slice) {
+    return Objects.requireNonNull(slice.extent());
+  }
+
+  private static long sumBytes(List<Slice> slices) {
+    return slices.stream().mapToLong(Slice::getStoredBytes).sum();
+  }
+}

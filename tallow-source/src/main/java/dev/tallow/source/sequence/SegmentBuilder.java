@@ -1,0 +1,187 @@
+package dev.tallow.source.sequence;
+
+import com.google.common.util.concurrent.Futures;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.model.TimedOperation;
+import dev.tallow.common.store.IoFutures;
+import dev.tallow.common.store.Storage;
+import dev.tallow.source.capture.Shards;
+import dev.tallow.source.capture.Slice;
+import dev.tallow.source.capture.SliceCodec;
+import dev.tallow.source.capture.WalSource;
+import dev.tallow.source.spool.TenantSpool;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.Future;
+
+/** Turns a range of a tenant's timeline into a segment with stored parts. Thread-safe. */
+final class SegmentBuilder {
+  /** A large tenant has a slice in every batch, and each read waits for several round trips. */
+  private static final int MAX_PREFETCH_COUNT = 8;
+
+  private static final long MAX_PREFETCH_BYTES = 16 << 20;
+
+  private final Storage storage;
+  private final Shards shards;
+  private final WalSource source;
+  private final SealExecutors executors;
+  private final SliceReader reader;
+
+  /** Captured changes that can never be read again. */
+  static final class LostInputException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    LostInputException(IOException cause) {
+      super("captured changes cannot be read: " + cause.getMessage(), cause);
+    }
+  }
+
+  SegmentBuilder(Storage storage, Shards shards, WalSource source, SealExecutors executors) {
+    this.storage = storage;
+    this.shards = shards;
+    this.source = source;
+    this.executors = executors;
+    this.reader = new SliceReader(storage.objects());
+  }
+
+  /** Returns the segment {@code (from, to]}; empty if the spool refused a part. */
+  Optional<Segment> build(
+      TenantSpool spool, TenantId tenant, Timeline timeline, long from, long to, long maxPartBytes)
+      throws IOException {
+    PartWriter writer =
+        new PartWriter(spool, storage.getRunFormat(tenant), maxPartBytes, executors);
+    Optional<List<ObjectRef>> parts = Optional.empty();
+    List<TimedOperation> operations = new ArrayList<>();
+    try {
+      addSlices(timeline, from, to, writer);
+      for (Slice.Marker marker : timeline.listMarkers(from, to)) {
+        if (marker.operation() != null && !timeline.isRolledBack(marker)) {
+          operations.add(new TimedOperation(timeline.getTime(marker), marker.operation()));
+          if (marker.operation() instanceof Operation.UncoverCells change) {
+            addUncoveredCells(
+                Objects.requireNonNull(marker.bulkLoad()),
+                change,
+                timeline.getTime(marker),
+                writer);
+          }
+        } else if (marker.bulkLoad() != null) {
+          writer.setTable(marker.table());
+          long time = timeline.getTime(marker);
+          addBulkLoad(marker.bulkLoad(), time, writer)
+              .map(cause -> new Operation.InvalidateTable(marker.table(), cause))
+              .ifPresent(operation -> operations.add(new TimedOperation(time, operation)));
+        }
+      }
+      parts = writer.finish();
+    } finally {
+      if (parts.isEmpty()) {
+        writer.abort();
+      }
+    }
+    return parts.map(stored -> new Segment(from, to, stored, operations, null));
+  }
+
+  private void addSlices(Timeline timeline, long from, long to, PartWriter writer)
+      throws IOException {
+    Queue<Future<byte[]>> reads = new ArrayDeque<>();
+    long prefetchedBytes = 0;
+    for (Slice slice : timeline.listSlices()) {
+      Slice.Extent extent = slice.extent();
+      if (extent != null && timeline.getFirstTimeAfter(slice, from) <= to) {
+        reads.add(Futures.submit(() -> readSlice(slice, extent), executors.readers()));
+        prefetchedBytes += extent.length();
+      }
+      while (reads.size() >= MAX_PREFETCH_COUNT || prefetchedBytes > MAX_PREFETCH_BYTES) {
+        byte[] content = IoFutures.getResult(reads.remove());
+        prefetchedBytes -= content.length;
+        addCells(content, timeline, from, to, writer);
+      }
+    }
+    while (!reads.isEmpty()) {
+      addCells(IoFutures.getResult(reads.remove()), timeline, from, to, writer);
+    }
+  }
+
+  private byte[] readSlice(Slice slice, Slice.Extent extent) throws IOException {
+    try {
+      return reader.read(extent);
+    } catch (IOException e) {
+      // A batch also disappears when its live slices are copied out.
+      if (SliceReader.isPermanent(e)
+          && shards.refresh().listSlices(slice.tenant()).stream()
+              .anyMatch(current -> extent.equals(current.extent()))) {
+        throw new LostInputException(e);
+      }
+      throw e;
+    }
+  }
+
+  private static void addCells(
+      byte[] content, Timeline timeline, long from, long to, PartWriter writer) throws IOException {
+    SliceCodec.decode(
+        content,
+        new SliceCodec.Visitor() {
+          @Override
+          public long beginEpoch(String epochKey, String table) {
+            writer.setTable(table);
+            return timeline.getFloor(epochKey);
+          }
+
+          @Override
+          public boolean includesTime(long time) {
+            return time > from && time <= to;
+          }
+
+          @Override
+          public void visitCell(Cell cell) {
+            writer.add(cell);
+          }
+        });
+  }
+
+  private void addUncoveredCells(
+      String reference, Operation.UncoverCells change, long time, PartWriter writer)
+      throws IOException {
+    writer.setTable(change.table());
+    try (CellCursor cells = source.readUncoveredCells(reference, change, time)) {
+      for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
+        writer.add(cell.withPosition(time, cell.sequenceId()));
+      }
+    } catch (IOException e) {
+      throw SliceReader.isPermanent(e) ? new LostInputException(e) : e;
+    }
+  }
+
+  /** Returns why the log cannot reproduce the load, or empty if it does. */
+  private Optional<String> addBulkLoad(String reference, long time, PartWriter writer)
+      throws IOException {
+    try (CellCursor cells = source.readBulkLoad(reference)) {
+      for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
+        // Only a write through the WAL comes with a column reset.
+        if (cell.type() == CellType.DELETE_VERSION
+            || cell.type() == CellType.DELETE_FAMILY_VERSION) {
+          return Optional.of(
+              "a bulk load deletes single versions, and the log lacks the versions that this exposes");
+        }
+        writer.add(cell.withPosition(time, cell.sequenceId()));
+      }
+      return Optional.empty();
+    } catch (IOException e) {
+      if (!SliceReader.isPermanent(e)) {
+        throw e;
+      }
+      return Optional.of("a bulk-loaded file cannot be read: %.500s".formatted(e.getMessage()));
+    }
+  }
+}

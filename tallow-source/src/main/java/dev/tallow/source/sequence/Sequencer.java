@@ -1,0 +1,333 @@
+package dev.tallow.source.sequence;
+
+import com.google.common.hash.Hashing;
+import dev.tallow.common.config.SelectionSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.config.SpoolSettings;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Ownership;
+import dev.tallow.source.capture.CaptureClock;
+import dev.tallow.source.capture.CaptureView;
+import dev.tallow.source.capture.Shards;
+import dev.tallow.source.capture.Slice;
+import dev.tallow.source.capture.WalSource;
+import dev.tallow.source.spool.CapBudget;
+import dev.tallow.source.spool.Evictions;
+import dev.tallow.source.spool.Spool;
+import dev.tallow.source.spool.SpoolState;
+import dev.tallow.source.spool.TenantSpool;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Seals tenants' captured changes into segments. A segment's content depends only on its range and
+ * the committed batches, so any number of agents may seal one tenant. Calls for different tenants
+ * may run concurrently.
+ */
+public final class Sequencer implements CaptureClock {
+  private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
+  private static final int MIN_PARTS_FOR_EARLY_SEAL = 2;
+
+  /**
+   * A segment of this size compresses nearly as well as a larger one, and reaches the standby
+   * sooner.
+   */
+  private static final long BUSY_SEGMENT_BYTES = 4 << 20;
+
+  private static final int BUSY_SEALS_PER_INTERVAL = 4;
+
+  /** The last part's encoding and the commit overlap nothing, so a backlog has long segments. */
+  private static final int PARTS_PER_SEGMENT = 8;
+
+  private final Shards shards;
+  private final Spool spool;
+  private final WalSource source;
+  private final Supplier<Settings> settings;
+  private final Ownership ownership;
+  private final InstantSource clock;
+  private final SegmentBuilder builder;
+  private final Map<String, TenantState> states = new ConcurrentHashMap<>();
+  private final Map<String, Barrier> requests = new ConcurrentHashMap<>();
+  private volatile Set<String> namespaces = Set.of();
+
+  /** What this process remembers about a tenant. Losing it only delays the next segment. */
+  private static final class TenantState {
+    final Map<String, long[]> barriersByEpoch = new HashMap<>();
+    long sealedTick;
+    int ticksWithLoss;
+    boolean lossReported;
+  }
+
+  public Sequencer(
+      Storage storage,
+      Shards shards,
+      Spool spool,
+      WalSource source,
+      Supplier<Settings> settings,
+      Ownership ownership,
+      InstantSource clock,
+      SealExecutors executors) {
+    this.shards = shards;
+    this.spool = spool;
+    this.source = source;
+    this.settings = settings;
+    this.ownership = ownership;
+    this.clock = clock;
+    this.builder = new SegmentBuilder(storage, shards, source, executors);
+  }
+
+  /** Finds namespaces that have no captured change. Sealing does not wait for this call. */
+  public void refreshNamespaces() throws IOException {
+    namespaces = source.listTenants();
+  }
+
+  /** Refreshes the view of the shards, and lists the tenants to pass to {@link #runOnce}. */
+  public List<String> listTenantsToSeal() throws IOException {
+    Set<String> tenants = new TreeSet<>(shards.refresh().listTenants());
+    tenants.addAll(namespaces);
+    tenants.addAll(spool.listTenants());
+    requests.keySet().retainAll(tenants);
+    tenants.removeIf(tenant -> !requests.containsKey(tenant) && !ownership.owns(tenant));
+    states.keySet().retainAll(tenants);
+    return List.copyOf(tenants);
+  }
+
+  /**
+   * Seals the changes that were durable before this call as soon as they are captured, pass by
+   * pass, because a client usually waits for an earlier time than the barrier proves. Does nothing
+   * while an earlier request is pending, so that repeated calls cannot postpone the seal.
+   */
+  public void requestSeal(String tenant) throws IOException {
+    if (!requests.containsKey(tenant)) {
+      requests.put(tenant, startBarrier(tenant));
+    }
+  }
+
+  /** Seals the tenant's segments that are due, and reports the idle range that follows them. */
+  public void runOnce(String tenant) throws IOException {
+    TenantState memory = states.computeIfAbsent(tenant, name -> new TenantState());
+    long interval =
+        SealTiming.getIntervalMillis(settings.get(), shards.getView(), shards.getBudget());
+    // An agent's tenants are due together and share batch reads; agents are due at different times.
+    int offset = Hashing.murmur3_32_fixed().hashUnencodedChars(ownership.getSelf()).asInt();
+    long tick = Math.floorDiv(clock.millis() + offset, interval);
+    boolean newTick = tick != memory.sealedTick;
+    Barrier request = requests.get(tenant);
+    long requestedTime = request == null ? 0 : request.poll().orElse(0);
+
+    TenantSpool queue = spool.open(tenant);
+    if (!applySelection(tenant, queue, newTick)) {
+      memory.sealedTick = tick;
+      requests.remove(tenant);
+      return;
+    }
+    CaptureView view = shards.getView();
+    Timeline timeline = new Timeline(view.listSlices(tenant));
+    long limit = findSealableTime(tenant, view, timeline, memory);
+    // Slices that another agent sealed may be missing from the view.
+    if (queue.getState().sealedTo() < view.getCollectedTo(tenant)) {
+      queue.refresh();
+    }
+    boolean due =
+        newTick
+            || request != null
+            || queue.getState().sealedTo() < view.getEarlySealTime(tenant, shards.getBudget());
+    boolean sealed = true;
+    while (sealed && register(tenant, queue, timeline)) {
+      sealed = sealNext(queue, timeline, limit, due, interval);
+    }
+    if (newTick) {
+      reportDelayedLoss(queue, timeline, limit, memory);
+      memory.sealedTick = tick;
+    }
+    if (requestedTime > 0 && limit >= requestedTime) {
+      requests.remove(tenant, request);
+    }
+  }
+
+  /**
+   * Returns whether the namespace has log to seal or discard. Excluding a registered tenant is a
+   * commit that leaves a gap, so agents whose configurations differ cannot hide a loss.
+   */
+  private boolean applySelection(String tenant, TenantSpool queue, boolean newTick)
+      throws IOException {
+    boolean included = SelectionSettings.isIncluded(settings.get(), tenant);
+    SpoolState state = newTick && !included ? queue.refresh() : queue.getState();
+    if (state.tenant() == null) {
+      return included;
+    }
+    if (ownership.owns(tenant)) {
+      if (!included && state.mode().isProtected()) {
+        queue.setMode(SpoolState.Mode.EXCLUDED);
+      } else if (included && state.mode() == SpoolState.Mode.EXCLUDED) {
+        queue.setMode(SpoolState.Mode.ACTIVE);
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns the time up to which the timeline is final: no epoch may lack a predecessor's entry.
+   */
+  private long findSealableTime(
+      String tenant, CaptureView view, Timeline timeline, TenantState memory) throws IOException {
+    long limit = view.getProgress(tenant).time();
+    Map<String, long[]> barriers = new HashMap<>();
+    long[] currentPasses = null;
+    for (Slice.Marker marker : timeline.listMarkers()) {
+      if (marker.beginsEpoch()) {
+        String key = marker.getEpochKey() + "@" + marker.order();
+        long[] start = memory.barriersByEpoch.get(key);
+        if (start == null) {
+          currentPasses = currentPasses == null ? shards.refresh().getPasses() : currentPasses;
+          start = currentPasses;
+        }
+        barriers.put(key, start);
+        if (!view.hasCapturedPredecessors(start, tenant, marker)) {
+          limit = Math.min(limit, marker.time() - 1);
+        }
+      }
+    }
+    memory.barriersByEpoch.clear();
+    memory.barriersByEpoch.putAll(barriers);
+    return limit;
+  }
+
+  /**
+   * Gives a namespace a tenant id if it exists, or has a drop to seal; returns whether it has one.
+   */
+  private boolean register(String tenant, TenantSpool queue, Timeline timeline) throws IOException {
+    if (queue.getState().tenant() != null) {
+      return true;
+    }
+    if (!SelectionSettings.isIncluded(settings.get(), tenant)) {
+      return false;
+    }
+    long sealedTo = queue.getState().sealedTo();
+    boolean droppedLater =
+        timeline.hasContentAfter(sealedTo)
+            && timeline.findDropTime(sealedTo, Long.MAX_VALUE).isPresent();
+    boolean mayExist = namespaces.contains(tenant) || !timeline.listSlices().isEmpty();
+    // A listing from before the drop was sealed would bring the namespace back.
+    return (droppedLater || (mayExist && source.hasTenant(tenant)))
+        && queue.refresh().sealedTo() == sealedTo
+        && queue.register().tenant() != null;
+  }
+
+  /** Returns whether it sealed a segment. */
+  private boolean sealNext(
+      TenantSpool queue, Timeline timeline, long limit, boolean due, long interval)
+      throws IOException {
+    SpoolState state = queue.getState();
+    long from = state.sealedTo();
+    if (state.tenant() == null || limit <= from) {
+      return false;
+    }
+    long firstTime =
+        timeline.listSlices().stream()
+            .mapToLong(slice -> timeline.getFirstTimeAfter(slice, from))
+            .min()
+            .orElse(Long.MAX_VALUE);
+    long partBytes = new CapBudget(settings.get().get(SpoolSettings.CAP)).getMaxObjectBytes();
+    long segmentBytes = PARTS_PER_SEGMENT * partBytes;
+    long earlySealBytes = MIN_PARTS_FOR_EARLY_SEAL * partBytes;
+    if (limit - firstTime >= interval / BUSY_SEALS_PER_INTERVAL) {
+      earlySealBytes = Math.min(earlySealBytes, BUSY_SEGMENT_BYTES);
+    }
+    boolean ready =
+        (due && (firstTime <= limit || state.isDiscarding()))
+            || limit - firstTime >= 2 * interval
+            || SealPlan.findSizeLimit(timeline, from, earlySealBytes) <= limit;
+    if (!ready) {
+      if (firstTime > from + 1) {
+        queue.reportIdle(Segment.ofIdle(from, Math.min(limit, firstTime - 1)));
+      }
+      return false;
+    }
+    SealPlan plan = SealPlan.of(timeline, from, limit, segmentBytes);
+    if (state.isDiscarding()) {
+      queue.discard(plan.to(), plan.dropsNamespace());
+    } else if (plan.gap() != null) {
+      appendGap(queue, from, plan, plan.gap());
+    } else {
+      try {
+        Optional<Segment> segment =
+            builder.build(queue, state.tenant(), timeline, from, plan.to(), partBytes);
+        if (segment.isPresent()) {
+          queue.append(segment.get());
+        }
+      } catch (SegmentBuilder.LostInputException e) {
+        LOG.warn("tenant {} cannot seal ({}, {}]", state.tenant(), from, plan.to(), e);
+        String message = Objects.requireNonNull(e.getMessage());
+        appendGap(queue, from, plan, new Gap(Gap.Cause.CAPTURE_LOSS, message));
+      }
+    }
+    return queue.getState().sealedTo() > from;
+  }
+
+  private static void appendGap(TenantSpool queue, long from, SealPlan plan, Gap gap)
+      throws IOException {
+    for (Segment segment : Evictions.listGapSegments(from, plan.to(), gap, plan.dropsNamespace())) {
+      if (!queue.append(segment)) {
+        return;
+      }
+    }
+  }
+
+  /** Reports a loss that a stalled tenant cannot reach yet, by a gap just after its sealed log. */
+  private static void reportDelayedLoss(
+      TenantSpool queue, Timeline timeline, long limit, TenantState memory) throws IOException {
+    SpoolState state = queue.getState();
+    Optional<Slice.LostRange> loss = SealPlan.findLoss(timeline, state.sealedTo());
+    memory.ticksWithLoss = loss.isEmpty() ? 0 : memory.ticksWithLoss + 1;
+    memory.lossReported &= loss.isPresent();
+    boolean caughtUp =
+        timeline.listSlices().stream()
+            .allMatch(slice -> timeline.getFirstTimeAfter(slice, state.sealedTo()) > limit);
+    boolean dropFollows = timeline.findDropTime(limit, limit + 1).isPresent();
+    if (memory.ticksWithLoss > 1
+        && !memory.lossReported
+        && state.sealedTo() <= limit
+        && caughtUp
+        && !dropFollows) {
+      memory.lossReported =
+          queue.append(Segment.ofGap(state.sealedTo(), limit + 1, loss.orElseThrow().gap()));
+    }
+  }
+
+  @Override
+  public OptionalLong getResolvedTime(String tenant) throws IOException {
+    long time = shards.refresh().getProgress(tenant).time();
+    return time == 0 ? OptionalLong.empty() : OptionalLong.of(time);
+  }
+
+  @Override
+  public Barrier startBarrier(String tenant) throws IOException {
+    long[] start = shards.refresh().getPasses();
+    AtomicLong result = new AtomicLong();
+    return () -> {
+      CaptureView view = shards.getView();
+      if (result.get() == 0 && view.hasCapturedBeyond(start, tenant)) {
+        long lastTime = new Timeline(view.listSlices(tenant)).getLastTime();
+        long passedTime = Math.max(view.getProgress(tenant).time(), view.getCollectedTo(tenant));
+        result.compareAndSet(0, Math.max(lastTime, passedTime));
+      }
+      return result.get() == 0 ? OptionalLong.empty() : OptionalLong.of(result.get());
+    };
+  }
+}

@@ -1,0 +1,83 @@
+package dev.tallow.source.sequence;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.tallow.common.store.Checksums;
+import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.ObjectStore;
+import dev.tallow.source.capture.Slice;
+import java.io.EOFException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+
+/**
+ * Reads the cells of slices. Small slices go through a block cache, so that the tenants of one
+ * agent share a few reads of each batch. Thread-safe.
+ */
+final class SliceReader {
+  private static final int BLOCK_BYTES = 1 << 20;
+  private static final long CACHE_BYTES = 192L << 20;
+
+  private final ObjectStore objects;
+  private final Cache<Block, byte[]> blocks =
+      CacheBuilder.newBuilder()
+          .maximumWeight(CACHE_BYTES)
+          .weigher((Block block, byte[] content) -> content.length + 256)
+          .expireAfterWrite(Duration.ofSeconds(30))
+          .build();
+
+  private record Block(String batch, int offset, int length) {}
+
+  SliceReader(ObjectStore objects) {
+    this.objects = objects;
+  }
+
+  /** Returns the verified content of {@code extent}. */
+  byte[] read(Slice.Extent extent) throws IOException {
+    if (extent.length() < BLOCK_BYTES) {
+      byte[] content = readBlocks(extent);
+      if (Checksums.compute(content) == extent.checksum()) {
+        return content;
+      }
+    }
+    return readUncached(objects, extent);
+  }
+
+  static byte[] readUncached(ObjectStore objects, Slice.Extent extent) throws IOException {
+    byte[] content = objects.read(extent.batch(), extent.offset(), extent.length());
+    if (Checksums.compute(content) != extent.checksum()) {
+      throw new CorruptObjectException(
+          extent.batch(), "the slice at offset " + extent.offset() + " fails its checksum");
+    }
+    return content;
+  }
+
+  /** Whether reading again cannot succeed. */
+  static boolean isPermanent(IOException e) {
+    return e instanceof CorruptObjectException
+        || e instanceof FileNotFoundException
+        || e instanceof EOFException;
+  }
+
+  private byte[] readBlocks(Slice.Extent extent) throws IOException {
+    byte[] content = new byte[extent.length()];
+    int copied = 0;
+    while (copied < content.length) {
+      int position = extent.offset() + copied;
+      int start = position - position % BLOCK_BYTES;
+      Block block =
+          new Block(extent.batch(), start, Math.min(BLOCK_BYTES, extent.batchSize() - start));
+      int length = Math.min(content.length - copied, start + block.length() - position);
+      try {
+        byte[] cached = blocks.get(block, () -> objects.read(block.batch(), start, block.length()));
+        System.arraycopy(cached, position - start, content, copied, length);
+      } catch (ExecutionException e) {
+        throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+      }
+      copied += length;
+    }
+    return content;
+  }
+}

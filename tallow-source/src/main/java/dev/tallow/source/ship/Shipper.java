@@ -1,0 +1,160 @@
+package dev.tallow.source.ship;
+
+import dev.tallow.common.config.LinkSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.link.AgentLinkReport;
+import dev.tallow.common.link.LogTransport;
+import dev.tallow.common.link.Priorities;
+import dev.tallow.common.link.TrafficClass;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.work.AsyncTasks;
+import dev.tallow.common.work.Ownership;
+import dev.tallow.source.spool.Spool;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ships the log of the tenants that this agent owns. Parts are read into memory in order of rank,
+ * only as far ahead of the link as keeps it full.
+ */
+public final class Shipper {
+  private static final Logger LOG = LoggerFactory.getLogger(Shipper.class);
+
+  /** A part is held while it is read, sent and stored, each at the rate of one stream. */
+  private static final int LOOKAHEAD_SECONDS = 4;
+
+  /** Keeps the link busy while a part that is larger than the lookahead is being stored. */
+  private static final int MIN_SHIPMENT_COUNT = 3;
+
+  private final Spool spool;
+  private final Ownership ownership;
+  private final LogTransport transport;
+  private final Priorities priorities;
+  private final Supplier<Settings> settings;
+  private final InstantSource clock;
+  private final Executor executor;
+  private volatile Map<String, TenantShipper> tenants = Map.of();
+  private CompletableFuture<?> heartbeat = CompletableFuture.completedFuture(null);
+
+  private record Ranked(TenantShipper tenant, long rank) {}
+
+  /** {@code executor} runs the spool's operations. */
+  public Shipper(
+      Spool spool,
+      Ownership ownership,
+      LogTransport transport,
+      Priorities priorities,
+      Supplier<Settings> settings,
+      InstantSource clock,
+      Executor executor) {
+    this.spool = spool;
+    this.ownership = ownership;
+    this.transport = transport;
+    this.priorities = priorities;
+    this.settings = settings;
+    this.clock = clock;
+    this.executor = executor;
+  }
+
+  /** Follows new tenants and changes of ownership. Call it about every second. */
+  public void updateTenants() throws IOException {
+    List<String> members = ownership.getMembers();
+    Map<String, TenantShipper> owned = new TreeMap<>();
+    for (String name : spool.listTenants()) {
+      if (Ownership.selectOwner(members, name).equals(ownership.getSelf())) {
+        TenantShipper known = tenants.get(name);
+        owned.put(
+            name,
+            known != null
+                ? known
+                : new TenantShipper(
+                    name, spool.open(name), transport, priorities, clock, executor));
+      }
+    }
+    tenants = owned;
+  }
+
+  /** Starts the shipments that fit in memory, without blocking. Call it about every 25 ms. */
+  public void runOnce() throws IOException {
+    List<Ranked> active = new ArrayList<>();
+    long totalBytes = 0;
+    for (TenantShipper tenant : tenants.values()) {
+      tenant.updateState();
+      if (tenant.hasWork()) {
+        active.add(new Ranked(tenant, priorities.getLogRank(tenant.getName())));
+        totalBytes += tenant.getHeldBytes();
+      }
+    }
+    if (transport.isUp()) {
+      active.sort(Comparator.comparingLong(Ranked::rank));
+      startShipments(active, totalBytes);
+    }
+  }
+
+  /** Only tenants of a better rank count against a tenant's lookahead, so it overtakes the rest. */
+  private void startShipments(List<Ranked> active, long initialBytes) {
+    long bufferBytes = settings.get().get(LinkSettings.SEND_BUFFER);
+    long lookaheadBytes =
+        Math.min(
+            bufferBytes / 4 * 3, settings.get().get(LinkSettings.BANDWIDTH) * LOOKAHEAD_SECONDS);
+    long totalBytes = initialBytes;
+    long bytesAhead = 0;
+    int shipmentsAhead = 0;
+    for (Ranked ranked : active) {
+      TenantShipper tenant = ranked.tenant();
+      // Backlog leaves a quarter of the buffer to caught-up tenants.
+      boolean live = priorities.classifyLog(tenant.getName()) == TrafficClass.LIVE_LOG;
+      long limitBytes = live ? bufferBytes : bufferBytes / 4 * 3;
+      totalBytes -= tenant.getHeldBytes();
+      boolean started = true;
+      while (started) {
+        long heldBytes = tenant.getHeldBytes();
+        boolean linkHasRoom =
+            bytesAhead + heldBytes < lookaheadBytes
+                || shipmentsAhead + tenant.getShipmentCount() < MIN_SHIPMENT_COUNT;
+        started = tenant.startShipment(linkHasRoom && totalBytes + heldBytes < limitBytes);
+      }
+      totalBytes += tenant.getHeldBytes();
+      bytesAhead += tenant.getHeldBytes();
+      shipmentsAhead += tenant.getShipmentCount();
+    }
+  }
+
+  /** Sends the idle ranges of all tenants in one request, unless the last one is unanswered. */
+  public void sendHeartbeat() throws IOException {
+    if (!heartbeat.isDone() || !transport.isUp()) {
+      return;
+    }
+    Map<TenantId, Segment> ranges = new TreeMap<>();
+    for (TenantShipper tenant : tenants.values()) {
+      tenant.collectIdleRange(ranges);
+    }
+    if (!ranges.isEmpty()) {
+      heartbeat = transport.sendIdleRanges(ranges);
+      heartbeat.whenComplete(
+          (ignored, failure) -> {
+            if (failure != null) {
+              LOG.warn("the heartbeat failed: {}", AsyncTasks.unwrap(failure).toString());
+            }
+          });
+    }
+  }
+
+  /** Returns the load of each owned tenant that is not paused. */
+  public Map<String, AgentLinkReport.TenantLoad> getLoads() {
+    Map<String, AgentLinkReport.TenantLoad> loads = new TreeMap<>();
+    tenants.forEach((name, tenant) -> tenant.findLoad().ifPresent(load -> loads.put(name, load)));
+    return loads;
+  }
+}

@@ -1,0 +1,329 @@
+package dev.tallow.source.ship;
+
+import com.google.common.primitives.Bytes;
+import dev.tallow.common.link.AgentLinkReport;
+import dev.tallow.common.link.LinkDownException;
+import dev.tallow.common.link.LogTransport;
+import dev.tallow.common.link.Priorities;
+import dev.tallow.common.link.RateMeter;
+import dev.tallow.common.link.Shipment;
+import dev.tallow.common.link.TrafficClass;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.Checksums;
+import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.work.AsyncTasks;
+import dev.tallow.source.spool.SpoolState;
+import dev.tallow.source.spool.TenantSpool;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ships one namespace's queue, and releases what the remote site confirms. After a failure it backs
+ * off and sends one shipment at a time, so a segment that always fails costs other tenants almost
+ * nothing. Thread-safe; no storage or link operation runs under its lock.
+ */
+final class TenantShipper {
+  private static final Logger LOG = LoggerFactory.getLogger(TenantShipper.class);
+
+  /** Bounds how long another process's change to the queue goes unnoticed. */
+  private static final long REFRESH_MILLIS = 5000;
+
+  private static final long MIN_BACKOFF_MILLIS = 250;
+  private static final int MAX_BACKOFF_DOUBLINGS = 6;
+  private static final int MAX_SHIPMENT_COUNT = 128;
+  private static final int READ_RANGE_BYTES = 2 << 20;
+  private static final Duration WRITE_RATE_DECAY = Duration.ofSeconds(60);
+
+  private final String name;
+  private final TenantSpool spool;
+  private final LogTransport transport;
+  private final Priorities priorities;
+  private final InstantSource clock;
+  private final Executor executor;
+  private final ShipmentPlanner planner = new ShipmentPlanner();
+  private final RateMeter writeRate = new RateMeter(WRITE_RATE_DECAY);
+
+  private SpoolState state = SpoolState.EMPTY;
+  private boolean loaded;
+  private boolean refreshing;
+  private long refreshTime;
+  private long backlogBytes;
+  private long heldBytes;
+  private int shipmentCount;
+  private int failureCount;
+  private long retryTime;
+
+  /** The start of a segment that could not be read. Only older segments are shipped. */
+  private long unreadableFrom;
+
+  /** The queue no longer has a shipment's part, which is no reason to send one at a time. */
+  private static final class ReplacedPartException extends IOException {
+    private static final long serialVersionUID = 1L;
+  }
+
+  TenantShipper(
+      String name,
+      TenantSpool spool,
+      LogTransport transport,
+      Priorities priorities,
+      InstantSource clock,
+      Executor executor) {
+    this.name = name;
+    this.spool = spool;
+    this.transport = transport;
+    this.priorities = priorities;
+    this.clock = clock;
+    this.executor = executor;
+  }
+
+  String getName() {
+    return name;
+  }
+
+  /** Takes up the queue's newest known state, and refreshes it in the background when due. */
+  void updateState() throws IOException {
+    if (claimRefresh()) {
+      AsyncTasks.run(spool::refresh, executor)
+          .whenComplete((ignored, failure) -> recordRefresh(failure));
+    }
+    synchronized (this) {
+      if (loaded) {
+        adoptState(spool.getState());
+      }
+    }
+  }
+
+  private synchronized boolean claimRefresh() {
+    boolean due = !refreshing && Math.abs(clock.millis() - refreshTime) >= REFRESH_MILLIS;
+    refreshing |= due;
+    return due;
+  }
+
+  private synchronized void recordRefresh(@Nullable Throwable failure) {
+    refreshing = false;
+    refreshTime = clock.millis();
+    loaded |= failure == null;
+    if (failure != null) {
+      LOG.warn("cannot read the queue of tenant {}: {}", name, AsyncTasks.unwrap(failure) + "");
+    }
+  }
+
+  private void adoptState(SpoolState current) {
+    if (current == state) {
+      return;
+    }
+    for (SpoolState.Queued queued : current.queue()) {
+      if (state != SpoolState.EMPTY && queued.segment().from() >= state.sealedTo()) {
+        writeRate.add(queued.segment().getStoredBytes(), clock.millis());
+      }
+    }
+    state = current;
+    planner.retainQueuedParts(state.queue());
+    updateBacklog();
+  }
+
+  private void updateBacklog() {
+    backlogBytes = Math.max(0, state.getRetainedBytes() - planner.getStoredBytes());
+    priorities.setBacklog(name, backlogBytes);
+  }
+
+  synchronized boolean hasWork() {
+    return shipmentCount > 0 || !state.queue().isEmpty();
+  }
+
+  /** Returns the bytes of the parts that are in memory or about to be read. */
+  synchronized long getHeldBytes() {
+    return heldBytes;
+  }
+
+  synchronized int getShipmentCount() {
+    return shipmentCount;
+  }
+
+  /**
+   * Starts the next shipment. One that uploads nothing starts even if {@code mayUpload} is false.
+   *
+   * @return false if none was started
+   */
+  boolean startShipment(boolean mayUpload) {
+    Shipment shipment = claimShipment(mayUpload);
+    if (shipment == null) {
+      return false;
+    }
+    AsyncTasks.call(() -> readPayload(shipment), executor)
+        .thenCompose(payload -> transport.sendShipment(shipment, payload))
+        .thenCompose(receipt -> release(shipment, receipt))
+        .whenComplete((receipt, failure) -> recordEnd(shipment, receipt, failure));
+    return true;
+  }
+
+  private synchronized @Nullable Shipment claimShipment(boolean mayUpload) {
+    if (state.mode() == SpoolState.Mode.PAUSED
+        || clock.millis() < retryTime
+        || shipmentCount >= (failureCount > 0 ? 1 : MAX_SHIPMENT_COUNT)) {
+      return null;
+    }
+    List<SpoolState.Queued> queue = state.queue();
+    if (state.releasedTo() < unreadableFrom) {
+      queue = queue.stream().takeWhile(queued -> queued.segment().from() < unreadableFrom).toList();
+    }
+    Shipment shipment = planner.findNext(queue);
+    if (shipment == null || !(mayUpload || shipment.uploads().isEmpty())) {
+      return null;
+    }
+    planner.recordStart(shipment);
+    shipmentCount++;
+    heldBytes += shipment.getUploadBytes();
+    return shipment;
+  }
+
+  private byte[] readPayload(Shipment shipment) throws IOException {
+    List<byte[]> contents = new ArrayList<>();
+    for (ObjectRef part : shipment.uploads()) {
+      try {
+        contents.add(readPart(part));
+      } catch (FileNotFoundException | CorruptObjectException e) {
+        throw handleUnreadablePart(part, e) ? e : new ReplacedPartException();
+      }
+    }
+    return contents.size() == 1 ? contents.get(0) : Bytes.concat(contents.toArray(byte[][]::new));
+  }
+
+  /** Reads ranges in parallel, since the part occupies the send buffer while it is read. */
+  private byte[] readPart(ObjectRef part) throws IOException {
+    byte[] content = new byte[Math.toIntExact(part.size())];
+    List<Callable<Integer>> reads = new ArrayList<>();
+    for (int offset = 0; offset < content.length; offset += READ_RANGE_BYTES) {
+      int start = offset;
+      reads.add(
+          () -> {
+            byte[] range =
+                spool.readPart(part, start, Math.min(READ_RANGE_BYTES, content.length - start));
+            System.arraycopy(range, 0, content, start, range.length);
+            return range.length;
+          });
+    }
+    int readBytes = AsyncTasks.callAll(reads, executor).stream().reduce(0, Integer::sum);
+    if (readBytes != part.size() || Checksums.compute(content) != part.checksum()) {
+      throw new CorruptObjectException(part.name(), "it does not match its size and checksum");
+    }
+    return content;
+  }
+
+  /**
+   * A part that the refreshed queue lacks was merged or released. Otherwise it is lost, and becomes
+   * a gap once the intact segments before it are shipped.
+   *
+   * @return whether the part is lost
+   */
+  private boolean handleUnreadablePart(ObjectRef part, IOException cause) throws IOException {
+    SpoolState current = spool.refresh();
+    for (SpoolState.Queued queued : current.queue()) {
+      if (!queued.segment().parts().contains(part)) {
+        continue;
+      }
+      if (queued.segment().from() == current.releasedTo()) {
+        String message = "part %s in the spool is missing or corrupt: %s";
+        spool.evict(
+            new Gap(Gap.Cause.CORRUPTION, message.formatted(part.name(), cause.getMessage())));
+      } else {
+        synchronized (this) {
+          unreadableFrom = queued.segment().from();
+        }
+      }
+      return true;
+    }
+    return false;
+  }
+
+  private CompletableFuture<Shipment.Receipt> release(Shipment shipment, Shipment.Receipt receipt) {
+    if (shipment.segments().isEmpty()) {
+      return CompletableFuture.completedFuture(receipt);
+    }
+    return AsyncTasks.call(
+        () -> {
+          if (receipt.logEnd() >= shipment.segments().get(0).to()) {
+            spool.release(shipment.tenant(), receipt.logEnd());
+          } else if (!receipt.partsMissing()) {
+            throw new IOException(
+                "the remote site did not accept the log after %d; its log ends at %d"
+                    .formatted(shipment.releasedTo(), receipt.logEnd()));
+          }
+          SpoolState released = spool.getState();
+          synchronized (this) {
+            adoptState(released);
+          }
+          return receipt;
+        },
+        executor);
+  }
+
+  private synchronized void recordEnd(
+      Shipment shipment, Shipment.@Nullable Receipt receipt, @Nullable Throwable failure) {
+    shipmentCount--;
+    heldBytes -= shipment.getUploadBytes();
+    planner.recordEnd(shipment, receipt);
+    if (!shipment.segments().isEmpty()) {
+      planner.retainQueuedParts(state.queue());
+    }
+    updateBacklog();
+    long now = clock.millis();
+    if (failure == null) {
+      // Uploads that succeed say nothing about an append that keeps failing.
+      failureCount =
+          receipt == null || receipt.partsMissing() || shipment.segments().isEmpty()
+              ? failureCount
+              : 0;
+    } else if (AsyncTasks.unwrap(failure) instanceof LinkDownException
+        || AsyncTasks.unwrap(failure) instanceof ReplacedPartException) {
+      retryTime = Math.max(retryTime, now + MIN_BACKOFF_MILLIS);
+    } else if (now >= retryTime) {
+      long delayMillis = MIN_BACKOFF_MILLIS << Math.min(failureCount++, MAX_BACKOFF_DOUBLINGS);
+      retryTime = now + delayMillis;
+      LOG.warn(
+          "shipping the log of tenant {} failed and is retried in {} ms: {}",
+          name,
+          delayMillis,
+          AsyncTasks.unwrap(failure).toString());
+    }
+  }
+
+  /** Adds the idle range, if everything before it is confirmed. */
+  synchronized void collectIdleRange(Map<TenantId, Segment> ranges) throws IOException {
+    TenantId tenant = state.tenant();
+    if (tenant != null && state.queue().isEmpty() && state.mode() == SpoolState.Mode.ACTIVE) {
+      spool
+          .findIdleRange()
+          .filter(idle -> idle.from() == state.releasedTo())
+          .ifPresent(idle -> ranges.put(tenant, idle));
+    }
+  }
+
+  /** Returns the queue's size and growth; empty for a paused tenant, which awaits no link time. */
+  synchronized Optional<AgentLinkReport.TenantLoad> findLoad() {
+    if (state.mode() == SpoolState.Mode.PAUSED) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new AgentLinkReport.TenantLoad(
+            state.queue().size() > 1 || priorities.classifyLog(name) == TrafficClass.BACKLOG
+                ? backlogBytes
+                : 0,
+            writeRate.getBytesPerSecond(clock.millis())));
+  }
+}

@@ -1,0 +1,171 @@
+package dev.tallow.source.spool;
+
+import dev.tallow.common.config.CaptureSettings;
+import dev.tallow.common.config.LinkSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.store.RunFormat;
+import dev.tallow.common.store.SegmentMerger;
+import dev.tallow.common.store.Storage;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/**
+ * Merges a tenant's waiting segments into larger ones at the highest encoding effort. That shortens
+ * the catch-up, and keeps the number of files low through an outage.
+ */
+public final class BacklogMerger {
+  private static final int MIN_GROUP_SIZE = 8;
+  private static final int MAX_GROUP_SIZE = 64;
+
+  /** A queue that has not moved for this many seal intervals is not being shipped. */
+  private static final int STALLED_INTERVAL_COUNT = 3;
+
+  /** In a queue that moves, segments within this much link time of its head are left alone. */
+  private static final int SHIPPING_HORIZON_SECONDS = 30;
+
+  private final CappedSpool spool;
+  private final Supplier<Settings> settings;
+  private final InstantSource clock;
+  private final Map<String, Progress> progressByTenant = new ConcurrentHashMap<>();
+
+  private record Progress(long releasedTo, long since) {}
+
+  public BacklogMerger(CappedSpool spool, Supplier<Settings> settings, InstantSource clock) {
+    this.spool = spool;
+    this.settings = settings;
+    this.clock = clock;
+  }
+
+  /** Merges one group of the tenant's segments, if it has one. */
+  public void runOnce(String tenant) throws IOException {
+    TenantQueue queue = spool.open(tenant);
+    SpoolState state = queue.getState();
+    long maxPartBytes = spool.getCapEnforcer().getCapBudget().getMaxObjectBytes();
+    List<SpoolState.Queued> group = selectGroup(listWaiting(tenant, state), maxPartBytes);
+    if (group.isEmpty()) {
+      return;
+    }
+    List<ObjectRef> parts = new ArrayList<>();
+    Segment merged;
+    try {
+      merged = merge(queue, group, maxPartBytes, parts);
+    } catch (IOException | RuntimeException e) {
+      queue.getFiles().delete(parts);
+      if (e instanceof QuotaExceededException || !queue.refresh().queue().containsAll(group)) {
+        return;
+      }
+      throw e;
+    }
+    int level = group.stream().mapToInt(SpoolState.Queued::mergeLevel).max().orElse(0) + 1;
+    SpoolChange replace =
+        new SpoolChange.Replace(new SpoolState.Queued(group.get(0).tenant(), merged, level));
+    Set<String> inputNames = PartFiles.listNames(group);
+    if (queue.commitParts(
+        parts, current -> isQueued(current, group, inputNames) ? List.of(replace) : List.of())) {
+      queue
+          .getFiles()
+          .delete(group.stream().flatMap(queued -> queued.segment().parts().stream()).toList());
+    }
+  }
+
+  private static boolean isQueued(
+      SpoolState state, List<SpoolState.Queued> group, Set<String> partNames) {
+    return state.releasedTo() <= group.get(0).segment().from()
+        && PartFiles.listNames(state.queue()).containsAll(partNames);
+  }
+
+  private Segment merge(
+      TenantQueue queue,
+      List<SpoolState.Queued> group,
+      long maxPartBytes,
+      List<ObjectRef> storedParts)
+      throws IOException {
+    Storage storage = spool.getStorage();
+    return new SegmentMerger(
+            storage.objects(),
+            queue.getFiles().getDirectory(),
+            storage.getRunFormat(group.get(0).tenant()))
+        .merge(
+            group.stream().map(SpoolState.Queued::segment).toList(),
+            RunFormat.Effort.MAXIMUM,
+            maxPartBytes,
+            part -> {
+              if (!queue.store(part, spool.getCapEnforcer()::tryReserve)) {
+                throw new QuotaExceededException();
+              }
+              storedParts.add(part.object());
+              return part.object();
+            });
+  }
+
+  /** Returns the segments that the shipper will not reach soon. */
+  private List<SpoolState.Queued> listWaiting(String tenant, SpoolState state) {
+    long now = clock.millis();
+    Progress progress =
+        progressByTenant.merge(
+            tenant,
+            new Progress(state.releasedTo(), now),
+            (old, current) ->
+                old.releasedTo() == current.releasedTo() && !state.queue().isEmpty()
+                    ? old
+                    : current);
+    if (now - progress.since()
+        > STALLED_INTERVAL_COUNT * settings.get().get(CaptureSettings.SEAL_INTERVAL).toMillis()) {
+      // The first segment may be partly sent, and its transfer resumes only if it stays.
+      return state.queue().stream().skip(1).toList();
+    }
+    long remainingBytes = SHIPPING_HORIZON_SECONDS * settings.get().get(LinkSettings.BANDWIDTH);
+    int index = 0;
+    while (index < state.queue().size() && remainingBytes > 0) {
+      remainingBytes -= state.queue().get(index++).segment().getStoredBytes();
+    }
+    return state.queue().subList(index, state.queue().size());
+  }
+
+  /**
+   * Returns the oldest run of segments of one level that is long enough, or that fills a part and
+   * has not been encoded at the highest effort yet.
+   */
+  private static List<SpoolState.Queued> selectGroup(
+      List<SpoolState.Queued> waiting, long maxPartBytes) {
+    List<SpoolState.Queued> group = new ArrayList<>();
+    long rawBytes = 0;
+    for (SpoolState.Queued queued : waiting) {
+      Segment segment = queued.segment();
+      boolean mergeable =
+          segment.gap() == null
+              && !segment.dropsNamespace()
+              && !segment.parts().isEmpty()
+              && segment.getRawBytes()
+                  <= (queued.mergeLevel() == 0 ? 2 * maxPartBytes : maxPartBytes / MIN_GROUP_SIZE);
+      if (!mergeable || (!group.isEmpty() && queued.mergeLevel() != group.get(0).mergeLevel())) {
+        if (group.size() >= MIN_GROUP_SIZE) {
+          return group;
+        }
+        group.clear();
+        rawBytes = 0;
+      }
+      if (mergeable) {
+        group.add(queued);
+        rawBytes += segment.getRawBytes();
+        if (rawBytes >= maxPartBytes / 2 || group.size() == MAX_GROUP_SIZE) {
+          return group;
+        }
+      }
+    }
+    return group.size() >= MIN_GROUP_SIZE ? group : List.of();
+  }
+
+  /** The merged part does not fit beside its inputs. A merge never evicts. */
+  private static final class QuotaExceededException extends IOException {
+    private static final long serialVersionUID = 1L;
+  }
+}

@@ -1,0 +1,64 @@
+package dev.tallow.source.spool;
+
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.store.CachedValue;
+import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.Storage;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** The spool in an object store: one queue per namespace, and one ledger of their quotas. */
+public final class CappedSpool implements Spool {
+
+  static final String TENANTS = "tenants";
+
+  private final Storage storage;
+  private final InstantSource clock;
+  private final CapEnforcer cap;
+  private final CachedValue<List<String>> tenants;
+  private final Map<String, TenantQueue> queues = new ConcurrentHashMap<>();
+
+  public CappedSpool(Storage storage, Supplier<Settings> settings, InstantSource clock) {
+    this.storage = storage;
+    this.clock = clock;
+    this.cap = new CapEnforcer(new QuotaLedger(storage), settings, this::open);
+    this.tenants =
+        new CachedValue<>(
+            clock,
+            Duration.ofMillis(500),
+            () -> storage.objects().list(TENANTS).stream().map(ObjectStore.Entry::name).toList());
+  }
+
+  @Override
+  public List<String> listTenants() throws IOException {
+    return tenants.get();
+  }
+
+  @Override
+  public TenantQueue open(String tenant) {
+    return queues.computeIfAbsent(tenant, name -> new TenantQueue(name, storage, cap, clock));
+  }
+
+  /** Must precede the first sealing, which otherwise cannot recall a loan and evicts instead. */
+  public void setBorrower(Borrower borrower) {
+    cap.setBorrower(borrower);
+  }
+
+  /** Offers unused space to the borrower. */
+  public void updateOffer() throws IOException {
+    cap.updateOffer();
+  }
+
+  Storage getStorage() {
+    return storage;
+  }
+
+  CapEnforcer getCapEnforcer() {
+    return cap;
+  }
+}

@@ -1,0 +1,114 @@
+package dev.tallow.source.spool;
+
+import com.google.common.collect.Lists;
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.Events;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.model.TimedOperation;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Builds the changes that turn a tenant's log into a reported gap. */
+public final class Evictions {
+  private Evictions() {}
+
+  /** Replaces the queue by gaps and starts discarding. The events precede any deletion. */
+  static List<SpoolChange> listEvictionChanges(SpoolState state, Gap gap, long now) {
+    Gap current = state.eviction();
+    if (current != null && current.cause() == gap.cause() && gap.cause() == Gap.Cause.CAP_BREACH) {
+      // Several threads or agents can find one breach.
+      return List.of(new SpoolChange.AdvancePartEpoch());
+    }
+    List<SpoolChange> changes = new ArrayList<>();
+    Map<TenantId, List<Segment>> segmentsByTenant = new LinkedHashMap<>();
+    state
+        .queue()
+        .forEach(
+            queued ->
+                segmentsByTenant
+                    .computeIfAbsent(queued.tenant(), id -> new ArrayList<>())
+                    .add(queued.segment()));
+    segmentsByTenant.forEach(
+        (tenant, segments) -> {
+          Segment last = segments.get(segments.size() - 1);
+          for (Segment replacement :
+              listGapSegments(segments.get(0).from(), last.to(), gap, last.dropsNamespace())) {
+            changes.add(new SpoolChange.Replace(new SpoolState.Queued(tenant, replacement, 0)));
+            addGapEvent(changes, tenant, replacement, now);
+          }
+        });
+    changes.add(new SpoolChange.AdvancePartEpoch());
+    if (state.tenant() != null) {
+      changes.add(new SpoolChange.SetEviction(gap));
+      // An empty queue still yields a gap, and a segment that is being sealed no longer fits.
+      changes.addAll(
+          listAppendChanges(
+              state.tenant(), Segment.ofGap(state.sealedTo(), state.sealedTo() + 1, gap), now));
+    }
+    return changes;
+  }
+
+  /** Appends a segment, with an event if it is a gap. */
+  static List<SpoolChange> listAppendChanges(TenantId tenant, Segment segment, long now) {
+    List<SpoolChange> changes = new ArrayList<>(List.of(new SpoolChange.Append(segment)));
+    addGapEvent(changes, tenant, segment, now);
+    return changes;
+  }
+
+  /** Covers {@code (from, to]} with a gap. A drop survives, because it ends the tenant id. */
+  public static List<Segment> listGapSegments(
+      long from, long to, Gap gap, boolean namespaceDropped) {
+    if (!namespaceDropped) {
+      return List.of(Segment.ofGap(from, to, gap));
+    }
+    Segment drop =
+        new Segment(
+            to - 1,
+            to,
+            List.of(),
+            List.of(new TimedOperation(to, new Operation.DropNamespace())),
+            null);
+    return from == drop.from()
+        ? List.of(drop)
+        : List.of(Segment.ofGap(from, drop.from(), gap), drop);
+  }
+
+  /** Whether a gap that starts now would extend an earlier gap's event and get none of its own. */
+  static boolean endsWithOpenGap(SpoolState state) {
+    return Lists.reverse(state.events()).stream()
+        .takeWhile(event -> !event.type().equals(Events.REBASELINE_STARTED))
+        .anyMatch(event -> Objects.equals(event.gapTo(), state.sealedTo()));
+  }
+
+  /** Lists the changes that end an eviction or an open gap. */
+  static List<SpoolChange> listAdmissionChanges(SpoolState state, long now) {
+    List<SpoolChange> changes = new ArrayList<>();
+    changes.add(new SpoolChange.SetEviction(null));
+    TenantId tenant = state.tenant();
+    if (tenant != null) {
+      changes.add(
+          new SpoolChange.AddEvent(
+              Event.of(
+                  now,
+                  Events.REBASELINE_STARTED,
+                  tenant.name(),
+                  "the log is kept again, for a new baseline")));
+    }
+    return changes;
+  }
+
+  private static void addGapEvent(
+      List<SpoolChange> changes, TenantId tenant, Segment segment, long now) {
+    if (segment.gap() != null) {
+      changes.add(
+          new SpoolChange.AddEvent(
+              Event.ofGap(now, tenant.name(), segment.from(), segment.to(), segment.gap())));
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package dev.tallow.source.spool;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import org.jspecify.annotations.Nullable;
+
+/** One step of a namespace's commit log at the source. {@link SpoolMachine} applies it. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+public sealed interface SpoolChange {
+  /** Gives the namespace a tenant id. */
+  record Register(TenantId tenant) implements SpoolChange {}
+
+  /** Queues a segment that starts at {@code sealedTo}. */
+  record Append(Segment segment) implements SpoolChange {}
+
+  /** Replaces the queued segments inside the range of {@code replacement}. */
+  record Replace(SpoolState.Queued replacement) implements SpoolChange {}
+
+  /** Removes the queued segments that end at or before {@code time}. */
+  record Release(long time) implements SpoolChange {}
+
+  /** Starts discarding log, or stops if {@code eviction} is null. */
+  record SetEviction(@Nullable Gap eviction) implements SpoolChange {}
+
+  record SetMode(SpoolState.Mode mode) implements SpoolChange {}
+
+  record AddEvent(Event event) implements SpoolChange {}
+
+  /** Invalidates every stored part that no commit refers to yet. */
+  record AdvancePartEpoch() implements SpoolChange {}
+}

@@ -1,0 +1,113 @@
+package dev.tallow.source.spool;
+
+import com.google.common.base.Preconditions;
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.Events;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.CommitLog;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** The transitions of a namespace's queue. Every other transition is rejected. */
+final class SpoolMachine implements CommitLog.StateMachine<SpoolState, SpoolChange> {
+  static final SpoolMachine INSTANCE = new SpoolMachine();
+
+  private SpoolMachine() {}
+
+  @Override
+  public Class<SpoolState> getStateType() {
+    return SpoolState.class;
+  }
+
+  @Override
+  public Class<SpoolChange> getChangeType() {
+    return SpoolChange.class;
+  }
+
+  @Override
+  public SpoolState getInitialState() {
+    return SpoolState.EMPTY;
+  }
+
+  @Override
+  public SpoolState apply(SpoolState state, SpoolChange change) {
+    TenantId tenant = state.tenant();
+    SpoolState.Mode mode = state.mode();
+    long sealedTo = state.sealedTo();
+    List<SpoolState.Queued> queue = state.queue();
+    Gap eviction = state.eviction();
+    List<Event> events = state.events();
+    long partEpoch = state.partEpoch();
+    if (change instanceof SpoolChange.Register register) {
+      Preconditions.checkState(tenant == null, "tenant %s is already registered", tenant);
+      tenant = register.tenant();
+    } else if (change instanceof SpoolChange.Append append) {
+      queue = appendSegment(state, append.segment());
+      sealedTo = append.segment().to();
+      if (append.segment().dropsNamespace()) {
+        // The next customer with this name inherits nothing.
+        tenant = null;
+        mode = SpoolState.Mode.ACTIVE;
+        eviction = null;
+      }
+    } else if (change instanceof SpoolChange.Replace replace) {
+      queue = replaceSegments(queue, replace.replacement());
+    } else if (change instanceof SpoolChange.Release release) {
+      queue = queue.stream().filter(queued -> queued.segment().to() > release.time()).toList();
+    } else if (change instanceof SpoolChange.SetEviction set) {
+      eviction = set.eviction();
+    } else if (change instanceof SpoolChange.SetMode set) {
+      mode = set.mode();
+    } else if (change instanceof SpoolChange.AddEvent add) {
+      events = Events.append(events, add.event());
+    } else {
+      partEpoch++;
+    }
+    long releasedTo = queue.isEmpty() ? sealedTo : queue.get(0).segment().from();
+    long lastIncarnation = tenant == null ? state.lastIncarnation() : tenant.incarnation();
+    return new SpoolState(
+        tenant, mode, sealedTo, releasedTo, queue, eviction, events, partEpoch, lastIncarnation);
+  }
+
+  private static List<SpoolState.Queued> appendSegment(SpoolState state, Segment segment) {
+    TenantId tenant = Objects.requireNonNull(state.tenant(), "a segment needs a registered tenant");
+    Preconditions.checkState(
+        segment.from() == state.sealedTo(),
+        "segment from=%s does not follow sealedTo=%s",
+        segment.from(),
+        state.sealedTo());
+    List<SpoolState.Queued> queue = new ArrayList<>(state.queue());
+    long from = segment.from();
+    if (segment.gap() != null
+        && !queue.isEmpty()
+        && segment.gap().equals(queue.get(queue.size() - 1).segment().gap())) {
+      from = queue.remove(queue.size() - 1).segment().from();
+    }
+    queue.add(
+        new SpoolState.Queued(
+            tenant,
+            new Segment(from, segment.to(), segment.parts(), segment.operations(), segment.gap()),
+            0));
+    return Collections.unmodifiableList(queue);
+  }
+
+  private static List<SpoolState.Queued> replaceSegments(
+      List<SpoolState.Queued> queue, SpoolState.Queued replacement) {
+    Segment range = replacement.segment();
+    return Stream.concat(
+            queue.stream()
+                .filter(
+                    queued ->
+                        queued.segment().to() <= range.from()
+                            || queued.segment().from() >= range.to()),
+            Stream.of(replacement))
+        .sorted(Comparator.comparingLong(queued -> queued.segment().from()))
+        .toList();
+  }
+}

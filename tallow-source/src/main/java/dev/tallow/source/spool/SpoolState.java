@@ -1,0 +1,67 @@
+package dev.tallow.source.spool;
+
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One namespace's queue at the source.
+ *
+ * @param tenant null before registration and after the namespace was dropped
+ * @param sealedTo the end of the last segment; the next one starts here
+ * @param releasedTo the backup consumer's watermark: the start of the first queued segment
+ * @param queue contiguous segments that the remote site has not confirmed, oldest first
+ * @param eviction set from an eviction until a baseline is admitted
+ * @param events the most recent events, oldest first
+ * @param partEpoch increases before unreferenced parts are deleted. A commit may refer only to
+ *     parts stored in the current epoch.
+ * @param lastIncarnation of the newest tenant id, which a later one must exceed
+ */
+public record SpoolState(
+    @Nullable TenantId tenant,
+    Mode mode,
+    long sealedTo,
+    long releasedTo,
+    List<Queued> queue,
+    @Nullable Gap eviction,
+    List<Event> events,
+    long partEpoch,
+    long lastIncarnation) {
+  public static final SpoolState EMPTY =
+      new SpoolState(null, Mode.ACTIVE, 0, 0, List.of(), null, List.of(), 0, 0);
+
+  /** What the operator asked for. */
+  public enum Mode {
+    ACTIVE,
+    /** Log is kept under the cap, and nothing is shipped. */
+    PAUSED,
+    /** Log is discarded. The newest chain stays until the tenant is erased. */
+    REMOVED,
+    /** Like {@link #REMOVED}, but only while the configuration excludes the namespace. */
+    EXCLUDED;
+
+    /** Whether the tenant's log is kept and its fulls may run. */
+    public boolean isProtected() {
+      return this == ACTIVE || this == PAUSED;
+    }
+  }
+
+  /**
+   * A queued segment.
+   *
+   * @param mergeLevel how many times its content was encoded again
+   */
+  public record Queued(TenantId tenant, Segment segment, int mergeLevel) {}
+
+  /** Whether new log is useless because no chain can use it. */
+  public boolean isDiscarding() {
+    return eviction != null;
+  }
+
+  public long getRetainedBytes() {
+    return queue.stream().mapToLong(queued -> queued.segment().getStoredBytes()).sum();
+  }
+}

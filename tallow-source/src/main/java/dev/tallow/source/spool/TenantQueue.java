@@ -1,0 +1,294 @@
+package dev.tallow.source.spool;
+
+import com.google.common.primitives.Longs;
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.CommitLog;
+import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.RunFormat;
+import dev.tallow.common.store.Storage;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One namespace's directory in the spool: its commit log and its parts. */
+public final class TenantQueue implements TenantSpool {
+  private final String name;
+  private final CommitLog<SpoolState, SpoolChange> log;
+  private final PartFiles files;
+  private final CapEnforcer cap;
+  private final InstantSource clock;
+  private volatile boolean measured;
+  private volatile @Nullable Segment idleRange;
+
+  TenantQueue(String name, Storage storage, CapEnforcer cap, InstantSource clock) {
+    String directory = CappedSpool.TENANTS + "/" + name;
+    this.name = name;
+    this.log = storage.logs().open(directory + "/queue", SpoolMachine.INSTANCE);
+    this.files = new PartFiles(storage.objects(), directory + "/parts");
+    this.cap = cap;
+    this.clock = clock;
+  }
+
+  @Override
+  public SpoolState getState() throws IOException {
+    return log.getCached().state();
+  }
+
+  @Override
+  public SpoolState refresh() throws IOException {
+    return log.refresh().state();
+  }
+
+  PartFiles getFiles() {
+    return files;
+  }
+
+  SpoolState commit(Function<SpoolState, List<SpoolChange>> decision) throws IOException {
+    return log.commit(decision).state();
+  }
+
+  @Override
+  public SpoolState register() throws IOException {
+    return commit(
+        state ->
+            state.tenant() != null
+                ? List.of()
+                : List.of(
+                    new SpoolChange.Register(
+                        new TenantId(
+                            name,
+                            Longs.max(
+                                clock.millis(), state.sealedTo(), state.lastIncarnation() + 1)))));
+  }
+
+  @Override
+  public boolean storePart(RunFormat.Encoded part) throws IOException {
+    return store(part, cap::reserve);
+  }
+
+  /** Obtains a quota of {@code requiredBytes} in all. */
+  @FunctionalInterface
+  interface Reservation {
+    boolean reserve(String tenant, long requiredBytes) throws IOException;
+  }
+
+  boolean store(RunFormat.Encoded part, Reservation reservation) throws IOException {
+    if (!measured) {
+      measureUsedBytes();
+    }
+    SpoolState state = refresh();
+    if (state.isDiscarding()) {
+      return false;
+    }
+    files.addPending(part.object(), state.partEpoch());
+    boolean reserved = false;
+    try {
+      reserved = reservation.reserve(name, getUsedBytes());
+    } finally {
+      if (!reserved) {
+        files.cancelPending(part.object());
+      }
+    }
+    if (reserved) {
+      files.write(part);
+    }
+    return reserved;
+  }
+
+  /** Reads the unreferenced bytes first, so a part that is committed meanwhile is not missed. */
+  long getUsedBytes() throws IOException {
+    return files.getUnreferencedBytes() + getState().getRetainedBytes();
+  }
+
+  /** As {@link #getUsedBytes}, with what other processes stored. */
+  long measureUsedBytes() throws IOException {
+    files.findOrphans(files.list(), refresh());
+    measured = true;
+    return getUsedBytes();
+  }
+
+  @Override
+  public void deleteParts(List<ObjectRef> parts) throws IOException {
+    commitParts(parts, state -> List.of());
+  }
+
+  @Override
+  public boolean append(Segment segment) throws IOException {
+    return commitParts(
+        segment.parts(),
+        state ->
+            state.tenant() == null || state.isDiscarding() || state.sealedTo() != segment.from()
+                ? List.of()
+                : Evictions.listAppendChanges(state.tenant(), segment, clock.millis()));
+  }
+
+  /**
+   * Commits changes that refer to pending parts. If there are none to commit, deletes the parts.
+   */
+  boolean commitParts(List<ObjectRef> parts, Function<SpoolState, List<SpoolChange>> decision)
+      throws IOException {
+    AtomicBoolean committed = new AtomicBoolean();
+    try {
+      commit(
+          state -> {
+            List<SpoolChange> changes =
+                files.canCommit(parts, state) ? decision.apply(state) : List.of();
+            committed.set(!changes.isEmpty());
+            return changes;
+          });
+    } catch (IOException e) {
+      files.abandon(parts);
+      throw e;
+    }
+    if (committed.get()) {
+      files.markCommitted(parts);
+    } else {
+      // A create that the store retried may report a conflict with itself.
+      Set<String> referenced = PartFiles.listNames(getState().queue());
+      files.markCommitted(parts);
+      files.delete(parts.stream().filter(part -> !referenced.contains(part.name())).toList());
+    }
+    return committed.get();
+  }
+
+  @Override
+  public void discard(long time, boolean namespaceDropped) throws IOException {
+    commit(
+        state -> {
+          List<SpoolChange> changes = new ArrayList<>();
+          if (state.tenant() != null
+              && state.eviction() != null
+              && (namespaceDropped || time > state.sealedTo())) {
+            long to = Math.max(time, state.sealedTo() + 1);
+            for (Segment segment :
+                Evictions.listGapSegments(
+                    state.sealedTo(), to, state.eviction(), namespaceDropped)) {
+              changes.addAll(Evictions.listAppendChanges(state.tenant(), segment, clock.millis()));
+            }
+          }
+          return changes;
+        });
+  }
+
+  @Override
+  public synchronized void reportIdle(Segment idle) {
+    Segment known = idleRange;
+    if (known == null || known.from() != idle.from() || known.to() < idle.to()) {
+      idleRange = idle;
+    }
+  }
+
+  @Override
+  public Optional<Segment> findIdleRange() throws IOException {
+    SpoolState state = getState();
+    return Optional.ofNullable(idleRange)
+        .filter(
+            idle ->
+                idle.from() == state.sealedTo() && state.tenant() != null && !state.isDiscarding());
+  }
+
+  @Override
+  public byte[] readPart(ObjectRef part, int offset, int maxLength) throws IOException {
+    return files.read(part, offset, maxLength);
+  }
+
+  @Override
+  public void release(TenantId tenant, long time) throws IOException {
+    List<SpoolState.Queued> released = new ArrayList<>();
+    commit(
+        state -> {
+          released.clear();
+          state.queue().stream()
+              .takeWhile(queued -> queued.tenant().equals(tenant) && queued.segment().to() <= time)
+              .forEach(released::add);
+          return released.isEmpty()
+              ? List.of()
+              : List.of(new SpoolChange.Release(released.get(released.size() - 1).segment().to()));
+        });
+    if (!released.isEmpty()) {
+      files.delete(released.stream().flatMap(queued -> queued.segment().parts().stream()).toList());
+      cap.maybeLowerQuota(name, getUsedBytes());
+    }
+  }
+
+  @Override
+  public void evict(Gap gap) throws IOException {
+    commitAndDeleteOrphans(
+        state ->
+            Evictions.listEvictionChanges(
+                state,
+                !state.mode().isProtected()
+                    ? Objects.requireNonNullElse(state.eviction(), gap)
+                    : gap,
+                clock.millis()));
+  }
+
+  /**
+   * Commits changes that advance the part epoch, then deletes the earlier parts that are unused.
+   */
+  void commitAndDeleteOrphans(Function<SpoolState, List<SpoolChange>> decision) throws IOException {
+    List<ObjectStore.Entry> listing = files.list();
+    files.deleteOrphans(files.findOrphans(listing, commit(decision)));
+  }
+
+  @Override
+  public SpoolState admitBaseline() throws IOException {
+    return commit(
+        state ->
+            (state.isDiscarding() || Evictions.endsWithOpenGap(state)) && state.mode().isProtected()
+                ? Evictions.listAdmissionChanges(state, clock.millis())
+                : List.of());
+  }
+
+  @Override
+  public void setMode(SpoolState.Mode mode) throws IOException {
+    if (!mode.isProtected()) {
+      String cause =
+          mode == SpoolState.Mode.EXCLUDED
+              ? "the configuration excludes the namespace"
+              : "an operator removed the tenant";
+      Gap gap = new Gap(Gap.Cause.TENANT_REMOVED, cause + "; its log is not kept");
+      commitAndDeleteOrphans(
+          state -> {
+            List<SpoolChange> changes =
+                new ArrayList<>(Evictions.listEvictionChanges(state, gap, clock.millis()));
+            changes.add(new SpoolChange.SetMode(mode));
+            return changes;
+          });
+      return;
+    }
+    commit(
+        state -> {
+          List<SpoolChange> changes = new ArrayList<>();
+          if (state.mode() != mode) {
+            changes.add(new SpoolChange.SetMode(mode));
+            String type = mode == SpoolState.Mode.PAUSED ? "paused" : "resumed";
+            changes.add(
+                new SpoolChange.AddEvent(
+                    Event.of(
+                        clock.millis(),
+                        "tenant_" + type,
+                        name,
+                        "an operator " + type + " the tenant")));
+          }
+          if (!state.mode().isProtected()) {
+            changes.add(
+                new SpoolChange.SetEviction(
+                    new Gap(
+                        Gap.Cause.OPERATOR, "the tenant is protected again and needs a baseline")));
+          }
+          return changes;
+        });
+  }
+}

@@ -1,0 +1,74 @@
+package dev.tallow.source.spool;
+
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.RunFormat;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The source's durable queue of one namespace's segments. Every change is a conditional commit, so
+ * any agent may call any method. Implementations are thread-safe.
+ */
+public interface TenantSpool {
+  /** Returns the newest state that this process has seen. */
+  SpoolState getState() throws IOException;
+
+  SpoolState refresh() throws IOException;
+
+  /** Gives the namespace a tenant id, unless it has one. */
+  SpoolState register() throws IOException;
+
+  /**
+   * Reserves space for a part and stores it durably. Under pressure, the tenant furthest over its
+   * share is evicted first.
+   *
+   * @return false if this tenant was evicted instead, or is discarding log. The caller then passes
+   *     the range to {@link #discard}.
+   */
+  boolean storePart(RunFormat.Encoded part) throws IOException;
+
+  /** Deletes stored parts that will not be appended. */
+  void deleteParts(List<ObjectRef> parts) throws IOException;
+
+  /**
+   * Appends a segment whose parts are stored. A segment that ends with {@link
+   * Operation.DropNamespace} ends the tenant id. A gap segment is also recorded as an event.
+   *
+   * @return false if the segment does not start at {@link SpoolState#sealedTo}, or the tenant is
+   *     discarding log; its parts are then deleted
+   */
+  boolean append(Segment segment) throws IOException;
+
+  /**
+   * Extends the gap of a tenant that {@link SpoolState#isDiscarding} to {@code time}.
+   *
+   * @param namespaceDropped whether the namespace was dropped at {@code time}
+   */
+  void discard(long time, boolean namespaceDropped) throws IOException;
+
+  /** Notes in memory that the tenant has no change in {@code idle}, which starts at sealedTo. */
+  void reportIdle(Segment idle);
+
+  /** Returns the idle range that follows the last sealed segment, if one is known. */
+  Optional<Segment> findIdleRange() throws IOException;
+
+  /** Reads {@code maxLength} bytes of a part, or fewer if it is truncated. */
+  byte[] readPart(ObjectRef part, int offset, int maxLength) throws IOException;
+
+  /**
+   * Frees the segments of {@code tenant} up to {@code time}, which are durable at the remote site.
+   */
+  void release(TenantId tenant, long time) throws IOException;
+
+  /** Replaces the queued log by a gap, and discards new log until {@link #admitBaseline}. */
+  void evict(Gap gap) throws IOException;
+
+  /** Keeps log again, for a full that is about to take its snapshots. Idempotent. */
+  SpoolState admitBaseline() throws IOException;
+
+  void setMode(SpoolState.Mode mode) throws IOException;
+}

@@ -1,0 +1,172 @@
+package dev.tallow.source.spool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.work.Ownership;
+import dev.tallow.source.capture.CaptureView;
+import dev.tallow.source.capture.RegionEpoch;
+import dev.tallow.source.capture.Shard;
+import dev.tallow.source.capture.ShardCapture;
+import dev.tallow.source.capture.Shards;
+import dev.tallow.source.capture.Slice;
+import dev.tallow.source.capture.WalEntry;
+import dev.tallow.source.capture.WalPosition;
+import dev.tallow.source.capture.WalSource;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ShardSpaceTest {
+  private static final int VALUE_BYTES = 1000;
+  private static final long ENTRY_COUNT = 100_000;
+
+  @TempDir private Path directory;
+
+  /** What other streams read ahead is sealed only after the most delayed one has advanced. */
+  @Test
+  void aBacklogAdvancesWhenUnsealedBatchesFillMoreThanHalfOfTheShard() throws Exception {
+    Settings settings = new Settings(Map.of("log.cap", "40MB"));
+    Shards shards = Shards.open(Storages.open(new FileObjectStore(directory)), () -> settings);
+    Shard shard = findServerShard(shards);
+    ShardCapture capture = createCapture(shards, shard);
+    while (shards.refresh().getState(shard).getBatchBytes()
+        <= shards.getBudget().getPinnedBytes()) {
+      assertThat(capture.runOnce()).isEqualTo(ShardCapture.Outcome.BACKLOGGED);
+    }
+    long resolvedTime = shards.refresh().getProgress("tenant").time();
+
+    assertThat(capture.runOnce()).isEqualTo(ShardCapture.Outcome.BACKLOGGED);
+    assertThat(shards.refresh().getProgress("tenant").time()).isGreaterThan(resolvedTime);
+    assertThat(shards.refresh().getState(shard).getBatchBytes())
+        .isLessThan(shards.getBudget().getCaptureBytes());
+  }
+
+  @Test
+  void batchesAreCompressed() throws Exception {
+    Settings settings = new Settings(Map.of("log.cap", "40MB"));
+    ObjectStore store = new FileObjectStore(directory);
+    Shards shards = Shards.open(Storages.open(store), () -> settings);
+    Shard shard = shards.listShards().get(0);
+    new ShardCapture(
+            shards, shard, new Backlog(), new SingleMember(), InstantSource.system(), Runnable::run)
+        .runOnce();
+
+    assertThat(shard.getState().slices()).isNotEmpty();
+    for (Slice slice : shard.getState().slices()) {
+      assertThat(slice.extent().rawLength()).isNotNull();
+      byte firstTag = store.read(slice.extent().batch())[slice.extent().offset()];
+      assertThat((int) firstTag).isEqualTo(3);
+    }
+  }
+
+  private static Shard findServerShard(Shards shards) throws Exception {
+    for (Shard shard : shards.listShards()) {
+      createCapture(shards, shard).runOnce();
+    }
+    CaptureView view = shards.refresh();
+    return Collections.max(
+        shards.listShards(),
+        Comparator.comparingLong(shard -> view.getState(shard).getBatchBytes()));
+  }
+
+  private static ShardCapture createCapture(Shards shards, Shard shard) {
+    return new ShardCapture(
+        shards, shard, new Backlog(), new SingleMember(), InstantSource.system(), Runnable::run);
+  }
+
+  private record SingleMember() implements Ownership {
+
+    @Override
+    public String getSelf() {
+      return "agent";
+    }
+
+    @Override
+    public List<String> getMembers() {
+      return List.of(getSelf());
+    }
+  }
+
+  /** One server with more unread entries than a shard holds. */
+  private static final class Backlog implements WalSource {
+    @Override
+    public Set<String> listServers() {
+      return Set.of("server");
+    }
+
+    @Override
+    public Set<String> listTenants() {
+      return Set.of("tenant");
+    }
+
+    @Override
+    public Set<String> listTenantsOn(String server) {
+      return listTenants();
+    }
+
+    @Override
+    public Sample sample(String server) {
+      return new Sample(
+          Map.of("wal", new WalPosition(server, ENTRY_COUNT)), false, Set.of(), List.of());
+    }
+
+    @Override
+    public Read read(
+        String server, String stream, WalPosition from, WalPosition end, long maxBytes) {
+      RegionEpoch epoch = new RegionEpoch(server, 1, 1, KeyRange.ALL);
+      byte[] key = {'k'};
+      Random random = new Random(from.offset());
+      Supplier<WalEntry.Payload> cells =
+          () -> {
+            byte[] value = new byte[VALUE_BYTES];
+            random.nextBytes(value);
+            return new WalEntry.Cells(
+                List.of(new Cell(key, key, key, 1, CellType.PUT, value, Cell.EMPTY, 0, 0)));
+          };
+      long next = from.offset() + Math.max(1, maxBytes / VALUE_BYTES);
+      List<WalEntry> entries =
+          LongStream.rangeClosed(from.offset() + 1, next)
+              .mapToObj(id -> new WalEntry("tenant", "t", epoch, id, id, cells.get()))
+              .toList();
+      return new Read(entries, new WalPosition(server, next), false, maxBytes, List.of());
+    }
+
+    @Override
+    public CellCursor readBulkLoad(String reference) {
+      throw new UnsupportedOperationException("there is no bulk load " + reference);
+    }
+
+    @Override
+    public CellCursor readUncoveredCells(
+        String reference, Operation.UncoverCells change, long ttlTime) {
+      throw new UnsupportedOperationException("no family's limits are raised");
+    }
+
+    @Override
+    public void releaseBulkLoad(String reference) {}
+
+    @Override
+    public void release(String server, Map<String, WalPosition> positions) {}
+
+    @Override
+    public void retire(String server) {}
+  }
+}

@@ -1,0 +1,180 @@
+package dev.tallow.bench;
+
+import dev.tallow.common.config.CaptureSettings;
+import dev.tallow.common.config.CatalogSettings;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.config.Setting;
+import dev.tallow.common.config.SiteSettings;
+import dev.tallow.common.config.Units;
+import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.devcluster.Role;
+import dev.tallow.devcluster.Site;
+import dev.tallow.devcluster.TrafficOptions;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** A profile and the options that override it. */
+final class BenchOptions {
+  private static final long MIN_CAP_BYTES = 10_000_000_000L;
+
+  @Parameters(paramLabel = "PROFILE", description = "ci, scaled, compressed or tamsin.")
+  Profile profile;
+
+  @Mixin TrafficOptions traffic;
+
+  @Option(
+      names = "--link-mbps",
+      paramLabel = "M",
+      description = "Rate of the link. The default --rate is 83%% of it.")
+  @Nullable String linkMbps;
+
+  @Option(names = "--target", paramLabel = "TIME", description = "Recovery-point target.")
+  @Nullable String target;
+
+  @Option(
+      names = "--steady",
+      paramLabel = "TIME",
+      description = "Duration of the phase with log alone.")
+  @Nullable String steadyDuration;
+
+  @Option(
+      names = "--full-window",
+      paramLabel = "TIME",
+      description = "Longest wait for the full before the outage.")
+  @Nullable String fullWindow;
+
+  @Option(
+      names = "--peak-faults",
+      paramLabel = "TIME",
+      description =
+          "Repeat the full, and after --full-window inject a burst, two pauses and two kills. TIME is the longest wait for the recovery from each.")
+  @Nullable String faultTimeout;
+
+  @Option(names = "--outage", paramLabel = "TIME", description = "Duration of the outage.")
+  @Nullable String outage;
+
+  @Option(
+      names = "--restores",
+      paramLabel = "N",
+      description = "Sampled points to restore and check (default 8).")
+  @Nullable String restoreCount;
+
+  @Option(names = "--region-servers", paramLabel = "N", description = "RegionServers at each site.")
+  @Nullable Integer regionServerCount;
+
+  @Option(names = "--agents", paramLabel = "N", description = "Tallow agents (default 2).")
+  int agentCount = 2;
+
+  @Option(names = "--servers", paramLabel = "N", description = "Tallow servers (default 2).")
+  int serverCount = 2;
+
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A key of tallow.yaml.")
+  Map<String, String> settings = new LinkedHashMap<>();
+
+  @Option(
+      names = "--peer",
+      paramLabel = "PEER",
+      description =
+          "Measure stock HBase instead of Tallow: replication (default, serial or tuned), or copied snapshots and WALs (snapshot).")
+  @Nullable Peer peer;
+
+  @Option(
+      names = {"--hbase-set", "--peer-set"},
+      paramLabel = "KEY=VALUE",
+      description = "An HBase or HDFS property of both sites.")
+  Map<String, String> siteProperties = new LinkedHashMap<>();
+
+  @Option(
+      names = "--each-shape",
+      paramLabel = "TIME",
+      description = "Afterward, write each shape alone for this long and report its link bytes.")
+  @Nullable String shapeDuration;
+
+  Duration getShapeDuration() {
+    if (shapeDuration != null && peer == Peer.SNAPSHOT) {
+      throw new ConfigException(
+          "--each-shape checks standbys, and --peer snapshot keeps none; pass --shapes instead");
+    }
+    return TrafficOptions.parseOption(
+        "--each-shape", shapeDuration, Units::parseDuration, Duration.ZERO);
+  }
+
+  ScenarioPlan buildPlan(boolean isAttached) {
+    Duration faults =
+        TrafficOptions.parseOption(
+            "--peak-faults", faultTimeout, Units::parseDuration, Duration.ZERO);
+    int mbps =
+        TrafficOptions.parseOption("--link-mbps", linkMbps, Units::parseCount, profile.linkMbps);
+    return new ScenarioPlan(
+        traffic.buildPlan(profile.tenantCount, mbps * 1_000_000L / Byte.SIZE * 5 / 6),
+        traffic.getTableBytes(profile.tableBytes),
+        mbps,
+        TrafficOptions.parseOption("--target", target, Units::parseDuration, profile.target),
+        TrafficOptions.parseOption(
+            "--steady", steadyDuration, Units::parseDuration, profile.steadyDuration),
+        TrafficOptions.parseOption(
+            "--full-window", fullWindow, Units::parseDuration, profile.fullWindow),
+        isAttached || !faults.isZero(),
+        faults,
+        TrafficOptions.parseOption("--outage", outage, Units::parseDuration, profile.outage),
+        TrafficOptions.parseOption("--restores", restoreCount, Units::parseCount, 8));
+  }
+
+  /** Returns {@code log.cap}: by default, room for the preload or the outage without a breach. */
+  long getCapBytes(ScenarioPlan plan) {
+    long backlogBytes =
+        Math.max(plan.tableBytes(), plan.traffic().walBytesPerSecond() * plan.outage().toSeconds());
+    return TrafficOptions.parseOption(
+        "log.cap",
+        settings.get("log.cap"),
+        Units::parseSize,
+        Math.max(MIN_CAP_BYTES, 4 * backlogBytes));
+  }
+
+  ClusterSpec buildSpec(ScenarioPlan plan) {
+    ClusterSpec spec =
+        new ClusterSpec()
+            .withAgents(agentCount)
+            .withServers(serverCount)
+            .withHeap(Role.REGIONSERVER, "3g")
+            .withHeap(Role.AGENT, "2g")
+            .withHeap(Role.SERVER, "2g")
+            .withSetting("log.cap", getCapBytes(plan) + "B")
+            .withSetting("policy.target", plan.target().toMillis() + "ms")
+            .withSetting(
+                "policy.incremental-interval", profile.incrementalInterval.toSeconds() + "s");
+    for (Site site : Site.values()) {
+      spec.withNodes(
+          site,
+          Role.REGIONSERVER,
+          Objects.requireNonNullElse(regionServerCount, profile.regionServerCount));
+      // HDFS reserves a block per open file, and a WAL split would open one for every region.
+      spec.withSiteProperty(site, "hbase.split.writer.creation.bounded", "true");
+    }
+    if (profile.isRealTime()) {
+      for (Setting<?> setting :
+          List.of(
+              CaptureSettings.INTERVAL,
+              CaptureSettings.SEAL_INTERVAL,
+              CatalogSettings.MAINTENANCE_INTERVAL,
+              SiteSettings.SESSION_TIMEOUT)) {
+        spec.withSetting(setting.key(), Objects.requireNonNull(setting.defaultValue()));
+      }
+    }
+    settings.forEach(spec::withSetting);
+    if (peer != null) {
+      peer.configureCluster(spec);
+    }
+    for (Site site : Site.values()) {
+      siteProperties.forEach((key, value) -> spec.withSiteProperty(site, key, value));
+    }
+    return spec;
+  }
+}

@@ -1,0 +1,161 @@
+package dev.tallow.bench;
+
+import com.google.common.util.concurrent.Futures;
+import dev.tallow.common.config.Units;
+import dev.tallow.devcluster.Site;
+import dev.tallow.workload.CheckResult;
+import dev.tallow.workload.traffic.Shape;
+import dev.tallow.workload.traffic.TrafficPlan;
+import dev.tallow.workload.traffic.TrafficWorkload;
+import java.io.IOException;
+import java.io.Writer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.FutureTask;
+
+/**
+ * The benchmark's script: log alone, a full beside the log, optional faults, an outage, and the
+ * catch-up.
+ */
+public final class Scenario {
+  private static final int SETUP_LINK_MBPS = 4000;
+  private static final Duration RESTART_DURATION = Duration.ofSeconds(5);
+  private static final int CATCH_UP_TIMEOUT_FACTOR = 10;
+
+  private final ScenarioPlan plan;
+  private final Testbed testbed;
+  private final SystemUnderTest system;
+
+  public Scenario(ScenarioPlan plan, Testbed testbed, SystemUnderTest system) {
+    this.plan = plan;
+    this.testbed = testbed;
+    this.system = system;
+  }
+
+  /** Runs every phase, writing the time series to {@code csv}. */
+  public Report runPhases(Writer csv) throws IOException, InterruptedException {
+    testbed.setLinkMbps(SETUP_LINK_MBPS);
+    System.err.println(
+        "Creating "
+            + plan.traffic().tenants().size()
+            + " tenants and loading "
+            + Units.formatSize(system.hasBackups() ? plan.tableBytes() : 0));
+    try (TrafficWorkload traffic =
+        new TrafficWorkload(testbed.getConnection(Site.SOURCE), plan.traffic())) {
+      Recorder recorder = new Recorder(plan, testbed, system, traffic, csv);
+      system.addTables(plan.traffic());
+      if (system.hasBackups()) {
+        traffic.preload(plan.getLargeTenant(), plan.tableBytes());
+      }
+      recorder.waitUntilCurrent();
+      testbed.setLinkMbps(plan.linkMbps());
+      double linkRatio = measureLinkRatio(recorder, traffic, plan.steadyDuration());
+
+      traffic.start();
+      FullRunner fulls = new FullRunner(plan, system);
+      PeakFaults.Result faults = null;
+      if (system.hasBackups()) {
+        fulls.startFull();
+        recorder.recordPeriod(
+            Phase.FULL, "full", plan.fullWindow(), sample -> fulls.pollCompletion());
+      } else {
+        recorder.recordPeriod(Phase.STEADY, "log restarted", RESTART_DURATION, sample -> false);
+      }
+      if (!plan.faultTimeout().isZero()) {
+        faults = new PeakFaults(plan, testbed, recorder, fulls).injectAll(traffic);
+      }
+
+      // Restoring while the link is down proves that the remote site held the sampled points.
+      testbed.setLinkUp(false);
+      CopyChecks checks = new CopyChecks(testbed, system, traffic, plan.traffic().seed());
+      List<Sample> sampled = recorder.selectSamples(Phase.FULL, Phase.FAULTS);
+      FutureTask<List<CheckResult>> outageChecks =
+          new FutureTask<>(() -> checks.checkPoints(sampled, plan.restoreCount() / 2));
+      Thread checkThread = new Thread(outageChecks, "restore-checks");
+      checkThread.setDaemon(true);
+      checkThread.start();
+      recorder.recordPeriod(Phase.OUTAGE, "outage", plan.outage(), sample -> false);
+      testbed.setLinkUp(true);
+      recordCatchUp(recorder);
+      traffic.stop();
+
+      List<CheckResult> results =
+          new ArrayList<>(Futures.getChecked(outageChecks, IOException.class));
+      if (system.hasStandby()) {
+        results.add(checks.checkStandbys(recorder));
+      }
+      results.addAll(
+          checks.checkPoints(
+              recorder.selectSamples(Phase.CATCH_UP),
+              plan.restoreCount() - plan.restoreCount() / 2));
+      return Report.compute(
+          plan,
+          recorder.getSamples(),
+          new Report.Observations(
+              linkRatio,
+              fulls.getDurations(),
+              system.getRetentionCap(),
+              system.hasStandby(),
+              checks.getLargeRestoreSeconds(),
+              results,
+              recorder.getPeriods(),
+              faults,
+              system.countEvents()));
+    }
+  }
+
+  /** Waits for the backups, then for the standbys for at most the duration of the outage. */
+  private void recordCatchUp(Recorder recorder) throws IOException, InterruptedException {
+    long age = Report.getCaughtUpMillis(recorder.getSamples(), Sample::getWorstAgeMillis);
+    long lag = Report.getCaughtUpMillis(recorder.getSamples(), Sample::getWorstLagMillis);
+    recorder.recordPeriod(
+        Phase.CATCH_UP,
+        "catch-up",
+        plan.outage().plusMinutes(1).multipliedBy(CATCH_UP_TIMEOUT_FACTOR),
+        sample -> sample.getWorstAgeMillis() <= age);
+    if (recorder.getLastSample().getWorstLagMillis() > lag) {
+      recorder.recordPeriod(
+          Phase.STANDBY_CATCH_UP,
+          "standby catch-up",
+          plan.outage(),
+          sample -> sample.getWorstLagMillis() <= lag);
+    }
+  }
+
+  /** The link bytes per raw WAL byte of one shape, and the check of every tenant's standby. */
+  public record ShapeResult(Shape shape, double linkBytesPerWalByte, CheckResult check) {}
+
+  /** Writes one shape for {@code duration}, at the plan's rate, to a new table of every tenant. */
+  public ShapeResult measureShape(Shape shape, Duration duration)
+      throws IOException, InterruptedException {
+    TrafficPlan mix = plan.traffic();
+    TrafficPlan single =
+        new TrafficPlan(
+            mix.tenants(), shape.name(), List.of(shape), mix.walBytesPerSecond(), mix.seed() + 1);
+    try (TrafficWorkload traffic =
+        new TrafficWorkload(testbed.getConnection(Site.SOURCE), single)) {
+      system.addTables(single);
+      Recorder recorder = new Recorder(plan, testbed, system, traffic, Writer.nullWriter());
+      return new ShapeResult(
+          shape,
+          measureLinkRatio(recorder, traffic, duration),
+          new CopyChecks(testbed, system, traffic, single.seed()).checkStandbys(recorder));
+    }
+  }
+
+  /** Both ends of the interval have no backlog, so its byte counts belong to the same writes. */
+  private double measureLinkRatio(Recorder recorder, TrafficWorkload traffic, Duration duration)
+      throws IOException, InterruptedException {
+    Sample before = recorder.waitUntilCurrent();
+    traffic.start();
+    recorder.recordPeriod(Phase.STEADY, "log alone", duration, sample -> false);
+    traffic.stop();
+    Sample after = recorder.waitUntilCurrent();
+    double ratio =
+        (double) (after.linkBytes() - before.linkBytes()) / (after.walBytes() - before.walBytes());
+    System.err.printf(Locale.ROOT, "Link bytes per raw WAL byte: %.3f%n", ratio);
+    return ratio;
+  }
+}

@@ -1,0 +1,121 @@
+package dev.tallow.bench;
+
+import dev.tallow.common.config.ApiSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.config.SettingsFile;
+import dev.tallow.devcluster.DevCluster;
+import dev.tallow.devcluster.Site;
+import dev.tallow.devcluster.client.TallowCli;
+import dev.tallow.operations.status.RemoteTenant;
+import dev.tallow.remote.catalog.Backup;
+import dev.tallow.rpc.api.ApiClient;
+import dev.tallow.rpc.api.BackupView;
+import dev.tallow.rpc.api.HttpSiteReader;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.HConstants;
+
+/**
+ * Tallow, through its HTTP API. Only a restore starts a command. Each call uses a new client, as a
+ * command does, so that it selects a server that is not paused.
+ */
+final class TallowSystem implements SystemUnderTest {
+  private static final int MAX_EVENT_COUNT = 1000;
+
+  private final TallowCli cli;
+  private final Settings settings;
+  private final Configuration sourceConfiguration;
+  private final Path spool;
+  private final long capBytes;
+  private String fullId = "";
+
+  TallowSystem(DevCluster cluster, long capBytes) {
+    this.cli = new TallowCli(cluster.getConfigFile());
+    this.settings = new SettingsFile(cluster.getConfigFile(), Map.of()).get();
+    this.sourceConfiguration = cluster.loadConfiguration(Site.SOURCE);
+    this.spool = new Path(cluster.getSpoolUri());
+    this.capBytes = capBytes;
+  }
+
+  @Override
+  public List<Progress> getProgress(List<String> tenants) throws IOException, InterruptedException {
+    Map<String, RemoteTenant> status =
+        HttpSiteReader.ofRemote(settings).readReport(null).selectCurrentTenants();
+    return tenants.stream()
+        .map(status::get)
+        .map(
+            tenant ->
+                tenant == null
+                    ? new Progress(0, 0)
+                    : new Progress(
+                        tenant.window() == null ? 0 : tenant.window().to(),
+                        tenant.standby() == null ? 0 : tenant.standby().watermark().time()))
+        .toList();
+  }
+
+  @Override
+  public Map<String, Integer> countEvents() throws IOException, InterruptedException {
+    Map<String, Integer> counts = new TreeMap<>();
+    for (HttpSiteReader<?> site :
+        List.of(HttpSiteReader.ofSource(settings), HttpSiteReader.ofRemote(settings))) {
+      site.readEvents(null, MAX_EVENT_COUNT)
+          .forEach(event -> counts.merge(event.type(), 1, Integer::sum));
+    }
+    return counts;
+  }
+
+  @Override
+  public Retention measureRetention() throws IOException {
+    return new Retention(
+        sumFileLengths(spool),
+        sumFileLengths(
+            new Path(
+                sourceConfiguration.get(HConstants.HBASE_DIR), HConstants.HREGION_OLDLOGDIR_NAME)));
+  }
+
+  @Override
+  public long getRetentionCap() {
+    return capBytes;
+  }
+
+  @Override
+  public void startFull(String tenant) throws IOException, InterruptedException {
+    fullId =
+        new ApiClient(settings, ApiSettings.REMOTE_URLS)
+            .post(
+                ApiClient.formatPath("/v1/tenants/%s/backups", tenant),
+                new BackupView.Request(BackupView.Type.FULL, true),
+                ApiClient.DEFAULT_TIMEOUT,
+                BackupView.class)
+            .id();
+  }
+
+  @Override
+  public boolean isFullComplete() throws IOException, InterruptedException {
+    BackupView full =
+        new ApiClient(settings, ApiSettings.REMOTE_URLS)
+            .get(ApiClient.formatPath("/v1/backups/%s", fullId), BackupView.class);
+    if (full.state() != Backup.State.COMPLETE && full.state() != Backup.State.RUNNING) {
+      throw new IOException("the full did not complete: " + full);
+    }
+    return full.state() == Backup.State.COMPLETE;
+  }
+
+  @Override
+  public String restoreTenant(String tenant, long time) throws IOException, InterruptedException {
+    return cli.restoreTime(tenant, time);
+  }
+
+  private long sumFileLengths(Path directory) throws IOException {
+    try {
+      return directory.getFileSystem(sourceConfiguration).getContentSummary(directory).getLength();
+    } catch (FileNotFoundException e) {
+      return 0;
+    }
+  }
+}

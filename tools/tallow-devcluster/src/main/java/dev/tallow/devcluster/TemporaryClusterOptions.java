@@ -1,0 +1,40 @@
+package dev.tallow.devcluster;
+
+import dev.tallow.common.config.Units;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** Where a command runs its {@link TemporaryCluster}. */
+public final class TemporaryClusterOptions {
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "Parent of the cluster's temporary directory (default ${DEFAULT-VALUE}).")
+  Path parent = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(
+      names = "--port-base",
+      paramLabel = "P",
+      description = "First of 200 ports (default ${DEFAULT-VALUE}).")
+  int portBase = ClusterSpec.DEFAULT_PORT_BASE + ClusterSpec.PORT_COUNT;
+
+  public void requireFreeSpace(long byteCount, String nextStep) throws IOException {
+    long freeBytes = Files.getFileStore(Files.createDirectories(parent)).getUsableSpace();
+    if (freeBytes < byteCount) {
+      throw new IOException(
+          parent
+              + " has "
+              + Units.formatSize(freeBytes)
+              + " free, and this run needs at least "
+              + Units.formatSize(byteCount)
+              + "; "
+              + nextStep);
+    }
+  }
+
+  public TemporaryCluster startCluster(ClusterSpec spec) throws IOException, InterruptedException {
+    return new TemporaryCluster(parent, spec.withPortBase(portBase));
+  }
+}

@@ -1,0 +1,75 @@
+package dev.tallow.devcluster;
+
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.config.Units;
+import dev.tallow.workload.traffic.Shape;
+import dev.tallow.workload.traffic.TrafficPlan;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that describe generated traffic. Each getter takes the command's default. */
+public final class TrafficOptions {
+  private static final int MAX_TENANT_COUNT = 10_000;
+
+  @Option(
+      names = "--tenants",
+      paramLabel = "N",
+      description = "Number of tenants; their rates follow a Zipf distribution.")
+  @Nullable Integer tenantCount;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "RATE",
+      description = "Raw WAL rate of all tenants, such as 2MB/s or 16Mbps.")
+  @Nullable String rate;
+
+  @Option(
+      names = "--shapes",
+      paramLabel = "SHAPE",
+      split = ",",
+      description =
+          "Data shapes, at equal rates: ycsb, json, records, series, blob (default: all but records).")
+  @Nullable List<Shape> shapes;
+
+  @Option(
+      names = "--table-size",
+      paramLabel = "SIZE",
+      description = "Data loaded into the busiest tenant's table first, such as 500MB.")
+  @Nullable String tableSize;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Seed of the generated data (default: random).")
+  long seed = ThreadLocalRandom.current().nextLong();
+
+  /** Parses an option's text, or returns {@code fallback} if the option is absent. */
+  public static <T> T parseOption(
+      String name, @Nullable String text, Function<String, T> parser, T fallback) {
+    try {
+      return text == null ? fallback : parser.apply(text);
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException(name + " is '" + text + "': " + e.getMessage());
+    }
+  }
+
+  public TrafficPlan buildPlan(int defaultTenantCount, long defaultBytesPerSecond) {
+    int count = Objects.requireNonNullElse(tenantCount, defaultTenantCount);
+    if (count < 1 || count > MAX_TENANT_COUNT) {
+      throw new ConfigException("--tenants is " + count + "; expected 1 to " + MAX_TENANT_COUNT);
+    }
+    return TrafficPlan.of(
+        count,
+        Objects.requireNonNullElse(shapes, Shape.MIX),
+        parseOption("--rate", rate, Units::parseBandwidth, defaultBytesPerSecond),
+        seed);
+  }
+
+  public long getTableBytes(long defaultBytes) {
+    return parseOption("--table-size", tableSize, Units::parseSize, defaultBytes);
+  }
+}
