@@ -11,14 +11,29 @@ import org.jspecify.annotations.Nullable;
  *     belong to an earlier segment, and readers skip them.
  * @param operations in commit order
  * @param gap set if the log of this range is lost; there are then no parts or operations
+ * @param superseded set for a net segment, which restores {@code to} and no earlier time of its
+ *     range
  */
 public record Segment(
-    long from, long to, List<ObjectRef> parts, List<TimedOperation> operations, @Nullable Gap gap) {
-
+    long from,
+    long to,
+    List<ObjectRef> parts,
+    List<TimedOperation> operations,
+    @Nullable Gap gap,
+    @Nullable Superseded superseded) {
   public Segment {
     if (from >= to) {
       throw new IllegalArgumentException("segment from=" + from + " must precede to=" + to);
     }
+  }
+
+  public Segment(
+      long from,
+      long to,
+      List<ObjectRef> parts,
+      List<TimedOperation> operations,
+      @Nullable Gap gap) {
+    this(from, to, parts, operations, gap, null);
   }
 
   /** A range in which the tenant changed nothing. */
@@ -35,6 +50,29 @@ public record Segment(
     return gap == null && parts.isEmpty() && operations.isEmpty();
   }
 
+  /** Whether the segment lacks its superseded puts. */
+  public boolean isNet() {
+    return superseded != null;
+  }
+
+  /** Whether this is a net segment whose superseded puts are still expected. */
+  public boolean isPending() {
+    return superseded != null && superseded.loss() == null;
+  }
+
+  /** Whether {@code cut} lies strictly inside a net segment, which cannot restore it. */
+  public boolean omitsCut(long cut) {
+    return isNet() && from < cut && cut < to;
+  }
+
+  public Segment withParts(List<ObjectRef> newParts) {
+    return new Segment(from, to, newParts, operations, gap, superseded);
+  }
+
+  public Segment withSuperseded(@Nullable Superseded newSuperseded) {
+    return new Segment(from, to, parts, operations, gap, newSuperseded);
+  }
+
   /** Whether the namespace was dropped at the end of this segment. */
   public boolean dropsNamespace() {
     return operations.stream()
@@ -48,7 +86,7 @@ public record Segment(
     }
     List<TimedOperation> remaining =
         operations.stream().filter(operation -> operation.commitTime() > time).toList();
-    return new Segment(time, to, parts, remaining, gap);
+    return new Segment(time, to, parts, remaining, gap, superseded);
   }
 
   public long getStoredBytes() {

@@ -36,8 +36,19 @@ public final class SegmentMerger {
   public Segment merge(
       List<Segment> segments, RunFormat.Effort effort, long maxPartBytes, PartSink sink)
       throws IOException {
-    List<ObjectRef> parts = new ArrayList<>();
-    RunFormat.Writer writer = format.newWriter(effort);
+    PartSplitter splitter = new PartSplitter(format, effort, maxPartBytes, sink);
+    readCells(segments, splitter::append);
+    return joinSegments(segments, splitter.finish());
+  }
+
+  /** Receives cells in the order of a run. */
+  @FunctionalInterface
+  public interface CellSink {
+    void accept(String table, Cell cell) throws IOException;
+  }
+
+  /** Passes every cell of {@code segments} to {@code sink}. */
+  public void readCells(List<Segment> segments, CellSink sink) throws IOException {
     for (Map.Entry<String, List<SortedRun.Piece>> table : listPiecesByTable(segments).entrySet()) {
       List<CellCursor> cursors = new ArrayList<>();
       for (SortedRun run : SortedRun.arrange(table.getValue())) {
@@ -45,17 +56,14 @@ public final class SegmentMerger {
       }
       try (CellCursor cells = CellCursors.merge(cursors)) {
         for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
-          writer.append(table.getKey(), cell);
-          if (writer.getRawBytes() >= maxPartBytes) {
-            parts.add(sink.store(writer.finish()));
-            writer = format.newWriter(effort);
-          }
+          sink.accept(table.getKey(), cell);
         }
       }
     }
-    if (writer.getRawBytes() > 0) {
-      parts.add(sink.store(writer.finish()));
-    }
+  }
+
+  /** Returns one segment with the range and the operations of contiguous {@code segments}. */
+  public static Segment joinSegments(List<Segment> segments, List<ObjectRef> parts) {
     List<TimedOperation> operations =
         segments.stream().flatMap(segment -> segment.operations().stream()).toList();
     return new Segment(

@@ -181,11 +181,19 @@ final class CatalogUpdate {
       return;
     }
     appendIdleRange();
+    Segment omitting = NetSegments.findOmitting(state, stored.cut()).orElse(null);
+    if (omitting != null) {
+      if (!omitting.isPending()) {
+        abort(full, Backup.State.FAILED, "its cut lies in a range whose backfill was lost");
+      }
+      return;
+    }
     long reach = findReach(stored);
     if (reach >= stored.cut()) {
       boolean isRebaseline =
           Chains.findLiveChain(state)
                   .filter(chain -> chain.restores(state.logEnd(), table -> true))
+                  .filter(chain -> !NetSegments.hasLoss(chain))
                   .isEmpty()
               && state.backups().stream()
                   .anyMatch(backup -> backup.state() == Backup.State.COMPLETE);

@@ -84,7 +84,7 @@ public final class ChainScheduler {
     if (state.findRunningFull().isPresent() || update.getTime() < getRetryTime(state, name)) {
       return;
     }
-    if (chain == null) {
+    if (chain == null || NetSegments.hasLoss(chain)) {
       catalog.addFull(update, Backup.Reason.BASELINE, false);
       return;
     }

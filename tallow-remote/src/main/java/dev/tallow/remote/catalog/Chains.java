@@ -29,8 +29,14 @@ public final class Chains {
    *
    * @param window from the oldest completed backup on this anchor to the end of its contiguous log
    * @param tableGaps the parts of {@code window} in which a table is not restorable, by their start
+   * @param netSegments the segments of the chain's log that restore only their ends
    */
-  public record Chain(Backup anchor, long logFrom, Window window, List<TableGap> tableGaps) {
+  public record Chain(
+      Backup anchor,
+      long logFrom,
+      Window window,
+      List<TableGap> tableGaps,
+      List<Segment> netSegments) {
     /** Lists the tables that are not restorable at {@code cut}. */
     public Set<String> listInvalidTables(long cut) {
       return tableGaps.stream()
@@ -43,6 +49,7 @@ public final class Chains {
     public boolean restores(long cut, Predicate<String> selection) {
       return window.from() <= cut
           && cut <= window.to()
+          && netSegments.stream().noneMatch(segment -> segment.omitsCut(cut))
           && listInvalidTables(cut).stream().noneMatch(selection);
     }
 
@@ -59,7 +66,7 @@ public final class Chains {
       if (from <= window.to()) {
         windows.add(new Window(from, window.to()));
       }
-      return windows;
+      return NetSegments.removeOmittedCuts(windows, netSegments);
     }
   }
 
@@ -80,7 +87,13 @@ public final class Chains {
         long end = findContiguousEnd(state, logFrom);
         if (end >= oldestCut) {
           List<TableGap> gaps = TableGap.listGaps(state, backup, end);
-          chains.add(new Chain(backup, logFrom, new Window(oldestCut, end), gaps));
+          chains.add(
+              new Chain(
+                  backup,
+                  logFrom,
+                  new Window(oldestCut, end),
+                  gaps,
+                  NetSegments.listNet(state, logFrom, end)));
         }
       }
     }
@@ -159,7 +172,7 @@ public final class Chains {
       if (segment.to() <= from) {
         continue;
       }
-      if (segment.from() > end || segment.gap() != null) {
+      if (segment.from() > end || segment.gap() != null || NetSegments.requiresBackfill(segment)) {
         break;
       }
       end = segment.to();
@@ -253,6 +266,7 @@ public final class Chains {
             .filter(Objects::nonNull)
             .map(gap -> "lies in a gap (" + gap.message() + ")")
             .findAny()
+            .or(() -> NetSegments.describeOmittedCut(state, cut))
             .or(() -> describeTableGap(state, cut))
             .orElse(
                 cut > state.logEnd()

@@ -97,6 +97,7 @@ public final class LogCompactor {
     for (Segment segment : state.log().subList(0, Math.max(0, state.log().size() - 1))) {
       boolean mergeable =
           segment.gap() == null
+              && !segment.isNet()
               && !isBeingApplied(state, segment)
               && segment.getRawBytes() < getGroupLimit(state, segment, maxBytes) / MIN_GROUP_SIZE;
       if (mergeable) {

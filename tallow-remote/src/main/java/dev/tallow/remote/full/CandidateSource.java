@@ -8,6 +8,7 @@ import dev.tallow.common.model.FullManifest.Chunk;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.Segment;
 import dev.tallow.common.store.ChunkIndexes;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.RunFormat;
@@ -219,6 +220,7 @@ final class CandidateSource implements Closeable {
     // DDL in the window makes the snapshot and the image describe different moments.
     boolean exact =
         Chains.findContiguousEnd(pinned, logFrom) >= table.cut()
+            && plan.log().stream().noneMatch(Segment::isNet)
             && TableGap.listGaps(pinned, anchor, table.cut()).stream()
                 .noneMatch(gap -> gap.table().equals(table.getName()) && gap.contains(table.cut()))
             && SnapshotWindows.listOperations(pinned, table.logFrom(), table.cut()).stream()

@@ -96,7 +96,7 @@ public final class TenantImages {
   private static void checkContiguous(RestorePlan plan, FullManifest manifest) {
     long end = manifest.logFrom();
     for (Segment segment : plan.log()) {
-      if (segment.gap() == null && segment.from() <= end) {
+      if (segment.gap() == null && segment.from() <= end && !segment.omitsCut(plan.cut())) {
         end = Math.max(end, segment.to());
       }
     }

@@ -86,8 +86,7 @@ public final class LogReceiver {
               .filter(Objects::nonNull)
               .toList();
       if (parts.size() == segment.parts().size()) {
-        segments.add(
-            new Segment(segment.from(), segment.to(), parts, segment.operations(), segment.gap()));
+        segments.add(segment.withParts(parts));
       } else if (segment.to() > knownLogEnd) {
         partsMissing = true;
         break;

@@ -7,9 +7,11 @@ import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.NetSegments;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.StandbyState.Phase;
 import dev.tallow.remote.catalog.TenantCatalog;
@@ -141,7 +143,9 @@ public final class StandbyApplier implements Closeable {
   private boolean followLog(CatalogState state) throws IOException, InterruptedException {
     StandbyState standby = state.standby();
 
-    long reach = Chains.findContiguousEnd(state, standby.watermark());
+    long contiguousEnd = Chains.findContiguousEnd(state, standby.watermark());
+    Optional<Segment> net = NetSegments.findFirst(state, standby.watermark(), contiguousEnd);
+    long reach = net.map(Segment::from).orElse(contiguousEnd);
     Optional<Step> step = reach < standby.target() ? Optional.empty() : Step.plan(state, reach);
 
     Optional<String> table = selectTableToLoad(state, step.isPresent());
@@ -150,6 +154,10 @@ public final class StandbyApplier implements Closeable {
     }
     if (step.isPresent()) {
       return runClaimed(() -> applyStep(state, step.get()));
+    }
+    // The sync point waits for the backfill. A promotion loads the newest restorable point instead.
+    if (net.filter(Segment::isPending).isPresent() && !standby.promotionRequested()) {
+      return false;
     }
     if (reach < state.logEnd()) {
       requireBaseline(

@@ -7,6 +7,7 @@ import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.Superseded;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.model.TimedOperation;
 import dev.tallow.common.store.CorruptObjectException;
@@ -30,7 +31,8 @@ final class LogCodec {
   private final DocumentFormat documents;
 
   /** The rare content of a segment, which is encoded as a document. */
-  record Extras(List<TimedOperation> operations, @Nullable Gap gap) {}
+  record Extras(
+      List<TimedOperation> operations, @Nullable Gap gap, @Nullable Superseded superseded) {}
 
   LogCodec(DocumentFormat documents) {
     this.documents = documents;
@@ -57,9 +59,10 @@ final class LogCodec {
         }
       }
       byte[] extras =
-          segment.operations().isEmpty() && segment.gap() == null
+          segment.operations().isEmpty() && segment.gap() == null && !segment.isNet()
               ? Cell.EMPTY
-              : documents.encode(new Extras(segment.operations(), segment.gap()));
+              : documents.encode(
+                  new Extras(segment.operations(), segment.gap(), segment.superseded()));
       output.writeUnsigned(extras.length);
       output.writeBytes(extras);
     }
@@ -93,9 +96,10 @@ final class LogCodec {
       byte[] encoded = input.readBytes(input.readBounded("document length", content.length));
       Extras extras =
           encoded.length == 0
-              ? new Extras(List.of(), null)
+              ? new Extras(List.of(), null, null)
               : documents.decode(OBJECT_NAME, encoded, Extras.class);
-      segments.add(new Segment(from, time, parts, extras.operations(), extras.gap()));
+      segments.add(
+          new Segment(from, time, parts, extras.operations(), extras.gap(), extras.superseded()));
     }
     return new Shipment(tenant, releasedTo, uploads, segments);
   }
