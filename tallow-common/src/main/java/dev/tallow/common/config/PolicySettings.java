@@ -4,8 +4,17 @@ import java.time.Duration;
 
 /** Per-tenant policy. {@code tenants.NAME.KEY} overrides {@code policy.KEY}. */
 public final class PolicySettings {
+  /** The largest absolute value of {@link #PRIORITY}. */
+  public static final int MAX_PRIORITY = 100;
+
   public static final Setting<Duration> TARGET =
       Setting.ofDuration("policy.target", "60m", "recovery-point target");
+  public static final Setting<Integer> PRIORITY =
+      new Setting<>(
+          "policy.priority",
+          "0",
+          PolicySettings::parsePriority,
+          "-100 to 100; higher goes first in catch-up and baselines, and is evicted last");
   public static final Setting<Duration> INCREMENTAL_INTERVAL =
       Setting.ofDuration("policy.incremental-interval", "15m", "time between incrementals");
   public static final Setting<Duration> FULL_INTERVAL =
@@ -26,4 +35,12 @@ public final class PolicySettings {
           "policy.drill-interval", "30d", "time between drills; tenants are spread over it");
 
   private PolicySettings() {}
+
+  private static int parsePriority(String text) {
+    if (!text.matches("[+-]?\\d{1,3}") || Math.abs(Integer.parseInt(text)) > MAX_PRIORITY) {
+      throw new IllegalArgumentException(
+          "expected a whole number from -%d to %d".formatted(MAX_PRIORITY, MAX_PRIORITY));
+    }
+    return Integer.parseInt(text);
+  }
 }

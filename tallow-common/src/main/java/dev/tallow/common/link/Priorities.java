@@ -22,6 +22,8 @@ public final class Priorities {
   /** How many bytes of a baseline are sent for each byte of another full. */
   private static final int BASELINE_WEIGHT = 16;
 
+  private static final int BACKFILL_WEIGHT = 4;
+
   private final Supplier<Settings> settings;
   private final InstantSource clock;
   private final Map<String, Usage> tenants = new HashMap<>();
@@ -68,7 +70,11 @@ public final class Priorities {
   /** Fulls share their lane by weighted recent usage, so none of them starves. */
   public synchronized long getFullRank(String tenant, TrafficClass trafficClass) {
     long recentBytes = 1 + (long) getUsage(tenant).full.getWeightedBytes(clock.millis());
-    return trafficClass == TrafficClass.BASELINE ? recentBytes : recentBytes * BASELINE_WEIGHT;
+    return switch (trafficClass) {
+      case BASELINE -> recentBytes;
+      case BACKFILL -> recentBytes * (BASELINE_WEIGHT / BACKFILL_WEIGHT);
+      default -> recentBytes * BASELINE_WEIGHT;
+    };
   }
 
   /** Returns the part of a rank that orders it within its traffic class. */

@@ -10,10 +10,12 @@ public enum TrafficClass {
   BACKLOG,
   /** A first baseline or a re-baseline. */
   BASELINE,
+  /** The superseded history of a backlog whose net changes have crossed. */
+  BACKFILL,
   /** Any other full. */
   FULL;
 
   public Lane getLane() {
-    return this == BASELINE || this == FULL ? Lane.FULL : Lane.LOG;
+    return this == BASELINE || this == BACKFILL || this == FULL ? Lane.FULL : Lane.LOG;
   }
 }

@@ -1,7 +1,7 @@
 import { createElement, formatLabel, formatRate, formatTime } from './format.js';
 
 /** In the order in which the link chart stacks them. */
-export const TRAFFIC_CLASSES = ['control', 'live_log', 'backlog', 'baseline', 'full'];
+export const TRAFFIC_CLASSES = ['control', 'live_log', 'backlog', 'baseline', 'backfill', 'full'];
 
 const TICK_SECONDS = [10, 30, 60, 120, 300, 600, 1800, 3600, 14400, 43200, 86400, 172800, 604800, 2592000];
 const MAX_TICK_COUNT = 7;
