@@ -3,6 +3,7 @@ package dev.tallow.agent;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Ownership;
+import dev.tallow.common.work.Stalls;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.source.spool.Spool;
@@ -23,4 +24,9 @@ public record AgentContext(
     TaskRunner tasks,
     HBaseSite site,
     Storage storage,
-    Spool spool) {}
+    Spool spool) {
+  /** Returns where this process's jobs report that they make no progress. */
+  public Stalls stalls() {
+    return tasks.getStalls();
+  }
+}

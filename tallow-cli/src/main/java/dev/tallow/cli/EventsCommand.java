@@ -36,17 +36,17 @@ final class EventsCommand extends Subcommand {
     list.problems()
         .forEach(problem -> System.err.println("tallow: events are missing because " + problem));
     print(list.events(), () -> formatEvents(list.events()));
-    return 0;
+    return list.problems().isEmpty() ? 0 : TallowCommand.FAILURE;
   }
 
   static String formatEvents(List<EventView> events) {
     TextTable table = new TextTable("TIME", "TYPE", "TENANT", "MESSAGE");
     for (EventView event : events) {
       String range =
-          event.gapFrom() == null || event.gapTo() == null
+          event.gapTo() == null
               ? ""
               : " (lost: "
-                  + Times.formatTime(event.gapFrom())
+                  + (event.gapFrom() == null ? "everything up" : Times.formatTime(event.gapFrom()))
                   + " to "
                   + Times.formatTime(event.gapTo())
                   + ")";

@@ -4,6 +4,7 @@ import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Ownership;
+import dev.tallow.common.work.Stalls;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.remote.catalog.Catalog;
@@ -34,5 +35,10 @@ public record ServerContext(
     return catalog.listTenants().stream()
         .filter(tenant -> Ownership.selectOwner(members, tenant.name()).equals(ownership.getSelf()))
         .toList();
+  }
+
+  /** Returns where this process's jobs report that they make no progress. */
+  public Stalls stalls() {
+    return tasks.getStalls();
   }
 }

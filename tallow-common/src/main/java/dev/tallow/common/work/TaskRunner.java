@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -21,6 +22,8 @@ public final class TaskRunner implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(TaskRunner.class);
 
   private final List<ExecutorService> executors = Collections.synchronizedList(new ArrayList<>());
+
+  private final Stalls stalls = new Stalls(InstantSource.system());
 
   /** Work on one key, such as a tenant. */
   @FunctionalInterface
@@ -108,5 +111,9 @@ public final class TaskRunner implements Closeable {
   @Override
   public void close() {
     List.copyOf(executors).forEach(ExecutorService::shutdownNow);
+  }
+
+  public Stalls getStalls() {
+    return stalls;
   }
 }

@@ -82,7 +82,7 @@ public final class PluginMonitor {
 
   /** A loss whose tenants are unknown becomes one event without a tenant. */
   private static Stream<Event> convertLoss(LossRecord loss) {
-    String type = loss.capBreach() ? "cap_breach" : "capture_loss";
+    Event.Type type = loss.capBreach() ? Event.Type.CAP_BREACH : Event.Type.CAPTURE_LOSS;
     Stream<String> tenants =
         loss.tenants().isEmpty() ? Stream.of((String) null) : loss.tenants().stream();
     return tenants.map(

@@ -56,7 +56,7 @@ class StoreFaultTest {
                 keyFile.toString()));
     TenantCatalog catalog = openCatalog();
     for (int index = 0; index < EVENT_COUNT; index++) {
-      catalog.recordEvent(Event.of(index, "test", TENANT.name(), "event " + index));
+      catalog.recordEvent(Event.of(index, Event.Type.HOLD, TENANT.name(), "event " + index));
     }
     try (Stream<Path> files = Files.list(root.resolve(catalog.getDirectory()).resolve("catalog"))) {
       return files.sorted().toList();

@@ -73,7 +73,7 @@ public final class AlertNotifier {
 
   private void deliverLosses() throws IOException, InterruptedException {
     Delivered delivered = log.getCached().state();
-    Map<String, List<Event>> eventsByType =
+    Map<Event.Type, List<Event>> eventsByType =
         source.listLosses().stream()
             .filter(
                 event ->
@@ -90,7 +90,7 @@ public final class AlertNotifier {
                   first.tenant() == null ? "" : "tenant " + first.tenant() + ": ",
                   first.message(),
                   events.size() == 1 ? "" : " (and " + (events.size() - 1) + " more)");
-      deliver(first.type(), Alert.State.FIRING, tenants, text);
+      deliver(first.type().toString(), Alert.State.FIRING, tenants, text);
       log.commit(
           state -> {
             Map<String, Long> times = new TreeMap<>(state.lossTimes());

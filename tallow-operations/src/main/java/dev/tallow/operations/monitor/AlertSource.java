@@ -58,7 +58,9 @@ public interface AlertSource {
     @Override
     public List<Event> listLosses() throws IOException, InterruptedException {
       return reader.readEvents(null, Integer.MAX_VALUE).stream()
-          .filter(event -> Set.of("cap_breach", "capture_loss").contains(event.type()))
+          .filter(
+              event ->
+                  Set.of(Event.Type.CAP_BREACH, Event.Type.CAPTURE_LOSS).contains(event.type()))
           .toList();
     }
   }
@@ -82,8 +84,9 @@ public interface AlertSource {
       return reader.readEvents(null, Integer.MAX_VALUE).stream()
           .filter(
               event ->
-                  Set.of("corruption", "repository_loss").contains(event.type())
-                      || (event.type().equals("cap_breach") && "standby".equals(event.consumer())))
+                  Set.of(Event.Type.CORRUPTION, Event.Type.REPOSITORY_LOSS).contains(event.type())
+                      || (event.type() == Event.Type.CAP_BREACH
+                          && "standby".equals(event.consumer())))
           .toList();
     }
   }

@@ -1,7 +1,6 @@
 package dev.tallow.operations.status;
 
 import dev.tallow.common.model.Event;
-import dev.tallow.common.model.Events;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,8 +14,8 @@ public final class EventMerger {
   private EventMerger() {}
 
   /**
-   * Returns the newest {@code limit} events, oldest first. Both sites record a gap, so events of
-   * one cause whose lost ranges touch become one, with the earlier time and the union of the
+   * Returns the newest {@code limit} events, oldest first. Both sites record a gap, so events with
+   * one gap id whose lost ranges touch become one, with the earlier time and the union of the
    * ranges.
    */
   public static List<Event> mergeEvents(List<Event> first, List<Event> second, int limit) {
@@ -33,13 +32,7 @@ public final class EventMerger {
         continue;
       }
       String key =
-          event.tenant()
-              + "/"
-              + event.consumer()
-              + "/"
-              + event.type()
-              + "/"
-              + Events.getCause(event);
+          event.tenant() + "/" + event.consumer() + "/" + event.type() + "/" + event.gapId();
       Event open = openGaps.put(key, event);
       if (open != null && isSameGap(open, event, all)) {
         openGaps.put(key, mergeGaps(open, event));
@@ -54,7 +47,7 @@ public final class EventMerger {
 
   /** Returns whether {@code event} reports log that the cap or an operator released. */
   public static boolean isEviction(Event event) {
-    return List.of("cap_breach", "operator").contains(event.type())
+    return List.of(Event.Type.CAP_BREACH, Event.Type.OPERATOR).contains(event.type())
         && "backup".equals(event.consumer());
   }
 
@@ -84,37 +77,25 @@ public final class EventMerger {
     if (receivedTo <= getGapFrom(event) || receivedTo >= getGapTo(event)) {
       return event;
     }
-    return new Event(
-        event.time(),
-        event.type(),
-        event.tenant(),
-        event.consumer(),
-        receivedTo,
-        event.gapTo(),
-        event.message());
+    return event.withRange(receivedTo, getGapTo(event));
   }
 
-  /** Ranges that only touch are separate gaps if a re-baseline started between their events. */
+  /**
+   * Without an id, ranges that only touch are separate gaps if a re-baseline started between them.
+   */
   private static boolean isSameGap(Event earlier, Event later, List<Event> events) {
-    if (getGapFrom(later) != getGapTo(earlier)) {
-      return getGapFrom(later) < getGapTo(earlier);
+    if (later.gapId() != null || getGapFrom(later) != getGapTo(earlier)) {
+      return getGapFrom(later) <= getGapTo(earlier);
     }
     return events.stream()
-        .filter(event -> event.type().equals(Events.REBASELINE_STARTED))
+        .filter(event -> event.type() == Event.Type.REBASELINE_STARTED)
         .filter(event -> Objects.equals(event.tenant(), later.tenant()))
         .noneMatch(event -> earlier.time() <= event.time() && event.time() <= later.time());
   }
 
   private static Event mergeGaps(Event first, Event second) {
     Event earlier = first.time() <= second.time() ? first : second;
-    return new Event(
-        earlier.time(),
-        first.type(),
-        first.tenant(),
-        first.consumer(),
-        first.gapFrom(),
-        Math.max(getGapTo(first), getGapTo(second)),
-        earlier.message());
+    return earlier.withRange(getGapFrom(first), Math.max(getGapTo(first), getGapTo(second)));
   }
 
   private static long getGapFrom(Event event) {

@@ -1,8 +1,10 @@
 package dev.tallow.operations.status;
 
 import dev.tallow.common.link.LinkStatus;
+import dev.tallow.common.work.Stall;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -12,12 +14,23 @@ import java.util.stream.Stream;
  * @param lastReceivedAt when any tenant's log last advanced; zero if never
  */
 public record RemoteReport(
-    LinkStatus link, long lastReceivedAt, List<String> problems, List<RemoteTenant> tenants) {
+    LinkStatus link,
+    long lastReceivedAt,
+    List<String> problems,
+    List<Stall> stalls,
+    List<RemoteTenant> tenants) {
+
+  /** The report of an earlier release lacks {@code stalls}. */
+  public RemoteReport {
+    stalls = Objects.requireNonNullElse(stalls, List.of());
+  }
+
   public RemoteReport withProblem(String problem) {
     return new RemoteReport(
         link,
         lastReceivedAt,
         Stream.concat(Stream.of(problem), problems.stream()).toList(),
+        stalls,
         tenants);
   }
 

@@ -57,6 +57,7 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
         LinkPresence.readStatus(storage, clock.millis()),
         all.reports().stream().mapToLong(report -> report.logEnd().advancedAt()).max().orElse(0),
         all.problems(),
+        new StallReports(storage, clock).readStalls(),
         all.reports().stream()
             .filter(report -> reports.matches(report.key(), tenant))
             .map(report -> Map.entry(report.getId(), report))

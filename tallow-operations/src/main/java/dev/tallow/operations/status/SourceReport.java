@@ -2,8 +2,10 @@ package dev.tallow.operations.status;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tallow.common.link.LinkStatus;
+import dev.tallow.common.work.Stall;
 import dev.tallow.source.spool.SpoolState;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,14 @@ public record SourceReport(
     LinkStatus link,
     List<String> problems,
     List<String> coverageFaults,
+    List<Stall> stalls,
     List<SourceTenant> tenants) {
+
+  /** The report of an earlier release lacks {@code stalls}. */
+  public SourceReport {
+    stalls = Objects.requireNonNullElse(stalls, List.of());
+  }
+
   /** Whether log accumulates, as far as the source can tell. */
   @JsonIgnore
   public boolean isBacklogged() {
@@ -47,6 +56,7 @@ public record SourceReport(
         link,
         Stream.concat(Stream.of(problem), problems.stream()).toList(),
         coverageFaults,
+        stalls,
         tenants);
   }
 }

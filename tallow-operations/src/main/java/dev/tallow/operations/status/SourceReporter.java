@@ -28,6 +28,7 @@ public final class SourceReporter implements SiteReader<SourceReport> {
   private final Supplier<Settings> settings;
   private final Spool spool;
   private final SourceProbe probe;
+  private final StallReports stalls;
   private final TenantReports<SourceTenant> reports;
 
   public SourceReporter(
@@ -40,6 +41,7 @@ public final class SourceReporter implements SiteReader<SourceReport> {
     this.settings = settings;
     this.spool = spool;
     this.probe = probe;
+    this.stalls = new StallReports(storage, clock);
     this.reports =
         new TenantReports<>(storage, clock, executor, new QueueReporter(spool, probe, clock));
   }
@@ -65,6 +67,7 @@ public final class SourceReporter implements SiteReader<SourceReport> {
         health.link(),
         Stream.concat(health.problems().stream(), all.problems().stream()).toList(),
         health.problems(),
+        stalls.readStalls(),
         all.reports().stream().filter(report -> reports.matches(report.key(), namespace)).toList());
   }
 
@@ -95,15 +98,7 @@ public final class SourceReporter implements SiteReader<SourceReport> {
     long from = Math.max(loss.gapFrom(), spool.open(loss.tenant()).getState().sealedTo());
     return from >= loss.gapTo()
         ? Optional.empty()
-        : Optional.of(
-            new Event(
-                loss.time(),
-                loss.type(),
-                loss.tenant(),
-                loss.consumer(),
-                from,
-                loss.gapTo(),
-                loss.message()));
+        : Optional.of(loss.withRange(from, loss.gapTo()));
   }
 
   private static @Nullable String getNamespace(@Nullable String tenant) {

@@ -6,6 +6,7 @@ import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SpoolSettings;
 import dev.tallow.common.link.LinkStatus;
+import dev.tallow.common.work.Stall;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,14 +40,19 @@ public final class StatusMerger {
     List<String> problems = new ArrayList<>(accessProblems);
     Map<String, SourceTenant> queues = new HashMap<>();
     Map<String, RemoteTenant> catalogs = new HashMap<>();
+    List<Stall> stalls = new ArrayList<>();
     if (source != null) {
+      stalls.addAll(source.stalls());
       problems.addAll(source.problems());
       source.tenants().forEach(tenant -> queues.put(tenant.key(), tenant));
     }
     if (remote != null) {
       problems.addAll(remote.problems());
+      stalls.addAll(remote.stalls());
       catalogs.putAll(remote.selectCurrentTenants());
     }
+    problems.addAll(StallReports.describeStalls(stalls));
+    Map<String, Stall> oldestStalls = findOldestStalls(stalls);
     List<Status.Tenant> tenants = new ArrayList<>();
     for (String name : Sets.union(queues.keySet(), catalogs.keySet())) {
       SourceTenant queue = queues.get(name);
@@ -72,6 +78,7 @@ public final class StatusMerger {
               remote != null && now - remote.lastReceivedAt() <= maxLagMillis,
               link,
               source == null ? List.of() : source.coverageFaults(),
+              oldestStalls.get(name),
               now,
               maxLagMillis,
               settings.get(PolicySettings.TARGET, name));
@@ -117,5 +124,18 @@ public final class StatusMerger {
   private static double getUsedTargetFraction(Status.Tenant tenant) {
     Double ageSeconds = tenant.recoveryPointAgeSeconds();
     return ageSeconds == null ? Double.MAX_VALUE : ageSeconds / Math.max(1, tenant.targetSeconds());
+  }
+
+  private static Map<String, Stall> findOldestStalls(List<Stall> stalls) {
+    Map<String, Stall> oldest = new HashMap<>();
+    for (Stall stall : stalls) {
+      if (stall.tenant() != null) {
+        oldest.merge(
+            stall.tenant(),
+            stall,
+            (first, second) -> first.since() <= second.since() ? first : second);
+      }
+    }
+    return oldest;
   }
 }

@@ -159,7 +159,8 @@ public final class TenantReports<T extends TenantReport> {
         .forEach(
             problem ->
                 events.add(
-                    new Event(clock.millis(), "unreadable", null, null, null, null, problem)));
+                    new Event(
+                        clock.millis(), Event.Type.UNREADABLE, null, null, null, null, problem)));
     return events;
   }
 

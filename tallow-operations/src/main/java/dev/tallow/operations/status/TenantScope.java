@@ -3,6 +3,7 @@ package dev.tallow.operations.status;
 import dev.tallow.common.link.LinkStatus;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.work.Stall;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reduces what a site reports to what the holder of a tenant's token may see. */
 public record TenantScope(TenantId tenant) {
+  private static final String HIDDEN_CAUSE = "the operator's status has the cause";
+
   public SiteReader<SourceReport> restrictSource(SiteReader<SourceReport> site) {
     return new SiteReader<>() {
       @Override
@@ -28,6 +31,7 @@ public record TenantScope(TenantId tenant) {
             restrictLink(report.link()),
             List.of(),
             report.coverageFaults(),
+            restrictStalls(report.stalls()),
             own);
       }
 
@@ -51,7 +55,11 @@ public record TenantScope(TenantId tenant) {
           throws IOException, InterruptedException {
         RemoteReport report = site.readReport(tenant.toString());
         return new RemoteReport(
-            restrictLink(report.link()), report.lastReceivedAt(), List.of(), report.tenants());
+            restrictLink(report.link()),
+            report.lastReceivedAt(),
+            List.of(),
+            restrictStalls(report.stalls()),
+            report.tenants());
       }
 
       @Override
@@ -71,5 +79,16 @@ public record TenantScope(TenantId tenant) {
 
   private static LinkStatus restrictLink(LinkStatus link) {
     return new LinkStatus(link.up(), 0, 0, Map.of(), Map.of());
+  }
+
+  /** A cause can name hosts, paths and other tenants. */
+  private List<Stall> restrictStalls(List<Stall> stalls) {
+    return stalls.stream()
+        .filter(stall -> tenant.name().equals(stall.tenant()))
+        .map(
+            stall ->
+                new Stall(
+                    stall.job(), stall.tenant(), stall.since(), HIDDEN_CAUSE, "ask the operator"))
+        .toList();
   }
 }

@@ -4,6 +4,7 @@ import dev.tallow.common.config.Units;
 import dev.tallow.common.link.LinkStatus;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.work.Stall;
 import dev.tallow.operations.status.Status.State;
 import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.StandbyState;
@@ -34,6 +35,7 @@ record TenantView(
     boolean remoteReceiving,
     LinkStatus link,
     List<String> coverageFaults,
+    @Nullable Stall stall,
     long now,
     long maxLagMillis,
     Duration target) {
@@ -78,6 +80,10 @@ record TenantView(
       if (backup.state() == State.HEALTHY && standby.state() == State.STALLED) {
         overall = standby;
       }
+    }
+    if (stall != null && link.up()) {
+      State state = overall.state() == State.NEEDS_REBASELINE ? overall.state() : State.STALLED;
+      overall = new Diagnosis(state, stall.describeCause(), stall.nextStep());
     }
     Controls.Hold hold = getControls().hold();
     if (hold != null && overall.state() == State.HEALTHY) {

@@ -49,13 +49,13 @@ class AlertNotifierTest {
   @Test
   void lossesOfManyTenantsAreOneAlertThatOutlastsAFailingReceiver() throws Exception {
     IntStream.range(0, 400)
-        .forEach(i -> site.events.add(Event.of(now, "corruption", "t" + i, "damaged")));
+        .forEach(i -> site.events.add(Event.of(now, Event.Type.CORRUPTION, "t" + i, "damaged")));
     isReceiverDown = true;
     assertThatThrownBy(newNotifier()::runOnce).isInstanceOf(IOException.class);
     now += Duration.ofDays(1).toMillis();
     isReceiverDown = false;
     runForSeconds(newNotifier(), 30);
-    site.events.add(Event.of(now, "corruption", "t7", "damaged again"));
+    site.events.add(Event.of(now, Event.Type.CORRUPTION, "t7", "damaged again"));
     runForSeconds(newNotifier(), 30);
 
     assertThat(alerts).extracting(alert -> alert.tenants().size()).containsExactly(400, 1);

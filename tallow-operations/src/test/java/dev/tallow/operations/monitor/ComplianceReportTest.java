@@ -73,7 +73,8 @@ class ComplianceReportTest {
     HistoryRecorder recorder = newRecorder();
     recordCurrentSamples(recorder, 1);
     site.report =
-        new RemoteReport(FakeRemoteSite.newLink(true), 0, List.of("unreadable"), List.of());
+        new RemoteReport(
+            FakeRemoteSite.newLink(true), 0, List.of("unreadable"), List.of(), List.of());
     now += HOUR;
     recorder.runOnce();
     now += HOUR;

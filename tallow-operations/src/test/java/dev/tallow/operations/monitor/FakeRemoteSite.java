@@ -14,7 +14,7 @@ import java.util.Map;
 /** A remote site whose report and events a test sets. */
 final class FakeRemoteSite implements SiteReader<RemoteReport> {
   final List<Event> events = new ArrayList<>();
-  RemoteReport report = new RemoteReport(newLink(true), 0, List.of(), List.of());
+  RemoteReport report = new RemoteReport(newLink(true), 0, List.of(), List.of(), List.of());
 
   static LinkStatus newLink(boolean up) {
     return new LinkStatus(up, 0, 0, Map.of(), Map.of());
@@ -35,11 +35,11 @@ final class FakeRemoteSite implements SiteReader<RemoteReport> {
             null,
             new RemoteTenant.Usage(0, 0, 0),
             Controls.NONE);
-    report = new RemoteReport(newLink(true), 0, List.of(), List.of(tenant));
+    report = new RemoteReport(newLink(true), 0, List.of(), List.of(), List.of(tenant));
   }
 
   void setLinkUp(boolean up) {
-    report = new RemoteReport(newLink(up), 0, List.of(), report.tenants());
+    report = new RemoteReport(newLink(up), 0, List.of(), List.of(), report.tenants());
   }
 
   @Override

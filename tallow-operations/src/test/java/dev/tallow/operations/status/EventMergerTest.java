@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class EventMergerTest {
-  private static final Gap BREACH = new Gap(Gap.Cause.CAP_BREACH, "over the cap");
+  private static final Gap BREACH = new Gap(Gap.Cause.CAP_BREACH, "over the cap", "g1");
 
   @Test
   void gapRecordedAtBothSitesIsOneEventWithTheEarlierTime() {
@@ -26,9 +26,11 @@ class EventMergerTest {
   void newCauseIsNotHiddenInAnEarlierGapThatItTouches() {
     Event eviction = Event.ofGap(100, "acme", 10, 90, BREACH);
     Event firstFile =
-        Event.ofGap(500, "acme", 90, 400, new Gap(Gap.Cause.CAP_BREACH, "wal.1 was released"));
+        Event.ofGap(
+            500, "acme", 90, 400, new Gap(Gap.Cause.CAP_BREACH, "wal.1 was released", "g2"));
     Event secondFile =
-        Event.ofGap(600, "acme", 400, 550, new Gap(Gap.Cause.CAP_BREACH, "wal.2 was released"));
+        Event.ofGap(
+            600, "acme", 400, 550, new Gap(Gap.Cause.CAP_BREACH, "wal.2 was released", "g2"));
 
     assertThat(EventMerger.mergeEvents(List.of(firstFile, secondFile), List.of(eviction), 10))
         .extracting(Event::time, Event::gapTo)
@@ -75,8 +77,9 @@ class EventMergerTest {
   @Test
   void breachAfterRebaselineIsNewEventEvenIfItsRangeTouchesThePreviousOne() {
     Event first = Event.ofGap(50, "acme", 10, 90, BREACH);
-    Event admission = Event.of(100, Events.REBASELINE_STARTED, "acme", "admitted");
-    Event second = Event.ofGap(500, "acme", 90, 490, BREACH);
+    Event admission = Event.of(100, Event.Type.REBASELINE_STARTED, "acme", "admitted");
+    Event second =
+        Event.ofGap(500, "acme", 90, 490, new Gap(Gap.Cause.CAP_BREACH, "over the cap", "g2"));
 
     List<Event> source = Events.append(List.of(first, admission), second);
 
@@ -99,5 +102,22 @@ class EventMergerTest {
         null,
         new RemoteTenant.Usage(0, 0, 0),
         Controls.NONE);
+  }
+
+  @Test
+  void repeatsOfOneTypeDisplaceNoEventOfAnother() {
+    Event breach = Event.ofGap(50, "acme", 10, 90, BREACH);
+    List<Event> events = List.of(breach);
+    for (int time = 100; time < 5_100; time++) {
+      events =
+          Events.append(events, Event.of(time, Event.Type.REBASELINE_STARTED, "acme", "admitted"));
+    }
+
+    assertThat(events)
+        .hasSize(200)
+        .startsWith(breach)
+        .last()
+        .extracting(Event::time)
+        .isEqualTo(5_099L);
   }
 }

@@ -77,14 +77,19 @@ class StatusMergerTest {
     Status receiving =
         StatusMerger.mergeReports(
             null,
-            new RemoteReport(link, RECENT, List.of(), catalogs),
+            new RemoteReport(link, RECENT, List.of(), List.of(), catalogs),
             null,
             List.of(),
             SETTINGS,
             NOW);
     Status silent =
         StatusMerger.mergeReports(
-            null, new RemoteReport(link, OLD, List.of(), catalogs), null, List.of(), SETTINGS, NOW);
+            null,
+            new RemoteReport(link, OLD, List.of(), List.of(), catalogs),
+            null,
+            List.of(),
+            SETTINGS,
+            NOW);
 
     assertThat(receiving.tenants())
         .extracting(Status.Tenant::name, Status.Tenant::state)
@@ -103,7 +108,8 @@ class StatusMergerTest {
         new LinkStatus(
             true, 1000, sendRate, Map.of(), Map.of("acme", new LinkStatus.Backlog(1, null)));
     RemoteReport report =
-        new RemoteReport(link, RECENT, List.of(), List.of(newCatalog("acme", OLD, OLD, null)));
+        new RemoteReport(
+            link, RECENT, List.of(), List.of(), List.of(newCatalog("acme", OLD, OLD, null)));
     return StatusMerger.mergeReports(null, report, null, List.of(), SETTINGS, NOW)
         .tenants()
         .get(0)
@@ -197,19 +203,20 @@ class StatusMergerTest {
             newLink(true),
             List.of(fault),
             List.of(fault),
+            List.of(),
             List.of(newQueue("acme", null)));
     return merge(source, newCatalog("acme", RECENT, RECENT, null)).tenants().get(0);
   }
 
   private static Status merge(SourceReport source, RemoteTenant... catalogs) {
     RemoteReport remote =
-        new RemoteReport(newLink(source != null), RECENT, List.of(), List.of(catalogs));
+        new RemoteReport(newLink(source != null), RECENT, List.of(), List.of(), List.of(catalogs));
     return StatusMerger.mergeReports(source, remote, null, List.of(), SETTINGS, NOW);
   }
 
   private static SourceReport newSource(boolean linkUp, SourceTenant... queues) {
     return new SourceReport(
-        100, 0L, 1000, 10, 500, newLink(linkUp), List.of(), List.of(), List.of(queues));
+        100, 0L, 1000, 10, 500, newLink(linkUp), List.of(), List.of(), List.of(), List.of(queues));
   }
 
   private static LinkStatus newLink(boolean up) {

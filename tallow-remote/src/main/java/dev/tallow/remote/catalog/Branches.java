@@ -2,6 +2,7 @@ package dev.tallow.remote.catalog;
 
 import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.Failover.Phase;
 import dev.tallow.common.model.Gap;
@@ -128,7 +129,8 @@ public final class Branches {
         (failover, update) -> {
           if (Phase.PROMOTED.isBefore(failover.phase()) && failover.isActive()) {
             setFailover(update, failover.withPhase(Phase.REVERTING, update.getTime()));
-            update.addEvent("failback_abandoned", "the promoted copy becomes writable again");
+            update.addEvent(
+                Event.Type.FAILBACK_ABANDONED, "the promoted copy becomes writable again");
           }
         });
   }
@@ -160,7 +162,7 @@ public final class Branches {
                         update.abort(full, Backup.State.CANCELLED, "a failback froze the copy"));
             repository.open(branch).addFull(update, Backup.Reason.OPERATOR, false);
           } else if (next == Phase.COMPLETE) {
-            update.addEvent("failback_complete", "the source is writable and protected");
+            update.addEvent(Event.Type.FAILBACK_COMPLETE, "the source is writable and protected");
           }
         });
   }

@@ -78,7 +78,7 @@ final class CatalogUpdate {
     }
   }
 
-  void addEvent(String type, String message) {
+  void addEvent(Event.Type type, String message) {
     add(new CatalogChange.AddEvent(Event.of(now, type, tenant.name(), message)));
   }
 
@@ -120,7 +120,7 @@ final class CatalogUpdate {
             new CatalogChange.AddEvent(
                 new Event(
                     now,
-                    "rebaseline",
+                    Event.Type.REBASELINE,
                     tenant.name(),
                     "backup",
                     timed.commitTime(),
@@ -132,9 +132,12 @@ final class CatalogUpdate {
 
   void reportGap(Segment segment) {
     if (segment.gap() != null) {
+      // A tenant's first segment starts at zero, but its history starts at its registration.
+      long from =
+          segment.from() > 0 ? segment.from() : Math.min(tenant.incarnation(), segment.to() - 1);
       add(
           new CatalogChange.AddEvent(
-              Event.ofGap(now, tenant.name(), segment.from(), segment.to(), segment.gap())));
+              Event.ofGap(now, tenant.name(), from, segment.to(), segment.gap())));
     }
   }
 
@@ -200,7 +203,7 @@ final class CatalogUpdate {
       put(full.withState(Backup.State.COMPLETE, now));
       if (isRebaseline) {
         addEvent(
-            "rebaseline_complete",
+            Event.Type.REBASELINE_COMPLETE,
             "full %s makes cuts from %s restorable"
                 .formatted(full.id(), Instant.ofEpochMilli(stored.cut())));
       }
@@ -232,7 +235,9 @@ final class CatalogUpdate {
   void abort(Backup backup, Backup.State newState, String message) {
     put(backup.withState(newState, now));
     String outcome = newState.name().toLowerCase(Locale.ROOT);
-    addEvent("backup_" + outcome, "backup %s %s: %s".formatted(backup.id(), outcome, message));
+    addEvent(
+        newState == Backup.State.CANCELLED ? Event.Type.BACKUP_CANCELLED : Event.Type.BACKUP_FAILED,
+        "backup %s %s: %s".formatted(backup.id(), outcome, message));
   }
 
   /**

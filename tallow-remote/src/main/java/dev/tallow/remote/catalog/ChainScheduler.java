@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class ChainScheduler {
   private static final long FIRST_RETRY_DELAY_MILLIS = 2_000;
   private static final int MAX_RETRY_DOUBLINGS = 8;
-  private static final String TARGET_MISSED = "target_missed";
-  private static final String TARGET_MET = "target_met";
 
   private final Repository repository;
   private final Supplier<Settings> settings;
@@ -165,12 +163,13 @@ public final class ChainScheduler {
     boolean reportedMissed =
         update.getState().events().stream()
             .map(Event::type)
-            .filter(type -> type.equals(TARGET_MISSED) || type.equals(TARGET_MET))
+            .filter(
+                type -> type.equals(Event.Type.TARGET_MISSED) || type.equals(Event.Type.TARGET_MET))
             .reduce((older, newer) -> newer)
-            .equals(Optional.of(TARGET_MISSED));
+            .equals(Optional.of(Event.Type.TARGET_MISSED));
     if (missed != reportedMissed) {
       update.addEvent(
-          missed ? TARGET_MISSED : TARGET_MET,
+          missed ? Event.Type.TARGET_MISSED : Event.Type.TARGET_MET,
           "the recovery point %s is %s the target of %d s"
               .formatted(
                   Instant.ofEpochMilli(window.to()),

@@ -108,7 +108,7 @@ public final class Collector {
         "tenants.%s.retention matches no tenant, so it extends every retention that is not overridden; correct the name, or create that namespace"
             .formatted(longest);
     if (catalog.getState().events().stream().noneMatch(event -> event.message().equals(message))) {
-      catalog.recordEvent(Event.of(clock.millis(), "retention_extended", name, message));
+      catalog.recordEvent(Event.of(clock.millis(), Event.Type.RETENTION_EXTENDED, name, message));
     }
     return current.get(PolicySettings.RETENTION, longest);
   }

@@ -1,6 +1,7 @@
 package dev.tallow.remote.catalog;
 
 import com.google.common.collect.Sets;
+import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.Segment;
 import java.time.Instant;
@@ -14,7 +15,6 @@ import java.util.stream.Stream;
  * its repair.
  */
 final class Damage {
-  private static final String REPAIRED = "corruption_repaired";
 
   private Damage() {}
 
@@ -56,7 +56,7 @@ final class Damage {
         update.replaceLog(
             update.getState().listSegments(segment.from(), segment.to()), List.of(segment));
         update.addEvent(
-            REPAIRED,
+            Event.Type.CORRUPTION_REPAIRED,
             "the log from %s to %s is intact again"
                 .formatted(
                     Instant.ofEpochMilli(segment.from()), Instant.ofEpochMilli(segment.to())));
@@ -65,7 +65,7 @@ final class Damage {
     for (Backup backup : listRepairableFulls(update.getState())) {
       if (fullIds.contains(backup.id())) {
         update.put(withDamage(backup, false));
-        update.addEvent(REPAIRED, "full " + backup.id() + " is intact again");
+        update.addEvent(Event.Type.CORRUPTION_REPAIRED, "full " + backup.id() + " is intact again");
       }
     }
     // Backups depend on each other, so all complete before those with other damage fail again.
@@ -91,7 +91,10 @@ final class Damage {
     for (Segment segment : update.getState().log()) {
       if (segment.parts().stream().anyMatch(part -> part.name().equals(name))) {
         Segment gap =
-            Segment.ofGap(segment.from(), segment.to(), new Gap(Gap.Cause.CORRUPTION, message));
+            Segment.ofGap(
+                segment.from(),
+                segment.to(),
+                new Gap(Gap.Cause.CORRUPTION, message).assignId(update.getTime(), segment.from()));
 
         Quarantine quarantine = update.getState().getQuarantine();
         update.setQuarantine(
@@ -115,7 +118,7 @@ final class Damage {
           && name.startsWith(RepositoryLayout.FULLS + "/" + backup.id() + "/")) {
         Backup damaged = withDamage(backup, true);
         update.put(damaged);
-        update.addEvent("corruption", message);
+        update.addEvent(Event.Type.CORRUPTION, message);
         if (backup.state() == Backup.State.RUNNING) {
           update.abort(damaged, Backup.State.FAILED, message);
         }

@@ -142,9 +142,14 @@ public final class TenantRepository implements TenantCatalog {
       update.append(Segment.ofIdle(0, sourceReleasedTo));
     } else {
       String message =
-          "the repository lacks log that it had confirmed, so it was replaced by an older copy";
+          logEnd == 0
+              ? "the repository has none of the log and backups that it had confirmed"
+              : "the repository lacks log that it had confirmed, so it was replaced by an older copy";
       update.append(
-          Segment.ofGap(logEnd, sourceReleasedTo, new Gap(Gap.Cause.REPOSITORY_LOSS, message)));
+          Segment.ofGap(
+              logEnd,
+              sourceReleasedTo,
+              new Gap(Gap.Cause.REPOSITORY_LOSS, message).assignId(update.getTime(), logEnd)));
     }
   }
 
@@ -350,7 +355,7 @@ public final class TenantRepository implements TenantCatalog {
           if ((controls.hold() == null) != (hold == null)) {
             update.setControls(controls.withHold(hold));
             update.addEvent(
-                hold == null ? "hold_released" : "hold",
+                hold == null ? Event.Type.HOLD_RELEASED : Event.Type.HOLD,
                 hold == null ? "an operator released the hold" : hold.reason());
           }
         });

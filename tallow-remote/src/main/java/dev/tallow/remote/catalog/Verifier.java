@@ -125,7 +125,7 @@ public final class Verifier {
             .max()
             .orElse(0);
     return state.events().stream()
-        .filter(event -> event.type().equals("corruption") && event.time() >= newestAnchorTime)
+        .filter(event -> event.type() == Event.Type.CORRUPTION && event.time() >= newestAnchorTime)
         .map(Event::message)
         .toList();
   }

@@ -238,7 +238,8 @@ final class FullCoordinator {
                 ? List.of(new FullChange.DiscardSnapshots(tables, notBefore))
                 : List.of());
     recordEvent(
-        "snapshot_restart", "full %s takes new snapshots: %s".formatted(backup.id(), cause));
+        Event.Type.SNAPSHOT_RESTART,
+        "full %s takes new snapshots: %s".formatted(backup.id(), cause));
   }
 
   private void store(FullState state, FullState.Plan plan) throws IOException {
@@ -258,7 +259,7 @@ final class FullCoordinator {
     storage.objects().create(getDirectory() + "/" + name, manifest);
     if (!state.mismatches().isEmpty()) {
       recordEvent(
-          "chain_mismatch",
+          Event.Type.CHAIN_MISMATCH,
           "full %s found that the previous chain differs from the source, first in %s; restore from this full or a later backup"
               .formatted(backup.id(), String.join(", ", state.mismatches())));
     }
@@ -269,7 +270,7 @@ final class FullCoordinator {
         state.linkBytes());
   }
 
-  private void recordEvent(String type, String message) throws IOException {
+  private void recordEvent(Event.Type type, String message) throws IOException {
     catalog.recordEvent(Event.of(clock.millis(), type, catalog.getTenant().name(), message));
   }
 }

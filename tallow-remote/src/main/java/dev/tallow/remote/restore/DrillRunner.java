@@ -215,7 +215,7 @@ public record DrillRunner(
   private void recordResult(TenantCatalog catalog, Drill drill, boolean passed, String message)
       throws IOException {
     if (drill.equals(catalog.refresh().controls().drill())) {
-      String type = passed ? "drill_passed" : "drill_failed";
+      Event.Type type = passed ? Event.Type.DRILL_PASSED : Event.Type.DRILL_FAILED;
       catalog.recordEvent(Event.of(clock.millis(), type, catalog.getTenant().name(), message));
       commitStep(
           catalog, drill, new Drill(drill.started(), drill.restoreId(), passed, message, false));

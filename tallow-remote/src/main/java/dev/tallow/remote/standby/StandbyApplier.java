@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Sets;
 import dev.tallow.common.config.StandbySettings;
 import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.Event;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.RefusedException;
@@ -298,7 +299,7 @@ public final class StandbyApplier implements Closeable {
     StandbyControl.recordEvent(
         catalog,
         context.clock().millis(),
-        "standby_promoted",
+        Event.Type.STANDBY_PROMOTED,
         "the standby is writable and holds every write up to " + Instant.ofEpochMilli(cut));
   }
 
@@ -388,7 +389,7 @@ public final class StandbyApplier implements Closeable {
     StandbyControl.recordEvent(
         catalog,
         context.clock().millis(),
-        "standby_data_loss",
+        Event.Type.STANDBY_DATA_LOSS,
         "the standby no longer has the copy that it acknowledged; it will be re-baselined from the repository");
     catalog.updateStandby(
         state ->
@@ -404,7 +405,7 @@ public final class StandbyApplier implements Closeable {
     StandbyControl.recordEvent(
         catalog,
         context.clock().millis(),
-        "standby_rebaseline",
+        Event.Type.STANDBY_REBASELINE,
         "the standby will be re-baselined from the repository: " + cause);
     StandbyControl.stopFollowing(catalog, state, Phase.NEEDS_BASELINE);
   }

@@ -44,7 +44,7 @@ public final class StandbyControl {
       catalog.recordEvent(
           new Event(
               time,
-              "cap_breach",
+              Event.Type.CAP_BREACH,
               catalog.getTenant().name(),
               CONSUMER,
               standby.getRetainedFrom(),
@@ -81,7 +81,7 @@ public final class StandbyControl {
     }
   }
 
-  static void recordEvent(TenantCatalog catalog, long time, String type, String message)
+  static void recordEvent(TenantCatalog catalog, long time, Event.Type type, String message)
       throws IOException {
     catalog.recordEvent(
         new Event(time, type, catalog.getTenant().name(), CONSUMER, null, null, message));

@@ -99,7 +99,7 @@ class ChainTest {
         .hasMessageContaining("gap");
     assertThat(state.events())
         .extracting(Event::type)
-        .containsExactly("cap_breach", "rebaseline_complete");
+        .containsExactly(Event.Type.CAP_BREACH, Event.Type.REBASELINE_COMPLETE);
   }
 
   @Test
@@ -141,7 +141,7 @@ class ChainTest {
     assertThat(Chains.findLiveChain(catalog.refresh())).isEmpty();
     assertThat(catalog.refresh().events())
         .extracting(Event::type)
-        .containsExactly("repository_loss");
+        .containsExactly(Event.Type.REPOSITORY_LOSS);
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Event;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
@@ -252,7 +253,7 @@ class RetentionTest {
     fixture.collect(settings);
     assertThat(fixture.getBackup(old.id()).state()).isEqualTo(Backup.State.COMPLETE);
     assertThat(fixture.catalog.refresh().events())
-        .filteredOn(event -> event.type().equals("retention_extended"))
+        .filteredOn(event -> event.type() == Event.Type.RETENTION_EXTENDED)
         .singleElement()
         .asString()
         .contains("tenants.amce.retention");

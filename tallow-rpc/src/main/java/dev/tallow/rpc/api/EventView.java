@@ -5,7 +5,11 @@ import dev.tallow.operations.status.Times;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
-/** An {@link Event} as the API and the CLI show it. */
+/**
+ * An {@link Event} as the API and the CLI show it.
+ *
+ * @param gapFrom null, with {@code gapTo} set, if the loss has no known start
+ */
 public record EventView(
     Instant time,
     String type,
@@ -13,15 +17,17 @@ public record EventView(
     @Nullable String consumer,
     @Nullable Instant gapFrom,
     @Nullable Instant gapTo,
+    @Nullable String gapId,
     String message) {
   static EventView of(Event event) {
     return new EventView(
         Instant.ofEpochMilli(event.time()),
-        event.type(),
+        event.type().toString(),
         event.tenant(),
         event.consumer(),
-        event.gapFrom() == null ? null : Instant.ofEpochMilli(event.gapFrom()),
+        Times.toInstant(event.gapFrom()),
         Times.toInstant(event.gapTo()),
+        event.gapId(),
         event.message());
   }
 }

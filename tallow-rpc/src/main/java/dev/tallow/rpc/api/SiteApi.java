@@ -6,6 +6,7 @@ import dev.tallow.common.work.Ownership;
 import dev.tallow.common.work.Task;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.operations.monitor.AlertSource;
+import dev.tallow.operations.status.StallReports;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -37,6 +38,11 @@ public record SiteApi(
       AccessControl access)
       throws IOException {
     tasks.repeat("status", () -> PUBLISH_INTERVAL, publisher);
+    StallReports stalls = new StallReports(storage, clock);
+    tasks.repeat(
+        "stall-report",
+        () -> PUBLISH_INTERVAL,
+        () -> stalls.publishStalls(ownership.getSelf(), tasks.getStalls().listStalls()));
     Webhook.start(alerts, storage, settings, clock, ownership, tasks);
     List<Route> routes = new ArrayList<>(StatusReader.listRoutes(alerts.getSite(), readers));
     routes.addAll(siteRoutes);

@@ -1,8 +1,6 @@
 package dev.tallow.source.spool;
 
-import com.google.common.collect.Lists;
 import dev.tallow.common.model.Event;
-import dev.tallow.common.model.Events;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
@@ -12,14 +10,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /** Builds the changes that turn a tenant's log into a reported gap. */
 public final class Evictions {
   private Evictions() {}
 
   /** Replaces the queue by gaps and starts discarding. The events precede any deletion. */
-  static List<SpoolChange> listEvictionChanges(SpoolState state, Gap gap, long now) {
+  static List<SpoolChange> listEvictionChanges(SpoolState state, Gap cause, long now) {
+    Gap gap = cause.assignId(now, state.sealedTo());
     Gap current = state.eviction();
     if (current != null && current.cause() == gap.cause() && gap.cause() == Gap.Cause.CAP_BREACH) {
       // Several threads or agents can find one breach.
@@ -79,24 +77,39 @@ public final class Evictions {
         : List.of(Segment.ofGap(from, drop.from(), gap), drop);
   }
 
-  /** Whether a gap that starts now would extend an earlier gap's event and get none of its own. */
+  /**
+   * Gives the gap of {@code segment}, if any, the id of the loss that it continues, or a new one.
+   */
+  static Segment assignGapId(SpoolState state, Segment segment, long now) {
+    Gap gap = segment.gap();
+    if (gap == null) {
+      return segment;
+    }
+    OpenGap open = state.openGap();
+    return Segment.ofGap(
+        segment.from(),
+        segment.to(),
+        open != null && open.isContinuedBy(gap, segment.to())
+            ? new Gap(gap.cause(), gap.message(), open.id())
+            : gap.assignId(now, segment.from()));
+  }
+
+  /** Whether the log ends with a gap for which no baseline was admitted yet. */
   static boolean endsWithOpenGap(SpoolState state) {
-    return Lists.reverse(state.events()).stream()
-        .takeWhile(event -> !event.type().equals(Events.REBASELINE_STARTED))
-        .anyMatch(event -> Objects.equals(event.gapTo(), state.sealedTo()));
+    return state.openGap() != null && state.openGap().admittedAt() == null;
   }
 
   /** Lists the changes that end an eviction or an open gap. */
   static List<SpoolChange> listAdmissionChanges(SpoolState state, long now) {
     List<SpoolChange> changes = new ArrayList<>();
-    changes.add(new SpoolChange.SetEviction(null));
+    changes.add(new SpoolChange.AdmitBaseline(now));
     TenantId tenant = state.tenant();
     if (tenant != null) {
       changes.add(
           new SpoolChange.AddEvent(
               Event.of(
                   now,
-                  Events.REBASELINE_STARTED,
+                  Event.Type.REBASELINE_STARTED,
                   tenant.name(),
                   "the log is kept again, for a new baseline")));
     }

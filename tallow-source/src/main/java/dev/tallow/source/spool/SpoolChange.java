@@ -31,4 +31,9 @@ public sealed interface SpoolChange {
 
   /** Invalidates every stored part that no commit refers to yet. */
   record AdvancePartEpoch() implements SpoolChange {}
+
+  /**
+   * Ends an eviction or an open gap: new log is kept for a baseline that starts after {@code time}.
+   */
+  record AdmitBaseline(long time) implements SpoolChange {}
 }

@@ -44,12 +44,14 @@ final class SpoolMachine implements CommitLog.StateMachine<SpoolState, SpoolChan
     Gap eviction = state.eviction();
     List<Event> events = state.events();
     long partEpoch = state.partEpoch();
+    OpenGap openGap = state.openGap();
     if (change instanceof SpoolChange.Register register) {
       Preconditions.checkState(tenant == null, "tenant %s is already registered", tenant);
       tenant = register.tenant();
     } else if (change instanceof SpoolChange.Append append) {
       queue = appendSegment(state, append.segment());
       sealedTo = append.segment().to();
+      openGap = OpenGap.findAfter(openGap, append.segment());
       if (append.segment().dropsNamespace()) {
         // The next customer with this name inherits nothing.
         tenant = null;
@@ -62,6 +64,9 @@ final class SpoolMachine implements CommitLog.StateMachine<SpoolState, SpoolChan
       queue = queue.stream().filter(queued -> queued.segment().to() > release.time()).toList();
     } else if (change instanceof SpoolChange.SetEviction set) {
       eviction = set.eviction();
+    } else if (change instanceof SpoolChange.AdmitBaseline admit) {
+      eviction = null;
+      openGap = openGap == null ? null : openGap.withAdmission(admit.time());
     } else if (change instanceof SpoolChange.SetMode set) {
       mode = set.mode();
     } else if (change instanceof SpoolChange.AddEvent add) {
@@ -72,7 +77,16 @@ final class SpoolMachine implements CommitLog.StateMachine<SpoolState, SpoolChan
     long releasedTo = queue.isEmpty() ? sealedTo : queue.get(0).segment().from();
     long lastIncarnation = tenant == null ? state.lastIncarnation() : tenant.incarnation();
     return new SpoolState(
-        tenant, mode, sealedTo, releasedTo, queue, eviction, events, partEpoch, lastIncarnation);
+        tenant,
+        mode,
+        sealedTo,
+        releasedTo,
+        queue,
+        eviction,
+        events,
+        partEpoch,
+        lastIncarnation,
+        openGap);
   }
 
   private static List<SpoolState.Queued> appendSegment(SpoolState state, Segment segment) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param partEpoch increases before unreferenced parts are deleted. A commit may refer only to
  *     parts stored in the current epoch.
  * @param lastIncarnation of the newest tenant id, which a later one must exceed
+ * @param openGap set while the log ends with a gap
  */
 public record SpoolState(
     @Nullable TenantId tenant,
@@ -29,9 +30,10 @@ public record SpoolState(
     @Nullable Gap eviction,
     List<Event> events,
     long partEpoch,
-    long lastIncarnation) {
+    long lastIncarnation,
+    @Nullable OpenGap openGap) {
   public static final SpoolState EMPTY =
-      new SpoolState(null, Mode.ACTIVE, 0, 0, List.of(), null, List.of(), 0, 0);
+      new SpoolState(null, Mode.ACTIVE, 0, 0, List.of(), null, List.of(), 0, 0, null);
 
   /** What the operator asked for. */
   public enum Mode {

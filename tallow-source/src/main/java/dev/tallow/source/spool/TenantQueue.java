@@ -130,7 +130,10 @@ public final class TenantQueue implements TenantSpool {
         state ->
             state.tenant() == null || state.isDiscarding() || state.sealedTo() != segment.from()
                 ? List.of()
-                : Evictions.listAppendChanges(state.tenant(), segment, clock.millis()));
+                : Evictions.listAppendChanges(
+                    state.tenant(),
+                    Evictions.assignGapId(state, segment, clock.millis()),
+                    clock.millis()));
   }
 
   /**
@@ -278,7 +281,9 @@ public final class TenantQueue implements TenantSpool {
                 new SpoolChange.AddEvent(
                     Event.of(
                         clock.millis(),
-                        "tenant_" + type,
+                        mode == SpoolState.Mode.PAUSED
+                            ? Event.Type.TENANT_PAUSED
+                            : Event.Type.TENANT_RESUMED,
                         name,
                         "an operator " + type + " the tenant")));
           }

@@ -122,7 +122,7 @@ class CappedSpoolTest {
     assertThat(large.events())
         .singleElement()
         .extracting(Event::type, Event::gapFrom, Event::gapTo)
-        .containsExactly("cap_breach", 0L, large.sealedTo());
+        .containsExactly(Event.Type.CAP_BREACH, 0L, large.sealedTo());
   }
 
   @Test
@@ -248,7 +248,32 @@ class CappedSpoolTest {
         .containsExactly(first.message());
     assertThat(queue.getState().queue())
         .extracting(queued -> queued.segment().gap())
-        .containsExactly(first);
+        .containsExactly(
+            new Gap(first.cause(), first.message(), queue.getState().events().get(0).gapId()));
+  }
+
+  @Test
+  void lossThatCaptureFindsInPiecesIsOneGapUntilItPassesTheAdmission() throws IOException {
+    TenantSpool queue = spool.open("acme");
+    seal(queue);
+    long admissionTime = time.addAndGet(1_000);
+    for (int file = 0; file < 20; file++) {
+      appendLoss(queue, queue.getState().sealedTo() + 10);
+      queue.admitBaseline();
+    }
+    appendLoss(queue, admissionTime + 1);
+
+    List<Event> events = queue.refresh().events();
+    assertThat(events)
+        .extracting(Event::type)
+        .containsExactly(
+            Event.Type.CAP_BREACH, Event.Type.REBASELINE_STARTED, Event.Type.CAP_BREACH);
+    assertThat(events.get(0).gapId()).isNotNull().isNotEqualTo(events.get(2).gapId());
+  }
+
+  private static void appendLoss(TenantSpool queue, long to) throws IOException {
+    Gap gap = new Gap(Gap.Cause.CAP_BREACH, "wal." + to + " was released");
+    queue.append(Segment.ofGap(queue.getState().sealedTo(), to, gap));
   }
 
   @Test
@@ -304,7 +329,7 @@ class CappedSpoolTest {
     new SpoolCollector(spool).runOnce("acme");
 
     assertThat(queue.refresh().events())
-        .filteredOn(event -> event.type().equals("cap_breach"))
+        .filteredOn(event -> event.type() == Event.Type.CAP_BREACH)
         .extracting(event -> event.time())
         .containsExactly(1_001_000L, time.get());
     assertThat(measurePartBytes()).isZero();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
-import dev.tallow.common.model.Event;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TableSchema;
@@ -421,6 +420,6 @@ class FullSimulationTest {
   }
 
   private List<String> listEventTypes() throws IOException {
-    return catalog.refresh().events().stream().map(Event::type).toList();
+    return catalog.refresh().events().stream().map(event -> event.type().toString()).toList();
   }
 }

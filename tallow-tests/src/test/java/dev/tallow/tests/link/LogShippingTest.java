@@ -115,7 +115,7 @@ class LogShippingTest {
     assertThat(log.get(1).gap().cause()).isEqualTo(Gap.Cause.CORRUPTION);
     assertThat(rig.spool.open("acme").getState().events())
         .extracting(Event::type)
-        .contains("corruption");
+        .contains(Event.Type.CORRUPTION);
   }
 
   @Test

@@ -291,7 +291,7 @@ class MonitoringIT {
     Repository repository = new Repository(storage, InstantSource.system());
     repository
         .open(repository.findTenant("acme").orElseThrow())
-        .recordEvent(Event.of(System.currentTimeMillis(), "note", "acme", markup));
+        .recordEvent(Event.of(System.currentTimeMillis(), Event.Type.HOLD, "acme", markup));
 
     String page =
         ExternalProgram.renderPage(

@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
-import dev.tallow.common.model.Event;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.restore.TableLoader;
@@ -81,7 +80,7 @@ final class ComparedTenant {
   }
 
   List<String> listEventTypes() throws IOException {
-    return openCatalog().refresh().events().stream().map(Event::type).toList();
+    return openCatalog().refresh().events().stream().map(event -> event.type().toString()).toList();
   }
 
   void putCell(String table, String row, String family, long timestamp) throws IOException {

@@ -86,7 +86,7 @@ class RestoreDifferentialIT {
       runHistory(admin, sourceSite);
       compareRestores();
       assertThat(catalog.refresh().events())
-          .noneMatch(event -> event.type().contains("rebaseline"));
+          .noneMatch(event -> event.type().toString().contains("rebaseline"));
     }
     softly.assertAll();
   }

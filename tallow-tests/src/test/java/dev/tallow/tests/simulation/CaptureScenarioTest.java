@@ -2,6 +2,7 @@ package dev.tallow.tests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallow.common.model.Event;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.Storage;
 import dev.tallow.remote.catalog.CatalogState;
@@ -56,7 +57,7 @@ class CaptureScenarioTest {
               210_000,
               () ->
                   assertThat(getCatalog(simulation, "n0").events())
-                      .filteredOn(event -> event.type().equals("cap_breach"))
+                      .filteredOn(event -> event.type() == Event.Type.CAP_BREACH)
                       .singleElement()
                       .satisfies(
                           event -> assertThat(event.message()).contains("because of stuck")));

@@ -7,7 +7,6 @@ import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.ColumnResets;
-import dev.tallow.common.model.Event;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.KeyRange;
@@ -344,7 +343,7 @@ final class ScriptedTenant implements Closeable {
   List<String> listEventTypes() throws IOException {
     return catalog.refresh().events().stream()
         .filter(event -> "standby".equals(event.consumer()))
-        .map(Event::type)
+        .map(event -> event.type().toString())
         .toList();
   }
 

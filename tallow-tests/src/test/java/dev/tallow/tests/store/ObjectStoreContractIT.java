@@ -224,7 +224,7 @@ class ObjectStoreContractIT {
   private static void recordEvents(TenantCatalog catalog) {
     try {
       for (int index = 0; index < 30; index++) {
-        catalog.recordEvent(Event.of(index, "test", "acme", "event " + index));
+        catalog.recordEvent(Event.of(index, Event.Type.HOLD, "acme", "event " + index));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -64,7 +64,7 @@ final class TallowSystem implements SystemUnderTest {
     for (HttpSiteReader<?> site :
         List.of(HttpSiteReader.ofSource(settings), HttpSiteReader.ofRemote(settings))) {
       site.readEvents(null, MAX_EVENT_COUNT)
-          .forEach(event -> counts.merge(event.type(), 1, Integer::sum));
+          .forEach(event -> counts.merge(event.type().toString(), 1, Integer::sum));
     }
     return counts;
   }
