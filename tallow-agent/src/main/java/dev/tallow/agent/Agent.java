@@ -14,7 +14,6 @@ import dev.tallow.common.config.SiteSettings;
 import dev.tallow.common.config.SpoolSettings;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.Storage;
-import dev.tallow.common.work.Ownership;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.store.ObjectStores;
@@ -49,14 +48,16 @@ public final class Agent {
     InstantSource clock = InstantSource.system();
     HBaseSite site = daemon.register(HBaseSite.load(settings, SiteSettings.SOURCE_HBASE_CONFIG));
     URI spoolUri = settings.get(SiteSettings.SPOOL);
-    Ownership ownership =
+    ZooKeeperOwnership ownership =
         daemon.register(
             new ZooKeeperOwnership(
                 MemberGroup.ofAgents(
                     site.getZooKeeperQuorum(), site.getZooKeeperConfig(), site.getZooKeeperNode()),
                 settings));
-    Storage storage = Storages.open(ObjectStores.open(spoolUri, site.getConfiguration()));
     TaskRunner tasks = daemon.startTasks(file);
+    Storage storage =
+        ownership.connectNotifications(
+            Storages.open(ObjectStores.open(spoolUri, site.getConfiguration())), tasks, clock);
     CappedSpool spool = new CappedSpool(storage, file, clock);
     HBaseWalSource walSource = daemon.register(new HBaseWalSource(site, spoolUri));
     spool.setBorrower(walSource.createBorrower());

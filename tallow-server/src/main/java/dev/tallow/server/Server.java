@@ -9,7 +9,6 @@ import dev.tallow.common.crypto.MasterKeys;
 import dev.tallow.common.link.ReturnBudget;
 import dev.tallow.common.link.SealRequests;
 import dev.tallow.common.store.Storage;
-import dev.tallow.common.work.Ownership;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.standby.HBaseStandby;
@@ -58,10 +57,10 @@ public final class Server {
             site.getZooKeeperConfig(),
             site.getZooKeeperNode(),
             settings.get(SiteSettings.REPOSITORY));
-    Ownership ownership = daemon.register(new ZooKeeperOwnership(group, settings));
+    ZooKeeperOwnership ownership = daemon.register(new ZooKeeperOwnership(group, settings));
 
-    Storage storage = store.storage();
     TaskRunner tasks = daemon.startTasks(file);
+    Storage storage = ownership.connectNotifications(store.storage(), tasks, clock);
     Repository repository = new Repository(storage, clock);
     ServerContext context =
         new ServerContext(file, clock, ownership, tasks, site, storage, repository);

@@ -3,12 +3,14 @@ package dev.tallow.server;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.KeyedJob;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.common.work.Stalls;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.remote.catalog.Catalog;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.function.Supplier;
@@ -40,5 +42,29 @@ public record ServerContext(
   /** Returns where this process's jobs report that they make no progress. */
   public Stalls stalls() {
     return tasks.getStalls();
+  }
+
+  /**
+   * Runs {@code task} for each owned tenant when its catalog changes, and every {@code interval}.
+   */
+  public KeyedJob<TenantId> repeatForOwnedTenants(
+      String name,
+      Supplier<Duration> interval,
+      int threadCount,
+      TaskRunner.KeyedTask<TenantId> task) {
+    KeyedJob<TenantId> job =
+        tasks.repeatForEach(name, interval, threadCount, this::listOwnedTenants, task);
+    wakeOnCatalogChange(job);
+    return job;
+  }
+
+  /** Wakes {@code job} for each owned tenant whose catalog changes. */
+  public void wakeOnCatalogChange(KeyedJob<TenantId> job) {
+    catalog.subscribe(
+        tenant -> {
+          if (ownership.owns(tenant.name())) {
+            job.wake(tenant);
+          }
+        });
   }
 }

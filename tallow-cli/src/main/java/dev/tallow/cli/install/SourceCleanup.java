@@ -6,8 +6,8 @@ import dev.tallow.common.full.SnapshotSource;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.objectstore.StagedObjectStore;
 import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.store.ObjectStore;
-import dev.tallow.common.work.ParallelCalls;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
 import dev.tallow.hbase.store.ObjectStores;
@@ -110,7 +110,7 @@ public final class SourceCleanup {
     }
     Spool spool = new CappedSpool(Storages.open(store), () -> settings, InstantSource.system());
     Map<String, Long> unshippedBytes = new TreeMap<>();
-    ParallelCalls.mapAll(
+    IoFutures.mapAll(
             spool.listTenants(),
             tenant -> Map.entry(tenant, spool.open(tenant).refresh().getRetainedBytes()))
         .forEach(entry -> unshippedBytes.put(entry.getKey(), entry.getValue()));

@@ -3,8 +3,8 @@ package dev.tallow.common.crypto;
 import com.google.common.collect.Lists;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.CachedValue;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.store.ObjectStore;
-import dev.tallow.common.work.ParallelCalls;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -105,7 +105,7 @@ public final class KeyRing {
 
   /** Lists the scopes whose key the master keys cannot unwrap. */
   public List<String> listUnreadableScopes() throws IOException {
-    return ParallelCalls.mapAll(
+    return IoFutures.mapAll(
             listScopes(),
             scope -> isUnreadable(scope) ? Optional.of(scope) : Optional.<String>empty())
         .stream()
@@ -131,7 +131,7 @@ public final class KeyRing {
     List<String> tenantScopes =
         listScopes().stream().filter(scope -> !scope.equals(SHARED_SCOPE)).toList();
     return sharedKeyCount
-        + Collections.frequency(ParallelCalls.mapAll(tenantScopes, this::rewrapKey), true);
+        + Collections.frequency(IoFutures.mapAll(tenantScopes, this::rewrapKey), true);
   }
 
   private boolean rewrapKey(String scope) throws IOException {

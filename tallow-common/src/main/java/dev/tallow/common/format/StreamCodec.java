@@ -6,13 +6,11 @@ import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.google.common.io.ByteStreams;
 import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.work.ObjectPool;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
-import java.util.Deque;
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.function.Supplier;
 
 /** Frames one byte stream with its length and codec id, compressed if that makes it smaller. */
 final class StreamCodec {
@@ -43,11 +41,11 @@ final class StreamCodec {
   private static final int LONG_MATCH_LENGTH = 7;
 
   /** Contexts hold native memory and take longer to create than a small stream takes to encode. */
-  private static final Pool<ZstdCompressCtx> COMPRESSORS =
-      new Pool<>(() -> new ZstdCompressCtx().setMagicless(true).setContentSize(false));
+  private static final ObjectPool<ZstdCompressCtx> COMPRESSORS =
+      new ObjectPool<>(() -> new ZstdCompressCtx().setMagicless(true).setContentSize(false));
 
-  private static final Pool<ZstdDecompressCtx> DECOMPRESSORS =
-      new Pool<>(() -> new ZstdDecompressCtx().setMagicless(true));
+  private static final ObjectPool<ZstdDecompressCtx> DECOMPRESSORS =
+      new ObjectPool<>(() -> new ZstdDecompressCtx().setMagicless(true));
 
   private StreamCodec() {}
 
@@ -184,25 +182,6 @@ final class StreamCodec {
     }
     if (decodedLength != length) {
       throw input.newError("a stream of " + length + " bytes decodes to another length");
-    }
-  }
-
-  /** Holds as many objects as were ever in use at once. */
-  private static final class Pool<T> {
-    private final Deque<T> idle = new ConcurrentLinkedDeque<>();
-    private final Supplier<T> factory;
-
-    Pool(Supplier<T> factory) {
-      this.factory = factory;
-    }
-
-    T acquire() {
-      T object = idle.poll();
-      return object == null ? factory.get() : object;
-    }
-
-    void release(T object) {
-      idle.push(object);
     }
   }
 }

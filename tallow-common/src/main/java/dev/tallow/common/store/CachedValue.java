@@ -1,16 +1,20 @@
 package dev.tallow.common.store;
 
+import dev.tallow.common.work.Notifications;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A value that is loaded again once it is older than a limit. */
+/** A value that is loaded again once it is older than a limit, or its topic is notified. */
 public final class CachedValue<T> {
   private final InstantSource clock;
-  private final long maxAgeMillis;
+  private final LongSupplier sequence;
+  private final Predicate<Notifications.ReadMark> isRecent;
   private final Loader<T> loader;
   private final AtomicReference<@Nullable FutureTask<T>> runningLoad = new AtomicReference<>();
   private volatile @Nullable Loaded<T> loaded;
@@ -21,20 +25,28 @@ public final class CachedValue<T> {
     T load() throws IOException;
   }
 
-  private record Loaded<T>(T value, long time) {}
+  private record Loaded<T>(T value, Notifications.ReadMark mark) {}
 
   public CachedValue(InstantSource clock, Duration maxAge, Loader<T> loader) {
     this.clock = clock;
-    this.maxAgeMillis = maxAge.toMillis();
+    this.sequence = () -> 0;
+    this.isRecent = mark -> Math.abs(clock.millis() - mark.time()) < maxAge.toMillis();
+    this.loader = loader;
+  }
+
+  /** Creates a value whose writers publish {@code topic}. */
+  public CachedValue(
+      InstantSource clock, Notifications notifications, String topic, Loader<T> loader) {
+    this.clock = clock;
+    this.sequence = notifications::getSequence;
+    this.isRecent = mark -> notifications.isRecent(topic, mark, clock.millis());
     this.loader = loader;
   }
 
   /** Callers that find the value outdated at the same time share one load, and its failure. */
   public T get() throws IOException {
     Loaded<T> current = loaded;
-    return current != null && Math.abs(clock.millis() - current.time()) < maxAgeMillis
-        ? current.value()
-        : joinOrStartLoad();
+    return current != null && isRecent.test(current.mark()) ? current.value() : joinOrStartLoad();
   }
 
   private T joinOrStartLoad() throws IOException {
@@ -52,9 +64,10 @@ public final class CachedValue<T> {
   }
 
   public T refresh() throws IOException {
+    long startSequence = sequence.getAsLong();
     T value = loader.load();
     // Counted from its start, the age of a slow load would make every later call load again.
-    loaded = new Loaded<>(value, clock.millis());
+    loaded = new Loaded<>(value, new Notifications.ReadMark(startSequence, clock.millis()));
     return value;
   }
 }

@@ -19,6 +19,14 @@ public interface CommitLog<S, C> {
   Versioned<S> getCached() throws IOException;
 
   /**
+   * Returns a state for polling. It reads storage after a notification or a failure, and otherwise
+   * may lack the commits that other processes made in the last fallback interval.
+   */
+  default Versioned<S> getRecent() throws IOException {
+    return refresh();
+  }
+
+  /**
    * Atomically commits the changes that {@code decision} derives from the current state. After a
    * conflict, {@code decision} runs again on the newer state, so it must have no side effects. An
    * empty list commits nothing. An empty list and an exception from {@code decision} count only

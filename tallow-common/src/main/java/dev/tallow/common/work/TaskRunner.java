@@ -5,23 +5,23 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Runs a process's periodic tasks. A failed pass is logged, and the next pass runs as usual. */
+/**
+ * A process's scheduler: one timer, and one thread pool of which each job and executor may use a
+ * bounded share. A failed pass is logged, and the next poll runs as usual.
+ */
 public final class TaskRunner implements Closeable {
-  private static final Logger LOG = LoggerFactory.getLogger(TaskRunner.class);
-
-  private final List<ExecutorService> executors = Collections.synchronizedList(new ArrayList<>());
+  private final ExecutorService pool = Executors.newCachedThreadPool(newThreadFactory("idle-%d"));
+  private final ScheduledThreadPoolExecutor timer =
+      new ScheduledThreadPoolExecutor(
+          1, newThreadFactory("timer"), new ThreadPoolExecutor.DiscardPolicy());
 
   private final Stalls stalls = new Stalls(InstantSource.system());
 
@@ -37,83 +37,53 @@ public final class TaskRunner implements Closeable {
     Collection<K> listKeys() throws IOException;
   }
 
-  /** Runs {@code task} on a thread of its own, waiting {@code interval} between passes. */
-  public void repeat(String name, Supplier<Duration> interval, Task task) {
-    newExecutor(name, 1)
-        .execute(
-            () -> {
-              try {
-                while (!Thread.currentThread().isInterrupted()) {
-                  runLogged(name, task);
-                  Thread.sleep(interval.get().toMillis());
-                }
-              } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-              }
-            });
+  public TaskRunner() {
+    timer.setRemoveOnCancelPolicy(true);
   }
 
-  /**
-   * Starts {@code task} for each key every {@code interval}, unless its previous pass for that key
-   * is unfinished. A slow key occupies one thread and delays no other key.
-   */
-  public <K> void repeatForEach(
+  public Stalls getStalls() {
+    return stalls;
+  }
+
+  /** Runs {@code task} now, when it is woken, and at most {@code interval} after each pass. */
+  public Job repeat(String name, Supplier<Duration> interval, Task task) {
+    Job job = new Job(name, interval, newExecutor(name, 1), timer, task);
+    job.wake();
+    return job;
+  }
+
+  /** Returns a job that runs only for the keys that are woken. */
+  public <K> KeyedJob<K> newKeyedJob(String name, int threadCount, KeyedTask<K> task) {
+    return new KeyedJob<>(
+        key -> name + " of " + key, newExecutor(name + "-worker", threadCount), timer, task);
+  }
+
+  /** As {@link #newKeyedJob}, and polls each of {@code keys} every {@code interval}. */
+  public <K> KeyedJob<K> repeatForEach(
       String name,
       Supplier<Duration> interval,
       int threadCount,
       KeySource<K> keys,
       KeyedTask<K> task) {
-    ExecutorService workers = newExecutor(name + "-worker", threadCount);
-    Set<K> activeKeys = ConcurrentHashMap.newKeySet();
-    repeat(
-        name,
-        interval,
-        () -> {
-          for (K key : keys.listKeys()) {
-            if (activeKeys.add(key)) {
-              workers.execute(
-                  () -> {
-                    try {
-                      runLogged(name + " of " + key, () -> task.run(key));
-                    } finally {
-                      activeKeys.remove(key);
-                    }
-                  });
-            }
-          }
-        });
+    KeyedJob<K> job = newKeyedJob(name, threadCount, task);
+    repeat(name, interval, () -> job.pollKeys(keys.listKeys()));
+    return job;
   }
 
-  /** Returns a thread pool that stops with this runner. */
+  /**
+   * Returns an executor that uses up to {@code threadCount} threads, and stops with this runner.
+   */
   public ExecutorService newExecutor(String name, int threadCount) {
-    ExecutorService executor =
-        Executors.newFixedThreadPool(
-            threadCount,
-            new ThreadFactoryBuilder().setNameFormat(name + "-%d").setDaemon(true).build());
-    executors.add(executor);
-    return executor;
+    return new BoundedExecutor(pool, name, threadCount);
   }
 
-  private static void runLogged(String name, Task task) {
-    try {
-      task.run();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    } catch (IOException e) {
-      LOG.warn("{} failed and will run again: {}", name, e.toString());
-      LOG.debug("stack trace of {}", name, e);
-    } catch (RuntimeException | LinkageError | VirtualMachineError e) {
-      // The JVM exits only when the heap is full, not when threads or direct buffers run out.
-      LOG.error("{} failed and will run again", name, e);
-    }
+  private static ThreadFactory newThreadFactory(String nameFormat) {
+    return new ThreadFactoryBuilder().setNameFormat(nameFormat).setDaemon(true).build();
   }
 
   @Override
   public void close() {
-    List.copyOf(executors).forEach(ExecutorService::shutdownNow);
-  }
-
-  public Stalls getStalls() {
-    return stalls;
+    timer.shutdownNow();
+    pool.shutdownNow();
   }
 }

@@ -6,7 +6,7 @@ import dev.tallow.common.link.ReturnBudget;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.RefusedException;
-import dev.tallow.common.work.ParallelCalls;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.SchemaConverter;
@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -260,7 +261,7 @@ public final class HBaseRestoreTarget implements RestoreTarget {
   }
 
   private void forEachTable(RestoreSpec spec, TableAction action) throws IOException {
-    List<ParallelCalls.Call<Integer>> calls = new ArrayList<>();
+    List<Callable<Integer>> calls = new ArrayList<>();
     for (int index : IntStream.range(0, spec.tables().size()).toArray()) {
       calls.add(
           () -> {
@@ -279,7 +280,7 @@ public final class HBaseRestoreTarget implements RestoreTarget {
             }
           });
     }
-    ParallelCalls.callAll(executor, calls);
+    IoFutures.callAll(calls, executor);
   }
 
   /** Other subclasses, such as TableExistsException, also result from a concurrent attempt. */

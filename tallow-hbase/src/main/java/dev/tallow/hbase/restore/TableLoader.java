@@ -8,7 +8,7 @@ import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.resolve.LayeredHistory;
 import dev.tallow.common.resolve.VisibleRowCounter;
-import dev.tallow.common.work.ParallelCalls;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import java.io.IOException;
@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
@@ -107,9 +108,9 @@ public final class TableLoader {
   public Totals load(
       TableName name, List<KeyRange> ranges, RangeReader reader, ExecutorService executor)
       throws IOException {
-    List<ParallelCalls.Call<Totals>> calls = new ArrayList<>();
+    List<Callable<Totals>> calls = new ArrayList<>();
     ranges.forEach(range -> calls.add(() -> load(name, reader.read(range))));
-    List<Totals> totals = ParallelCalls.callAll(executor, calls);
+    List<Totals> totals = IoFutures.callAll(calls, executor);
     return new Totals(
         totals.stream().mapToLong(Totals::rowCount).sum(),
         totals.stream().mapToLong(Totals::rawBytes).sum());

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** The repository's tenants. Implementations are thread-safe. */
 public interface Catalog {
@@ -26,6 +27,11 @@ public interface Catalog {
   Optional<TenantId> findTenantOfBackup(String backupId) throws IOException;
 
   TenantCatalog open(TenantId tenant);
+
+  /**
+   * Passes each tenant whose catalog may have changed to {@code listener}, which must not block.
+   */
+  void subscribe(Consumer<TenantId> listener);
 
   /** Whether the tenant id was erased, and must not be created again. Up to a second old. */
   boolean isErased(TenantId tenant) throws IOException;

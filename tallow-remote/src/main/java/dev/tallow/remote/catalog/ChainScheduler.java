@@ -6,6 +6,7 @@ import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.work.Backoff;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts a tenant's fulls and commits its incrementals when its policy makes them due. */
 public final class ChainScheduler {
-  private static final long FIRST_RETRY_DELAY_MILLIS = 2_000;
-  private static final int MAX_RETRY_DOUBLINGS = 8;
+  private static final Backoff FULL_BACKOFF =
+      new Backoff(Duration.ofSeconds(2), Duration.ofSeconds(512));
 
   private final Repository repository;
   private final Supplier<Settings> settings;
@@ -38,7 +39,7 @@ public final class ChainScheduler {
     if (new Branches(repository).isBeingReplaced(catalog.getState())) {
       return;
     }
-    catalog.commit(update -> addDueChanges(catalog, update));
+    catalog.commitIfDue(update -> addDueChanges(catalog, update));
   }
 
   private void addDueChanges(TenantRepository catalog, CatalogUpdate update) {
@@ -124,8 +125,7 @@ public final class ChainScheduler {
         failureCount = backup.state() == Backup.State.FAILED ? failureCount + 1 : 0;
         long delay =
             switch (backup.state()) {
-              case FAILED ->
-                  FIRST_RETRY_DELAY_MILLIS << Math.min(failureCount - 1, MAX_RETRY_DOUBLINGS);
+              case FAILED -> FULL_BACKOFF.getDelay(failureCount).toMillis();
               case CANCELLED ->
                   settings.get().get(PolicySettings.INCREMENTAL_INTERVAL, name).toMillis();
               default -> 0;

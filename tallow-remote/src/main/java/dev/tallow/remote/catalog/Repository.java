@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The catalog in an object store: one directory and one commit log per tenant. */
@@ -114,6 +115,18 @@ public final class Repository implements Catalog {
   public TenantRepository open(TenantId tenant) {
     return openTenants.computeIfAbsent(
         tenant, id -> new TenantRepository(id, storage, idleRanges, clock));
+  }
+
+  @Override
+  public void subscribe(Consumer<TenantId> listener) {
+    storage
+        .notifications()
+        .subscribe(
+            RepositoryLayout.TENANTS,
+            topic ->
+                RepositoryLayout.parseCatalogDirectory(topic)
+                    .filter(tenant -> !erasedTenants.contains(tenant))
+                    .ifPresent(listener));
   }
 
   @Override

@@ -14,6 +14,8 @@ final class RepositoryLayout {
 
   static final String TOMBSTONE_SUFFIX = ".erased";
   private static final Pattern BACKUP_ID = Pattern.compile("(.+)-[fi][0-9a-z]+");
+  private static final Pattern CATALOG_DIRECTORY =
+      Pattern.compile(TENANTS + "/([^/@]+@\\d{1,18})/catalog");
   private static final int MAX_FLAT_PART_COUNT = 20_000;
   private static final int RADIX = Character.MAX_RADIX;
 
@@ -21,6 +23,12 @@ final class RepositoryLayout {
 
   static String getTenantDirectory(TenantId tenant) {
     return TENANTS + "/" + tenant;
+  }
+
+  /** Returns the tenant whose commit log is in {@code directory}, if there is one. */
+  static Optional<TenantId> parseCatalogDirectory(String directory) {
+    Matcher matcher = CATALOG_DIRECTORY.matcher(directory);
+    return matcher.matches() ? Optional.of(TenantId.parse(matcher.group(1))) : Optional.empty();
   }
 
   static String getTombstone(TenantId tenant) {

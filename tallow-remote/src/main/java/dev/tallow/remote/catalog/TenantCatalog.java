@@ -4,6 +4,7 @@ import dev.tallow.common.model.Event;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.CommitLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +23,9 @@ public interface TenantCatalog {
 
   /** As {@link #getState}, with every commit completed before this call. */
   CatalogState refresh() throws IOException;
+
+  /** As {@link #getState}, for polling; see {@link CommitLog#getRecent}. */
+  CatalogState getRecent() throws IOException;
 
   /** Returns the number of commits that this process has seen. */
   long getVersion() throws IOException;

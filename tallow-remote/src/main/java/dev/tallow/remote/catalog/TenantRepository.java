@@ -54,6 +54,11 @@ public final class TenantRepository implements TenantCatalog {
   }
 
   @Override
+  public CatalogState getRecent() throws IOException {
+    return extendByIdleRange(idleRanges.get(), log.getRecent().state());
+  }
+
+  @Override
   public long getVersion() throws IOException {
     return log.getCached().version();
   }
@@ -88,6 +93,15 @@ public final class TenantRepository implements TenantCatalog {
               return update.getChanges();
             })
         .state();
+  }
+
+  /** As {@link #commit}, for a poll: it reads no storage while the recent state needs no step. */
+  CatalogState commitIfDue(Consumer<CatalogUpdate> decision) throws IOException {
+    CatalogState recent = log.getRecent().state();
+    CatalogUpdate trial =
+        new CatalogUpdate(tenant, recent, idleRanges.get().find(tenant), clock.millis());
+    decision.accept(trial);
+    return trial.getChanges().isEmpty() ? recent : commit(decision);
   }
 
   @Override

@@ -16,6 +16,7 @@ import dev.tallow.common.store.Storage;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.PinLease;
 import dev.tallow.remote.catalog.RestorePlan;
 import dev.tallow.remote.catalog.TableGap;
 import dev.tallow.remote.catalog.TenantCatalog;
@@ -49,9 +50,8 @@ final class CandidateSource implements Closeable {
   private final Storage storage;
   private final TenantCatalog catalog;
   private final String backupId;
-  private final InstantSource clock;
+  private final PinLease lease;
   private final Map<String, Basis> bases = new HashMap<>();
-  private @Nullable Long pinnedAt;
 
   /** What one snapshot is compared with: a chain, and chunks of an earlier attempt. */
   private record Basis(
@@ -65,7 +65,7 @@ final class CandidateSource implements Closeable {
     this.storage = storage;
     this.catalog = catalog;
     this.backupId = backupId;
-    this.clock = clock;
+    this.lease = new PinLease(catalog, backupId, PIN_LEASE, clock);
   }
 
   /** Returns the newest stored full that is still in the repository, damaged or not. */
@@ -178,21 +178,15 @@ final class CandidateSource implements Closeable {
   }
 
   private synchronized Basis getBasis(FullState state, FullState.Table table) throws IOException {
-    long now = clock.millis();
-    long pinAge = pinnedAt == null ? Long.MAX_VALUE : now - pinnedAt;
-    if (pinAge > PIN_LEASE.toMillis() * 2 / 3) {
-      // The lease may have lapsed, so objects of the open images may be gone.
+    if (lease.mayHaveExpired()) {
       closeBases();
     }
     Basis basis = bases.get(table.snapshot().name());
-    if (basis == null || pinAge > PIN_LEASE.toMillis() / 3) {
-      CatalogState pinned = catalog.pin(backupId, PIN_LEASE);
-      pinnedAt = now;
-      if (basis == null) {
-        basis = openBasis(pinned, state, table);
-        bases.put(table.snapshot().name(), basis);
-      }
+    if (basis == null) {
+      basis = openBasis(lease.acquire(), state, table);
+      bases.put(table.snapshot().name(), basis);
     }
+    lease.maybeRenew();
     return basis;
   }
 

@@ -7,7 +7,7 @@ import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.CorruptObjectException;
-import dev.tallow.common.work.AsyncTasks;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.work.Task;
 import dev.tallow.remote.catalog.Catalog;
 import dev.tallow.remote.catalog.TenantCatalog;
@@ -155,7 +155,7 @@ public final class LogReceiver {
 
   private void runAll(List<Task> tasks) throws IOException {
     List<CompletableFuture<Void>> results =
-        tasks.stream().map(task -> AsyncTasks.run(task, storageExecutor)).toList();
+        tasks.stream().map(task -> IoFutures.run(task, storageExecutor)).toList();
     try {
       CompletableFuture.allOf(results.toArray(CompletableFuture[]::new)).join();
     } catch (CompletionException e) {

@@ -1,5 +1,6 @@
 package dev.tallow.remote.restore;
 
+import dev.tallow.remote.catalog.PinLease;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.image.TenantImage;
 import dev.tallow.remote.image.TenantImages;
@@ -18,14 +19,15 @@ final class OpenRestore implements Closeable {
   private final Executor readExecutor;
   private @Nullable TenantImage image;
   private @Nullable RestoreLayout layout;
-  private long pinTime;
+  private final PinLease lease;
 
   OpenRestore(RestoreContext context, RestoreSpec spec, Executor readExecutor) {
     this.readExecutor = readExecutor;
     this.context = context;
     this.spec = spec;
     this.catalog = context.catalog().open(spec.tenant());
-    this.pinTime = spec.started();
+    this.lease = new PinLease(catalog, spec.id(), Restores.PIN_LEASE, context.clock());
+    lease.adopt(spec.started());
   }
 
   RestoreSpec getSpec() {
@@ -40,12 +42,8 @@ final class OpenRestore implements Closeable {
     return catalog;
   }
 
-  synchronized void maybeRenewPin() throws IOException {
-    long now = context.clock().millis();
-    if (now - pinTime > Restores.PIN_LEASE.dividedBy(10).toMillis()) {
-      catalog.pin(spec.id(), Restores.PIN_LEASE);
-      pinTime = now;
-    }
+  void maybeRenewPin() throws IOException {
+    lease.maybeRenew();
   }
 
   synchronized TenantImage getImage() throws IOException {

@@ -3,26 +3,21 @@ package dev.tallow.remote.standby;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.PinLease;
 import dev.tallow.remote.catalog.RestorePlan;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.image.TenantImage;
 import dev.tallow.remote.image.TenantImages;
 import java.io.Closeable;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A tenant's image whose objects stay pinned while it is open and {@link #renewPin} is called. */
 final class PinnedImage implements Closeable {
-  private static final Duration LEASE = Duration.ofHours(2);
-  private static final Duration RENEWAL_INTERVAL = Duration.ofMinutes(10);
-
-  private final StandbyContext context;
-  private final String pinId;
+  private final PinLease lease;
   private final TenantImage image;
   private final long cut;
-  private long renewalTime;
 
   /** The repository has no chain that holds the requested cut. */
   static final class UnavailableException extends IOException {
@@ -36,11 +31,9 @@ final class PinnedImage implements Closeable {
   /** Opens the selected tables at {@code cut}, or all at the recovery point if that is null. */
   PinnedImage(StandbyContext context, long epoch, @Nullable Long cut, Predicate<String> selection)
       throws IOException {
-    this.context = context;
-    this.pinId = "standby-" + epoch;
-    this.renewalTime = context.clock().millis();
     TenantCatalog catalog = context.catalog();
-    CatalogState state = catalog.pin(pinId, LEASE);
+    this.lease = new PinLease(catalog, "standby-" + epoch, context.clock());
+    CatalogState state = lease.acquire();
     try {
       RestorePlan plan =
           cut == null
@@ -49,10 +42,10 @@ final class PinnedImage implements Closeable {
       this.image = TenantImages.open(context.storage(), catalog, plan);
       this.cut = plan.cut();
     } catch (RefusedException e) {
-      catalog.unpin(pinId);
+      lease.close();
       throw new UnavailableException(e);
     } catch (IOException e) {
-      catalog.unpin(pinId);
+      lease.close();
       throw e;
     }
   }
@@ -65,18 +58,14 @@ final class PinnedImage implements Closeable {
     return cut;
   }
 
-  synchronized void renewPin() throws IOException {
-    long now = context.clock().millis();
-    if (now - renewalTime >= RENEWAL_INTERVAL.toMillis()) {
-      context.catalog().pin(pinId, LEASE);
-      renewalTime = now;
-    }
+  void renewPin() throws IOException {
+    lease.maybeRenew();
   }
 
   @Override
   public void close() throws IOException {
     try (image) {
-      context.catalog().unpin(pinId);
+      lease.close();
     }
   }
 }

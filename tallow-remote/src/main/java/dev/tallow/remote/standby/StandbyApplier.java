@@ -10,6 +10,7 @@ import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.work.Backoff;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.NetSegments;
@@ -42,8 +43,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class StandbyApplier implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(StandbyApplier.class);
-  private static final long MIN_RETRY_DELAY_MS = 1_000;
-  private static final long MAX_RETRY_DELAY_MS = 15_000;
+  private static final Backoff BACKOFF = new Backoff(Duration.ofSeconds(1), Duration.ofSeconds(15));
 
   private final StandbyContext context;
   private final TenantCatalog catalog;
@@ -55,7 +55,7 @@ public final class StandbyApplier implements Closeable {
   private long committedTarget;
   private long nextCheckTime;
   private long retryTime;
-  private long retryDelayMs = MIN_RETRY_DELAY_MS;
+  private int failureCount;
 
   public StandbyApplier(StandbyContext context) {
     this.context = context;
@@ -72,21 +72,20 @@ public final class StandbyApplier implements Closeable {
       if (isRenewalDue()) {
         close();
       }
-      boolean progressed = advance(catalog.refresh());
-      retryDelayMs = MIN_RETRY_DELAY_MS;
+      boolean progressed = advance(failureCount == 0 ? catalog.getRecent() : catalog.refresh());
+      failureCount = 0;
       if (catalog.getState().standby().error() != null) {
         catalog.updateStandby(state -> state.withError(null));
       }
       return progressed;
     } catch (IOException | RuntimeException e) {
-      retryTime = context.clock().millis() + retryDelayMs;
-      retryDelayMs = Math.min(2 * retryDelayMs, MAX_RETRY_DELAY_MS);
+      retryTime = context.clock().millis() + BACKOFF.getDelay(++failureCount).toMillis();
       nextCheckTime = 0;
       partialTable = null;
       close();
       String error = String.valueOf(e.getMessage()).lines().findFirst().orElse(e.toString());
       // A single failure is routine when a region or the tenant moves.
-      if (retryDelayMs > 2 * MIN_RETRY_DELAY_MS) {
+      if (failureCount > 1) {
         catalog.updateStandby(
             state -> state.error() == null && !state.isFinal() ? state.withError(error) : state);
       }

@@ -8,7 +8,7 @@ import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TableSchema;
-import dev.tallow.common.work.AsyncTasks;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.image.LogRange;
@@ -176,7 +176,7 @@ final class StepApplier implements Closeable {
   }
 
   private void runRanges(List<Callable<StandbyState.Tombstones>> calls) throws IOException {
-    for (StandbyState.Tombstones bounds : AsyncTasks.callAll(calls, context.loadExecutor())) {
+    for (StandbyState.Tombstones bounds : IoFutures.callAll(calls, context.loadExecutor())) {
       tombstones =
           new StandbyState.Tombstones(
               Math.max(tombstones.maxTimestamp(), bounds.maxTimestamp()),

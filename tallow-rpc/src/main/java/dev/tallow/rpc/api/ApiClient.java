@@ -4,7 +4,7 @@ import dev.tallow.common.config.ApiSettings;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.Setting;
 import dev.tallow.common.config.Settings;
-import dev.tallow.common.work.AsyncTasks;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.operations.access.Tokens;
 import java.io.IOException;
 import java.io.InputStream;
@@ -124,7 +124,7 @@ public final class ApiClient {
       }
       Future<T> read = reads.poll(HEDGE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
       if (read != null) {
-        return AsyncTasks.waitForResult(read);
+        return IoFutures.getResultInterruptibly(read);
       }
       try {
         url = selectUrl();

@@ -9,7 +9,7 @@ import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.DocumentFormat;
-import dev.tallow.common.work.AsyncTasks;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.rpc.LinkClient;
 import dev.tallow.rpc.RpcMethod;
 import java.io.IOException;
@@ -79,7 +79,9 @@ public final class AgentLink implements LinkClient, LogTransport {
   private <R> R waitForResponse(RpcMethod<?, R> method, CompletableFuture<byte[]> result)
       throws IOException, InterruptedException {
     return documents.decode(
-        "response to " + method.name(), AsyncTasks.waitForResult(result), method.responseType());
+        "response to " + method.name(),
+        IoFutures.getResultInterruptibly(result),
+        method.responseType());
   }
 
   @Override
@@ -89,7 +91,7 @@ public final class AgentLink implements LinkClient, LogTransport {
     return sender
         .send(shipment.tenant().name(), trafficClass, request)
         .thenCompose(
-            response -> AsyncTasks.call(() -> LogCodec.decodeReceipt(response), Runnable::run));
+            response -> IoFutures.call(() -> LogCodec.decodeReceipt(response), Runnable::run));
   }
 
   @Override

@@ -4,7 +4,7 @@ import dev.tallow.common.link.LinkArbiter;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.store.CorruptObjectException;
-import dev.tallow.common.work.AsyncTasks;
+import dev.tallow.common.store.IoFutures;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
@@ -119,7 +119,7 @@ final class AgentSession extends ServerCall.Listener<byte[]> {
     Frame.Outcome outcome = Frame.Outcome.OK;
     byte[] body = response;
     if (body == null) {
-      Throwable cause = AsyncTasks.unwrap(Objects.requireNonNull(failure));
+      Throwable cause = IoFutures.unwrap(Objects.requireNonNull(failure));
       boolean refused = cause instanceof RefusedException;
       outcome = refused ? Frame.Outcome.REFUSED : Frame.Outcome.FAILED;
       String message = refused ? cause.getMessage() + "" : "the server failed: " + cause;

@@ -7,7 +7,7 @@ import dev.tallow.common.config.SiteSettings;
 import dev.tallow.common.link.Lane;
 import dev.tallow.common.link.LinkArbiter;
 import dev.tallow.common.model.RefusedException;
-import dev.tallow.common.work.AsyncTasks;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.work.TaskRunner;
 import io.grpc.Server;
 import io.grpc.ServerServiceDefinition;
@@ -141,7 +141,7 @@ public final class LinkListener implements Closeable {
 
   void dispatch(Upload upload, Request request) {
     Route route = Objects.requireNonNull(routes.get(upload.getMethod()));
-    AsyncTasks.call(
+    IoFutures.call(
             () -> route.handler().handle(request),
             Objects.requireNonNull(executors.get(route.lane())))
         .whenComplete(
@@ -151,7 +151,7 @@ public final class LinkListener implements Closeable {
                 upload.getResponse().complete(response);
                 return;
               }
-              Throwable cause = AsyncTasks.unwrap(failure);
+              Throwable cause = IoFutures.unwrap(failure);
               if (!(cause instanceof IOException || cause instanceof RefusedException)) {
                 LOG.error("link method {} failed", upload.getMethod(), cause);
               }

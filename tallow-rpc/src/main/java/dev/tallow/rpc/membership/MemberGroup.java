@@ -66,4 +66,8 @@ public record MemberGroup(String quorum, ZKClientConfig clientConfig, String nam
     }
     return names;
   }
+
+  boolean isMember(String nodeName) {
+    return !parseNames(List.of(nodeName)).isEmpty();
+  }
 }

@@ -2,12 +2,17 @@ package dev.tallow.rpc.membership;
 
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SiteSettings;
+import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Ownership;
+import dev.tallow.common.work.TaskRunner;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.framework.imps.CuratorFrameworkState;
@@ -18,6 +23,7 @@ import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +46,7 @@ public final class ZooKeeperOwnership implements Ownership, Closeable {
   private final PersistentNode node;
   private final Watcher watcher = this::processWatch;
   private volatile List<String> members;
+  private volatile @Nullable ZooKeeperNotifications transport;
 
   /** Joins {@code group} under the configured node name. */
   public ZooKeeperOwnership(MemberGroup group, Settings settings) throws InterruptedException {
@@ -59,13 +66,19 @@ public final class ZooKeeperOwnership implements Ownership, Closeable {
             (source, state) -> {
               if (state.isConnected()) {
                 refreshMembers();
+              } else {
+                followNotifications(List.of());
               }
             });
     client.start();
     client.blockUntilConnected(CONNECT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     node =
         new PersistentNode(
-            client, CreateMode.EPHEMERAL, false, group.newMemberPath(self), new byte[0]);
+            client,
+            CreateMode.EPHEMERAL,
+            false,
+            group.newMemberPath(self),
+            ZooKeeperNotifications.INITIAL_DATA.getBytes(StandardCharsets.UTF_8));
     node.getListenable().addListener(path -> refreshMembers());
     node.start();
   }
@@ -104,6 +117,27 @@ public final class ZooKeeperOwnership implements Ownership, Closeable {
     return members;
   }
 
+  /** Returns {@code storage} with its notifications connected to those of the other members. */
+  public Storage connectNotifications(Storage storage, TaskRunner tasks, InstantSource clock) {
+    ZooKeeperNotifications created =
+        new ZooKeeperNotifications(client, node, storage.notifications(), tasks);
+    storage.notifications().setTransport(created);
+    transport = created;
+    refreshMembers();
+    return storage.withNotifyingLogs(this, clock);
+  }
+
+  private void followNotifications(List<String> nodeNames) {
+    ZooKeeperNotifications current = transport;
+    if (current != null) {
+      current.setMembers(
+          nodeNames.stream()
+              .filter(group::isMember)
+              .map(name -> group.getPath() + "/" + name)
+              .collect(Collectors.toSet()));
+    }
+  }
+
   private void processWatch(WatchedEvent event) {
     if (event.getType() != Watcher.Event.EventType.None) {
       refreshMembers();
@@ -126,6 +160,7 @@ public final class ZooKeeperOwnership implements Ownership, Closeable {
                   Set<String> names = group.parseNames(event.getChildren());
                   names.add(self);
                   members = List.copyOf(names);
+                  followNotifications(event.getChildren());
                 }
               })
           .forPath(group.getPath());

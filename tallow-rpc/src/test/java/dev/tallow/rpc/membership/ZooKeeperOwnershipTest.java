@@ -5,13 +5,23 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
 import dev.tallow.common.config.Settings;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.work.Notifications;
 import dev.tallow.common.work.Ownership;
+import dev.tallow.common.work.TaskRunner;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryForever;
@@ -29,6 +39,7 @@ class ZooKeeperOwnershipTest {
   private final Closer resources = Closer.create();
   private ZooKeeperServer server;
   private String quorum;
+  @TempDir Path storeDirectory;
   private CuratorFramework client;
 
   @BeforeEach
@@ -114,5 +125,63 @@ class ZooKeeperOwnershipTest {
     waitForMembers(other, "a", "b");
     other.close();
     waitForMembers(expired, "a");
+  }
+
+  private Notifications joinNotifications(String name) throws InterruptedException {
+    return joinGroup(getAgents("/hbase"), name)
+        .connectNotifications(
+            Storages.open(new FileObjectStore(storeDirectory)),
+            resources.register(new TaskRunner()),
+            InstantSource.system())
+        .notifications();
+  }
+
+  private static void waitUntilConnected(Notifications member) {
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                member.isRecent(
+                    "topic", new Notifications.ReadMark(member.getSequence(), 0), 5_000));
+  }
+
+  @Test
+  void notificationsReachOtherMembersBeforeAndAfterSessionsExpire() throws Exception {
+    Notifications sender = joinNotifications("a");
+    Notifications receiver = joinNotifications("b");
+    Set<String> received = ConcurrentHashMap.newKeySet();
+    receiver.subscribe("", received::add);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> ZooKeeperOwnership.listMembers(getAgents("/hbase")).size() == 2);
+    waitUntilConnected(sender);
+    waitUntilConnected(receiver);
+    sender.publish("first");
+    await().atMost(TIMEOUT).until(() -> received.contains("first"));
+
+    long sequence = receiver.getSequence();
+    server.getEphemerals().keySet().forEach(server::expire);
+    await().atMost(TIMEOUT).until(() -> receiver.hasChangedAfter("unpublished", sequence));
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              sender.publish("second");
+              return received.contains("second");
+            });
+  }
+
+  @Test
+  void burstLargerThanANodeOutdatesEveryPublishedTopic() throws Exception {
+    Notifications sender = joinNotifications("a");
+    waitUntilConnected(sender);
+    Notifications receiver = joinNotifications("b");
+    waitUntilConnected(receiver);
+    long sequence = receiver.getSequence();
+    List<String> topics = IntStream.range(0, 5_000).mapToObj(index -> "topic" + index).toList();
+    topics.forEach(sender::publish);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> topics.stream().allMatch(topic -> receiver.hasChangedAfter(topic, sequence)));
   }
 }

@@ -5,7 +5,6 @@ import dev.tallow.common.work.TaskRunner;
 import dev.tallow.remote.catalog.ChainScheduler;
 import dev.tallow.remote.catalog.Collector;
 import dev.tallow.remote.catalog.LogCompactor;
-import dev.tallow.remote.catalog.PollLimiter;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.server.ServerContext;
 import java.time.Duration;
@@ -24,18 +23,10 @@ public final class ChainService {
     ChainScheduler scheduler = new ChainScheduler(repository, context.settings());
     Collector collector = new Collector(repository, context.settings(), context.clock());
     LogCompactor compactor = new LogCompactor(repository, context.settings());
-    PollLimiter limiter = new PollLimiter(repository, context.clock());
+
     TaskRunner tasks = context.tasks();
-    tasks.repeatForEach(
-        "schedule",
-        () -> SCHEDULE_INTERVAL,
-        THREAD_COUNT,
-        context::listOwnedTenants,
-        tenant -> {
-          if (limiter.tryPoll(tenant)) {
-            scheduler.runOnce(tenant);
-          }
-        });
+    context.repeatForOwnedTenants(
+        "schedule", () -> SCHEDULE_INTERVAL, THREAD_COUNT, scheduler::runOnce);
     tasks.repeatForEach(
         "collection", interval, THREAD_COUNT, context::listOwnedTenants, collector::runOnce);
     int compactionThreadCount = context.settings().get().get(CatalogSettings.COMPACTION_THREADS);

@@ -4,7 +4,7 @@ import static dev.tallow.server.api.TenantParameter.requireTenant;
 
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.TenantId;
-import dev.tallow.common.work.ParallelCalls;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.Branches;
 import dev.tallow.remote.catalog.CatalogState;
@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import org.jspecify.annotations.Nullable;
 
@@ -103,7 +104,7 @@ record RecoveryRoutes(
   private RecoveryViews.Hold setHold(ApiRequest request, Controls.@Nullable Hold hold)
       throws IOException {
     List<TenantId> tenants = listIds(request.findParameter("tenant"));
-    List<ParallelCalls.Call<String>> calls = new ArrayList<>();
+    List<Callable<String>> calls = new ArrayList<>();
     for (TenantId tenant : tenants) {
       calls.add(
           () -> {
@@ -111,7 +112,7 @@ record RecoveryRoutes(
             return tenant.toString();
           });
     }
-    return new RecoveryViews.Hold(hold != null, ParallelCalls.callAll(holdExecutor, calls));
+    return new RecoveryViews.Hold(hold != null, IoFutures.callAll(calls, holdExecutor));
   }
 
   private RecoveryViews.Erasure eraseTenant(ApiRequest request)

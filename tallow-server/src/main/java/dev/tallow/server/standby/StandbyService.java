@@ -3,7 +3,6 @@ package dev.tallow.server.standby;
 import dev.tallow.common.config.StandbySettings;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.hbase.standby.HBaseStandby;
-import dev.tallow.remote.catalog.PollLimiter;
 import dev.tallow.remote.standby.StandbyApplier;
 import dev.tallow.remote.standby.StandbyContext;
 import dev.tallow.remote.standby.StandbyControl;
@@ -47,19 +46,16 @@ public final class StandbyService implements Closeable {
 
   public static StandbyService start(ServerContext context) {
     StandbyService service = new StandbyService(context);
-    PollLimiter limiter = new PollLimiter(context.catalog(), context.clock());
-    context
-        .tasks()
-        .repeatForEach(
-            "standby",
-            () -> INTERVAL,
-            context.settings().get().get(StandbySettings.THREADS),
-            service::listTenants,
-            tenant -> {
-              if (limiter.tryPoll(tenant)) {
-                service.applyLog(tenant);
-              }
-            });
+
+    context.wakeOnCatalogChange(
+        context
+            .tasks()
+            .repeatForEach(
+                "standby",
+                () -> INTERVAL,
+                context.settings().get().get(StandbySettings.THREADS),
+                service::listTenants,
+                service::applyLog));
     context
         .tasks()
         .repeatForEach(

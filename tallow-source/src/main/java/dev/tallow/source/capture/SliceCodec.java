@@ -7,6 +7,7 @@ import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.work.ObjectPool;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -39,10 +40,10 @@ public final class SliceCodec {
 
   private static final int ENTRY_HEADER_BYTES = 21;
 
-  private static final ThreadLocal<ZstdCompressCtx> COMPRESSORS =
-      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(1));
-  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSORS =
-      ThreadLocal.withInitial(ZstdDecompressCtx::new);
+  private static final ObjectPool<ZstdCompressCtx> COMPRESSORS =
+      new ObjectPool<>(() -> new ZstdCompressCtx().setLevel(1));
+  private static final ObjectPool<ZstdDecompressCtx> DECOMPRESSORS =
+      new ObjectPool<>(ZstdDecompressCtx::new);
 
   private final List<byte[]> frames = new ArrayList<>();
 
@@ -98,10 +99,14 @@ public final class SliceCodec {
     int rawLength = buffer.position();
     int bound = (int) Zstd.compressBound(rawLength);
     byte[] frame = new byte[FRAME_HEADER_BYTES + bound];
-    int length =
-        COMPRESSORS
-            .get()
-            .compressByteArray(frame, FRAME_HEADER_BYTES, bound, buffer.array(), 0, rawLength);
+    ZstdCompressCtx context = COMPRESSORS.acquire();
+    int length;
+    try {
+      length =
+          context.compressByteArray(frame, FRAME_HEADER_BYTES, bound, buffer.array(), 0, rawLength);
+    } finally {
+      COMPRESSORS.release(context);
+    }
     ByteBuffer.wrap(frame).put(FRAME).putInt(rawLength).putInt(length);
     return FRAME_HEADER_BYTES + length < rawLength
         ? Arrays.copyOf(frame, FRAME_HEADER_BYTES + length)
@@ -164,7 +169,12 @@ public final class SliceCodec {
     byte[] records;
     if (rawLength >= 0 && rawLength <= MAX_PREALLOCATED_BYTES) {
       records = new byte[rawLength];
-      DECOMPRESSORS.get().decompressByteArray(records, 0, rawLength, input.array(), offset, length);
+      ZstdDecompressCtx context = DECOMPRESSORS.acquire();
+      try {
+        context.decompressByteArray(records, 0, rawLength, input.array(), offset, length);
+      } finally {
+        DECOMPRESSORS.release(context);
+      }
     } else {
       try (InputStream frame =
           new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(input.array(), offset, length))) {

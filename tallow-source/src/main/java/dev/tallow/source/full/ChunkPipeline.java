@@ -1,6 +1,6 @@
 package dev.tallow.source.full;
 
-import dev.tallow.common.work.AsyncTasks;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.work.Task;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -40,13 +40,13 @@ final class ChunkPipeline {
 
   /** Runs {@code upload} now, and {@code commit} after it and all earlier requests. */
   void addUpload(int byteCount, Task upload, Task commit) {
-    CompletableFuture<Void> uploaded = AsyncTasks.run(upload, executor);
+    CompletableFuture<Void> uploaded = IoFutures.run(upload, executor);
     trackPayload(byteCount, uploaded);
     appendRequest(CompletableFuture.allOf(completion, uploaded), commit);
   }
 
   private void appendRequest(CompletableFuture<Void> prerequisite, Task request) {
-    completion = prerequisite.thenCompose(ignored -> AsyncTasks.run(request, executor));
+    completion = prerequisite.thenCompose(ignored -> IoFutures.run(request, executor));
     orderedRequests.add(completion);
   }
 
@@ -62,17 +62,17 @@ final class ChunkPipeline {
   void waitForCapacity() throws IOException, InterruptedException {
     while (!payloads.isEmpty()
         && (payloads.element().isDone() || agentBytes.get() >= maxAgentBytes)) {
-      AsyncTasks.waitForResult(payloads.remove());
+      IoFutures.getResultInterruptibly(payloads.remove());
     }
     while (!orderedRequests.isEmpty()
         && (orderedRequests.element().isDone()
             || orderedRequests.size() >= MAX_UNCOMMITTED_COUNT)) {
-      AsyncTasks.waitForResult(orderedRequests.remove());
+      IoFutures.getResultInterruptibly(orderedRequests.remove());
     }
   }
 
   void waitUntilEmpty() throws IOException, InterruptedException {
-    AsyncTasks.waitForResult(completion);
+    IoFutures.getResultInterruptibly(completion);
   }
 
   /** Returns a future that completes once no request is running, and fails if any has failed. */

@@ -11,8 +11,8 @@ import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.store.RunFormat;
-import dev.tallow.common.work.AsyncTasks;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
@@ -122,7 +122,7 @@ public final class RangeSender {
                 LOG.warn(
                     "range {} did not complete: {}",
                     task.id(),
-                    AsyncTasks.unwrap(failure).toString());
+                    IoFutures.unwrap(failure).toString());
               }
             });
   }

@@ -8,7 +8,7 @@ import dev.tallow.common.link.Priorities;
 import dev.tallow.common.link.TrafficClass;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
-import dev.tallow.common.work.AsyncTasks;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.source.spool.Spool;
 import java.io.IOException;
@@ -145,7 +145,7 @@ public final class Shipper {
       heartbeat.whenComplete(
           (ignored, failure) -> {
             if (failure != null) {
-              LOG.warn("the heartbeat failed: {}", AsyncTasks.unwrap(failure).toString());
+              LOG.warn("the heartbeat failed: {}", IoFutures.unwrap(failure).toString());
             }
           });
     }

@@ -14,7 +14,8 @@ import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.Checksums;
 import dev.tallow.common.store.CorruptObjectException;
-import dev.tallow.common.work.AsyncTasks;
+import dev.tallow.common.store.IoFutures;
+import dev.tallow.common.work.Backoff;
 import dev.tallow.source.spool.SpoolState;
 import dev.tallow.source.spool.TenantSpool;
 import java.io.FileNotFoundException;
@@ -40,11 +41,11 @@ import org.slf4j.LoggerFactory;
 final class TenantShipper {
   private static final Logger LOG = LoggerFactory.getLogger(TenantShipper.class);
 
-  /** Bounds how long another process's change to the queue goes unnoticed. */
-  private static final long REFRESH_MILLIS = 5000;
+  /** Bounds how long a notified change of another process to the queue goes unnoticed. */
+  private static final long REFRESH_MILLIS = 2000;
 
-  private static final long MIN_BACKOFF_MILLIS = 250;
-  private static final int MAX_BACKOFF_DOUBLINGS = 6;
+  private static final Backoff BACKOFF =
+      new Backoff(Duration.ofMillis(250), Duration.ofSeconds(16));
   private static final int MAX_SHIPMENT_COUNT = 128;
   private static final int READ_RANGE_BYTES = 2 << 20;
   private static final Duration WRITE_RATE_DECAY = Duration.ofSeconds(60);
@@ -98,7 +99,7 @@ final class TenantShipper {
   /** Takes up the queue's newest known state, and refreshes it in the background when due. */
   void updateState() throws IOException {
     if (claimRefresh()) {
-      AsyncTasks.run(spool::refresh, executor)
+      IoFutures.run(spool::getRecent, executor)
           .whenComplete((ignored, failure) -> recordRefresh(failure));
     }
     synchronized (this) {
@@ -119,7 +120,7 @@ final class TenantShipper {
     refreshTime = clock.millis();
     loaded |= failure == null;
     if (failure != null) {
-      LOG.warn("cannot read the queue of tenant {}: {}", name, AsyncTasks.unwrap(failure) + "");
+      LOG.warn("cannot read the queue of tenant {}: {}", name, IoFutures.unwrap(failure) + "");
     }
   }
 
@@ -165,7 +166,7 @@ final class TenantShipper {
     if (shipment == null) {
       return false;
     }
-    AsyncTasks.call(() -> readPayload(shipment), executor)
+    IoFutures.call(() -> readPayload(shipment), executor)
         .thenCompose(payload -> transport.sendShipment(shipment, payload))
         .thenCompose(receipt -> release(shipment, receipt))
         .whenComplete((receipt, failure) -> recordEnd(shipment, receipt, failure));
@@ -218,7 +219,7 @@ final class TenantShipper {
             return range.length;
           });
     }
-    int readBytes = AsyncTasks.callAll(reads, executor).stream().reduce(0, Integer::sum);
+    int readBytes = IoFutures.callAll(reads, executor).stream().reduce(0, Integer::sum);
     if (readBytes != part.size() || Checksums.compute(content) != part.checksum()) {
       throw new CorruptObjectException(part.name(), "it does not match its size and checksum");
     }
@@ -255,7 +256,7 @@ final class TenantShipper {
     if (shipment.segments().isEmpty()) {
       return CompletableFuture.completedFuture(receipt);
     }
-    return AsyncTasks.call(
+    return IoFutures.call(
         () -> {
           if (receipt.logEnd() >= shipment.segments().get(0).to()) {
             spool.release(shipment.tenant(), receipt.logEnd());
@@ -289,17 +290,17 @@ final class TenantShipper {
           receipt == null || receipt.partsMissing() || shipment.segments().isEmpty()
               ? failureCount
               : 0;
-    } else if (AsyncTasks.unwrap(failure) instanceof LinkDownException
-        || AsyncTasks.unwrap(failure) instanceof ReplacedPartException) {
-      retryTime = Math.max(retryTime, now + MIN_BACKOFF_MILLIS);
+    } else if (IoFutures.unwrap(failure) instanceof LinkDownException
+        || IoFutures.unwrap(failure) instanceof ReplacedPartException) {
+      retryTime = Math.max(retryTime, now + BACKOFF.firstDelay().toMillis());
     } else if (now >= retryTime) {
-      long delayMillis = MIN_BACKOFF_MILLIS << Math.min(failureCount++, MAX_BACKOFF_DOUBLINGS);
+      long delayMillis = BACKOFF.getDelay(++failureCount).toMillis();
       retryTime = now + delayMillis;
       LOG.warn(
           "shipping the log of tenant {} failed and is retried in {} ms: {}",
           name,
           delayMillis,
-          AsyncTasks.unwrap(failure).toString());
+          IoFutures.unwrap(failure).toString());
     }
   }
 

@@ -50,6 +50,11 @@ public final class TenantQueue implements TenantSpool {
     return log.refresh().state();
   }
 
+  @Override
+  public SpoolState getRecent() throws IOException {
+    return log.getRecent().state();
+  }
+
   PartFiles getFiles() {
     return files;
   }

@@ -4,6 +4,7 @@ import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.RunFormat;
 import java.io.IOException;
 import java.util.List;
@@ -18,6 +19,9 @@ public interface TenantSpool {
   SpoolState getState() throws IOException;
 
   SpoolState refresh() throws IOException;
+
+  /** Returns a state for polling; see {@link CommitLog#getRecent}. */
+  SpoolState getRecent() throws IOException;
 
   /** Gives the namespace a tenant id, unless it has one. */
   SpoolState register() throws IOException;

@@ -12,7 +12,7 @@ import dev.tallow.common.link.TrafficClass;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.store.Checksums;
-import dev.tallow.common.work.AsyncTasks;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.rpc.LinkClient;
 import dev.tallow.rpc.RpcMethod;
@@ -162,7 +162,7 @@ class LinkTransportTest {
     LinkClient fullSender = connectAgents(2);
     rig.setConditions(16, 80);
     CompletableFuture<Answer> full =
-        AsyncTasks.call(() -> callEcho(fullSender, "full", new byte[12_000_000]), callers);
+        IoFutures.call(() -> callEcho(fullSender, "full", new byte[12_000_000]), callers);
     await().atMost(TIMEOUT).until(() -> rig.toRemote.getDeliveredBytes() > 1_000_000);
     long startBytes = getFullBytes();
     rig.agents

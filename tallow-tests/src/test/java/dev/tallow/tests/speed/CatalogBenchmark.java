@@ -8,8 +8,8 @@ import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.Checksums;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.store.Storage;
-import dev.tallow.common.work.ParallelCalls;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.DevCluster;
@@ -30,6 +30,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -128,7 +129,7 @@ class CatalogBenchmark {
       System.out.println(READY);
       for (String line; (line = input.readLine()) != null; ) {
         int segmentCount = Integer.parseInt(line);
-        List<ParallelCalls.Call<Long>> calls = new ArrayList<>();
+        List<Callable<Long>> calls = new ArrayList<>();
         for (int index = Integer.parseInt(arguments[1]);
             index < TENANT_COUNT;
             index += PROCESS_COUNT) {
@@ -139,7 +140,7 @@ class CatalogBenchmark {
                       ? createObjects(storage, tenant)
                       : appendSegments(catalog.open(tenant), segmentCount));
         }
-        ParallelCalls.callAll(executor, calls);
+        IoFutures.callAll(calls, executor);
         System.out.println(READY);
       }
     }

@@ -1,0 +1,45 @@
+package dev.tallow.common.work;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
+
+/** A task that runs when it is woken, and at the latest one interval after its last pass. */
+public final class Job {
+  private final String name;
+  private final Supplier<Duration> interval;
+  private final Task task;
+  private final KeyedJob<String> passes;
+
+  Job(
+      String name,
+      Supplier<Duration> interval,
+      Executor worker,
+      ScheduledExecutorService timer,
+      Task task) {
+    this.name = name;
+    this.interval = interval;
+    this.task = task;
+    this.passes = new KeyedJob<>(key -> key, worker, timer, key -> runPass());
+  }
+
+  /** See {@link KeyedJob#wake}. */
+  public void wake() {
+    passes.wake(name);
+  }
+
+  /** See {@link KeyedJob#wakeAfter}. */
+  public void wakeAfter(Duration delay) {
+    passes.wakeAfter(name, delay);
+  }
+
+  private void runPass() throws IOException, InterruptedException {
+    try {
+      task.run();
+    } finally {
+      wakeAfter(interval.get());
+    }
+  }
+}
