@@ -53,8 +53,14 @@ lets its cells expire 1 ms later.
 | removal of an expired file, which precedes every hook | Discarding the cut when it happens would leave a table with many regions no full. | The store's own switch is off until the cut is released. |
 | the master's cleaner of expired MOB files | | Nothing: the read fails, and the server takes a new cut. |
 
-One race remains. A removal that has read the switch, and then stalls from before the cut is scheduled until after it,
-normally 500 ms, reads the clock too late.
+The switch leaves a race. A removal that has read it, and then stalls from before the cut is scheduled until after it,
+reads the clock too late. `CutPinTest` produces that stall with the store's lock, and the cut was accepted without the file.
+
+| option | verdict |
+| --- | --- |
+| Wait for running removals while scheduling | No lock covers the read of the switch. Only thread dumps would show them. |
+| Discard the cut if any file that expired since is gone | Ordinary compactions remove such files too, so a large table with a short TTL would get no full. |
+| Record each file, and each compaction's output | Chosen. A file that expired after the cut, and is gone without a live output, loses the cut, and the server takes another. |
 
 An ordinary full has no such fault, because its cut follows its snapshots. Its comparison had one: see
 [fulls-expired-tombstones.md](fulls-expired-tombstones.md).

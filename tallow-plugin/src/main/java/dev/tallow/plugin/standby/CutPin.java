@@ -36,20 +36,29 @@ final class CutPin {
   private final AtomicReference<@Nullable State> state = new AtomicReference<>();
 
   private final ExpiredFileHold expiredFiles = new ExpiredFileHold();
+  private final StoreFileLedger ledger = new StoreFileLedger();
 
   /** The start time of each running bulk load, by handler thread. */
   private final Map<Thread, Long> bulkLoads = new ConcurrentHashMap<>();
 
   private record State(long id, long time, @Nullable RegionScanner scanner) {}
 
+  StoreFileLedger getLedger() {
+    return ledger;
+  }
+
   long answerRequest(Region region, CutRequest request) throws IOException {
     if (request.action() == CutRequest.Action.SCHEDULE) {
       expiredFiles.holdFiles(region, request.id());
+      ledger.beginCut(region, request.id());
       return scheduleCut(request);
     }
     pinIfDue(region);
     State current = state.get();
-    if (current == null || current.id != request.id() || !expiredFiles.isHeld(region, current.id)) {
+    if (current == null
+        || current.id != request.id()
+        || !expiredFiles.isHeld(region, current.id)
+        || ledger.hasLostFile(region, current.time)) {
       releaseCut(request.id());
       return CutRequest.LOST;
     }
@@ -181,6 +190,7 @@ final class CutPin {
       closeScanner(previous);
     }
     expiredFiles.releaseFiles(id);
+    ledger.endCut(id);
   }
 
   private static void closeScanner(@Nullable State released) {

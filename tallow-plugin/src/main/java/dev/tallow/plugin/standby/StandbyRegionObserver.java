@@ -27,6 +27,7 @@ import org.apache.hadoop.hbase.regionserver.compactions.CompactionLifeCycleTrack
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequest;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.Pair;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Restricts the writes and bulk loads of a standby region to the holder of its {@link Fence}, and
@@ -74,6 +75,12 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
       ObserverContext<RegionCoprocessorEnvironment> context,
       List<Pair<byte[], String>> stagedFiles,
       Map<byte[], List<Path>> loadedFiles) {
+    if (loadedFiles != null) {
+      loadedFiles.forEach(
+          (family, files) ->
+              cut.getLedger()
+                  .addLoadedFiles(context.getEnvironment().getRegion().getStore(family), files));
+    }
     cut.endBulkLoad(
         loadedFiles == null
             || loadedFiles.values().stream()
@@ -148,6 +155,30 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
       FlushLifeCycleTracker tracker) {
     cut.keepExpiringCells(store, scanner);
     return cut.protectFlush(store, super.preFlush(context, store, scanner, tracker));
+  }
+
+  @Override
+  public void postFlush(
+      ObserverContext<RegionCoprocessorEnvironment> context,
+      Store store,
+      StoreFile output,
+      FlushLifeCycleTracker tracker) {
+    cut.getLedger().addFile(context.getEnvironment().getRegion(), store, output);
+  }
+
+  @Override
+  public void postCompact(
+      ObserverContext<RegionCoprocessorEnvironment> context,
+      Store store,
+      StoreFile output,
+      CompactionLifeCycleTracker tracker,
+      @Nullable CompactionRequest request) {
+    cut.getLedger()
+        .addCompaction(
+            context.getEnvironment().getRegion(),
+            store,
+            request == null ? List.of() : request.getFiles(),
+            output);
   }
 
   @Override

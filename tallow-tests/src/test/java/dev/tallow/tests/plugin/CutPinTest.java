@@ -1,0 +1,108 @@
+package dev.tallow.tests.plugin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.Closer;
+import dev.tallow.plugin.standby.CutRequest;
+import dev.tallow.plugin.standby.StandbyRegionObserver;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.HBaseConfiguration;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.coprocessor.CoprocessorHost;
+import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.regionserver.HStore;
+import org.apache.hadoop.hbase.regionserver.RegionCoprocessorHost;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cut on a real region, whose oldest store file expires just after the cut. */
+class CutPinTest {
+  private static final byte[] FAMILY = Bytes.toBytes("f");
+  private static final int TTL_SECONDS = 3600;
+
+  private final Closer resources = Closer.create();
+  private final AtomicLong clockOffset = new AtomicLong();
+  private final long cutTime = System.currentTimeMillis() + 600_000;
+  private HRegion region;
+  private HStore store;
+
+  @BeforeEach
+  void createRegion(@TempDir Path directory) throws IOException {
+    EnvironmentEdgeManager.injectEdge(() -> System.currentTimeMillis() + clockOffset.get());
+    resources.register(EnvironmentEdgeManager::reset);
+    region =
+        LocalRegions.createRegion(
+            directory,
+            ColumnFamilyDescriptorBuilder.newBuilder(FAMILY).setTimeToLive(TTL_SECONDS),
+            resources);
+    Configuration configuration = HBaseConfiguration.create();
+    configuration.set(
+        CoprocessorHost.REGION_COPROCESSOR_CONF_KEY, StandbyRegionObserver.class.getName());
+    region.setCoprocessorHost(new RegionCoprocessorHost(region, null, configuration));
+    store = region.getStore(FAMILY);
+  }
+
+  @AfterEach
+  void closeRegion() throws IOException {
+    resources.close();
+  }
+
+  @Test
+  void removalThatStallsAcrossTheSchedulingLosesTheCut() throws Exception {
+    writeExpiringFile();
+    FutureTask<?> removal = new FutureTask<>(store::requestCompaction);
+    Thread thread = new Thread(removal);
+    // The removal takes this lock after it has read its switch, and before it reads the clock.
+    store.getStoreEngine().writeLock();
+    thread.start();
+    await().until(() -> thread.getState() == Thread.State.WAITING);
+    assertThat(sendRequest(CutRequest.Action.SCHEDULE)).isEqualTo(CutRequest.PENDING);
+    clockOffset.set(700_000);
+    store.getStoreEngine().writeUnlock();
+    removal.get();
+
+    assertThat(store.getStorefilesCount()).isEqualTo(1);
+    assertThat(sendRequest(CutRequest.Action.RELEASE)).isEqualTo(CutRequest.LOST);
+  }
+
+  @Test
+  void removalThatStartsAfterTheSchedulingKeepsTheFileAndTheCut() throws IOException {
+    writeExpiringFile();
+    sendRequest(CutRequest.Action.SCHEDULE);
+    clockOffset.set(700_000);
+    store.requestCompaction();
+
+    assertThat(store.getStorefilesCount()).isEqualTo(2);
+    assertThat(sendRequest(CutRequest.Action.RELEASE)).isPositive();
+  }
+
+  /** Also writes a second file, because HBase never removes the newest one. */
+  private void writeExpiringFile() throws IOException {
+    // The observer's write hooks need a master.
+    RegionCoprocessorHost host = region.getCoprocessorHost();
+    region.setCoprocessorHost(null);
+    for (long timestamp : List.of(cutTime + 1 - TTL_SECONDS * 1000L, cutTime)) {
+      region.put(new Put(Bytes.toBytes(timestamp)).addColumn(FAMILY, FAMILY, timestamp, FAMILY));
+      region.flush(true);
+    }
+    region.setCoprocessorHost(host);
+  }
+
+  private long sendRequest(CutRequest.Action action) throws IOException {
+    byte[] request = Bytes.toBytes(new CutRequest(action, 1, cutTime).format());
+    return Bytes.toLong(
+        region.get(new Get(FAMILY).setAttribute(CutRequest.ATTRIBUTE, request)).value());
+  }
+}
