@@ -21,6 +21,7 @@ import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.security.SecurityCapability;
 import org.apache.hadoop.hbase.quotas.QuotaFilter;
 import org.apache.hadoop.hbase.quotas.QuotaSettings;
+import org.apache.hadoop.hbase.quotas.QuotaSettingsFactory;
 import org.apache.hadoop.hbase.quotas.QuotaTableUtil;
 import org.apache.hadoop.hbase.security.User;
 import org.apache.hadoop.hbase.security.access.GetUserPermissionsRequest;
@@ -76,13 +77,7 @@ public final class NamespaceSettingsConverter {
       Connection connection, String namespace, NamespaceSettings settings) throws IOException {
     Map<String, String> tableNames = new HashMap<>();
     try (Admin admin = connection.getAdmin()) {
-      if (!createNamespace(admin, namespace, settings.properties())
-          && !admin
-              .getNamespaceDescriptor(namespace)
-              .getConfiguration()
-              .equals(settings.properties())) {
-        admin.modifyNamespace(toDescriptor(namespace, settings.properties()));
-      }
+      setProperties(admin, namespace, settings.properties());
       for (TableName table : admin.listTableNamesByNamespace(namespace)) {
         tableNames.put(table.getQualifierAsString(), table.getQualifierAsString());
       }
@@ -90,6 +85,35 @@ public final class NamespaceSettingsConverter {
         revokeOtherGrants(admin, namespace, parseGrants(settings.permissions()));
       }
       return applyQuotasAndGrants(admin, settings, new Target(namespace, tableNames, true));
+    }
+  }
+
+  /** Creates or modifies {@code namespace}, so that it has exactly {@code properties}. */
+  public static void setProperties(Admin admin, String namespace, Map<String, String> properties)
+      throws IOException {
+    if (!createNamespace(admin, namespace, properties)
+        && !admin.getNamespaceDescriptor(namespace).getConfiguration().equals(properties)) {
+      admin.modifyNamespace(toDescriptor(namespace, properties));
+    }
+  }
+
+  /** Removes the throttles and space limits of {@code namespace} and of its tables. */
+  public static void removeQuotas(Admin admin, String namespace) throws IOException {
+    InputStream input =
+        new ByteArrayInputStream(hasQuotas(admin) ? readQuotas(admin, namespace) : Cell.EMPTY);
+    while (input.available() > 0) {
+      SetQuotaRequest.Builder quota = SetQuotaRequest.parseDelimitedFrom(input).toBuilder();
+      if (quota.hasSpaceLimit()) {
+        admin.setQuota(
+            quota.hasTableName()
+                ? QuotaSettingsFactory.removeTableSpaceLimit(
+                    ProtobufUtil.toTableName(quota.getTableName()))
+                : QuotaSettingsFactory.removeNamespaceSpaceLimit(namespace));
+      } else if (quota.hasThrottle()) {
+        admin.setQuota(
+            QuotaSettings.buildFromProto(
+                quota.setThrottle(quota.getThrottle().getDefaultInstanceForType()).build()));
+      }
     }
   }
 

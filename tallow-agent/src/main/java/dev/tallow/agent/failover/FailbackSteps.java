@@ -115,6 +115,7 @@ final class FailbackSteps {
     } finally {
       SnapshotReader.deleteSnapshots(snapshots, tenant);
     }
+    replacer.proveStaging();
   }
 
   /**

@@ -10,7 +10,10 @@ import dev.tallow.common.store.IoFutures;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.SchemaConverter;
+import dev.tallow.hbase.adapt.NamespaceAdapter;
+import dev.tallow.hbase.adapt.TableAdapter;
 import dev.tallow.remote.image.TenantImage;
+import dev.tallow.remote.restore.RestoreRequest;
 import dev.tallow.remote.restore.RestoreSpec;
 import dev.tallow.remote.restore.RestoreTarget;
 import java.io.IOException;
@@ -115,8 +118,13 @@ public final class HBaseRestoreTarget implements RestoreTarget {
             if (!canCloneFiles(spec, index)) {
               loader.createKeptMarker(staging);
             }
+            TableDescriptor adapted =
+                new TableAdapter(site.getConnection())
+                    .adaptNewTable(
+                        toDescriptor(spec, staging, tables.get(index)),
+                        TableAdapter.Purpose.LOADING);
             loader.createTable(
-                TableDescriptorBuilder.newBuilder(toDescriptor(spec, staging, tables.get(index)))
+                TableDescriptorBuilder.newBuilder(adapted)
                     .setSplitEnabled(false)
                     .setMergeEnabled(false)
                     .setCompactionEnabled(false)
@@ -160,7 +168,14 @@ public final class HBaseRestoreTarget implements RestoreTarget {
               RegionRepair.recoverUnknownServers(admin, staging);
               admin.disableTable(staging);
             }
-            admin.modifyTable(toDescriptor(spec, staging, tables.get(index)));
+            admin.modifyTable(
+                new TableAdapter(site.getConnection())
+                    .adaptExistingTable(
+                        admin.getDescriptor(staging),
+                        toDescriptor(spec, staging, tables.get(index)),
+                        spec.request().site() == RestoreRequest.Site.SOURCE
+                            ? TableAdapter.Purpose.SOURCE_SERVING
+                            : TableAdapter.Purpose.REMOTE_SERVING));
             admin.snapshot(getSnapshotName(spec, index), staging);
           }
         });
@@ -174,7 +189,9 @@ public final class HBaseRestoreTarget implements RestoreTarget {
       throws IOException {
     String namespace = spec.request().toNamespace();
     try (Admin admin = site.getConnection().getAdmin()) {
-      NamespaceSettingsConverter.createNamespace(admin, namespace, settings.properties());
+      NamespaceAdapter adapter = new NamespaceAdapter(site.getConnection());
+      NamespaceSettingsConverter.createNamespace(
+          admin, namespace, adapter.adaptForLoading(settings.properties()));
       forEachTable(
           spec,
           (tableAdmin, index) ->
@@ -182,11 +199,77 @@ public final class HBaseRestoreTarget implements RestoreTarget {
       Map<String, String> tableNames =
           spec.tables().stream()
               .collect(Collectors.toMap(RestoreSpec.Table::source, RestoreSpec.Table::target));
-      return NamespaceSettingsConverter.applyQuotasAndGrants(
-          admin,
-          settings,
-          new NamespaceSettingsConverter.Target(namespace, tableNames, spec.createsNamespace()));
+      List<String> warnings =
+          new ArrayList<>(
+              NamespaceSettingsConverter.applyQuotasAndGrants(
+                  admin,
+                  settings,
+                  new NamespaceSettingsConverter.Target(
+                      namespace, tableNames, spec.createsNamespace())));
+      if (spec.createsNamespace()) {
+        NamespaceSettingsConverter.setProperties(
+            admin,
+            namespace,
+            adapter.adaptForServing(admin.getNamespaceDescriptor(namespace).getConfiguration()));
+        warnings.addAll(NamespaceAdapter.listWarnings(admin.getNamespaceDescriptor(namespace)));
+      }
+      for (int index = 0; index < tables.size(); index++) {
+        warnings.addAll(TableAdapter.listWarnings(admin.getDescriptor(getTargetName(spec, index))));
+      }
+      return warnings;
     }
+  }
+
+  /** Clones each snapshot inside the staging namespace, which opens its regions, and drops it. */
+  void openTrialClones(RestoreSpec spec) throws IOException {
+    forEachTable(
+        spec,
+        (admin, index) -> {
+          TableName trial = getTrialName(spec, index);
+          loader.dropTable(trial);
+          admin.cloneSnapshot(getSnapshotName(spec, index), trial);
+          loader.dropTable(trial);
+        });
+  }
+
+  /** Drops each target table through {@code dropper}, and clones its replacement. */
+  void replaceTables(RestoreSpec spec, TableLoader dropper) throws IOException {
+    forEachTable(
+        spec,
+        (admin, index) -> {
+          if (!isPublished(admin, spec, index)) {
+            dropper.dropTable(getTargetName(spec, index));
+            admin.cloneSnapshot(getSnapshotName(spec, index), getTargetName(spec, index));
+          }
+        });
+  }
+
+  /**
+   * Follows {@link #replaceTables}, so a table that exists is a replacement, even if it has split.
+   */
+  void completeReplacement(RestoreSpec spec, List<? extends TenantImage.TableDefinition> tables)
+      throws IOException {
+    forEachTable(
+        spec,
+        (admin, index) -> {
+          TableName target = getTargetName(spec, index);
+          if (!admin.tableExists(target)) {
+            admin.cloneSnapshot(getSnapshotName(spec, index), target);
+          }
+          // A region's id is its creation time, and a daughter's exceeds its parent's.
+          long firstId =
+              listRegionIds(admin, getStagingName(spec, index)).stream()
+                  .min(Long::compare)
+                  .orElse(Long.MAX_VALUE);
+          if (listRegionIds(admin, target).stream().anyMatch(id -> id < firstId)) {
+            throw refuseOverwrite(target);
+          }
+          if (tables.get(index).isEnabled() && !admin.isTableEnabled(target)) {
+            admin.enableTable(target);
+          } else if (!tables.get(index).isEnabled() && !admin.isTableDisabled(target)) {
+            admin.disableTable(target);
+          }
+        });
   }
 
   private void publishTable(Admin admin, RestoreSpec spec, int index, boolean enabled)
@@ -212,7 +295,7 @@ public final class HBaseRestoreTarget implements RestoreTarget {
   /**
    * A clone keeps the region ids of its snapshot, which tells it from a table of another origin.
    */
-  static boolean isPublished(Admin admin, RestoreSpec spec, int index) throws IOException {
+  private static boolean isPublished(Admin admin, RestoreSpec spec, int index) throws IOException {
     return !Collections.disjoint(
         listRegionIds(admin, getStagingName(spec, index)),
         listRegionIds(admin, getTargetName(spec, index)));
@@ -247,6 +330,7 @@ public final class HBaseRestoreTarget implements RestoreTarget {
             admin.deleteSnapshot(getSnapshotName(spec, index));
           }
           loader.dropTable(getStagingName(spec, index));
+          loader.dropTable(getTrialName(spec, index));
         });
     deleteEmptyNamespace(getStagingNamespace(spec));
   }
@@ -336,6 +420,10 @@ public final class HBaseRestoreTarget implements RestoreTarget {
    */
   static boolean canCloneFiles(RestoreSpec spec, int index) {
     return getTargetName(spec, index).getName().length <= MAX_CLONE_NAME_BYTES;
+  }
+
+  private static TableName getTrialName(RestoreSpec spec, int index) {
+    return TableName.valueOf(getStagingNamespace(spec), getSnapshotName(spec, index) + "_trial");
   }
 
   private static TableName getTargetName(RestoreSpec spec, int index) {

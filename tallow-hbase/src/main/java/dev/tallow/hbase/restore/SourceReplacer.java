@@ -5,10 +5,12 @@ import dev.tallow.common.full.FullRemote;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
+import dev.tallow.hbase.adapt.NamespaceAdapter;
 import dev.tallow.hbase.wal.SourceFences;
 import dev.tallow.plugin.source.ClusterFlags;
 import dev.tallow.remote.image.TenantImage;
@@ -18,12 +20,19 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.MD5Hash;
 
 /**
  * Replaces a fenced namespace's tables by those of a frozen copy's full. The tables are built as a
  * restore builds them, and every method may be repeated.
  */
 public final class SourceReplacer {
+  /** The id, which holds the tenant's name, is a part of the staging tables' names. */
+  private static final int MAX_ID_BYTES = 64;
+
   private final HBaseSite site;
   private final HBaseRestoreTarget target;
   private final FailbackRemote.Plan plan;
@@ -54,6 +63,9 @@ public final class SourceReplacer {
             .map(table -> new RestoreSpec.Table(table.schema().name(), table.schema().name()))
             .toList();
     String id = full.backupId().replace('-', '_');
+    if (Bytes.toBytes(id).length > MAX_ID_BYTES) {
+      id = MD5Hash.getMD5AsHex(Bytes.toBytes(id));
+    }
     this.spec =
         new RestoreSpec(id, request, full.tenant(), plan.cut(), plan.cut(), true, names, List.of());
   }
@@ -78,32 +90,47 @@ public final class SourceReplacer {
     target.load(spec, tableIndex, CellCursor.of(cells));
   }
 
-  /** Drops the source's tables and puts the staging tables in their place. */
-  public void replaceTables(SourceFences fences) throws IOException {
+  /** Freezes the staging tables, and proves that HBase can clone and open each of them. */
+  public void proveStaging() throws IOException {
     target.seal(spec, tables);
-    dropReplacedTables();
-    target.publish(spec, tables, plan.settings());
-    fences.setReplaceable(namespace, false);
-    // An agent that was paused may have dropped a table until the previous line.
-    target.publish(spec, tables, plan.settings());
-    NamespaceSettingsConverter.apply(site.getConnection(), namespace, plan.settings());
+    target.openTrialClones(spec);
   }
 
-  private void dropReplacedTables() throws IOException {
-    List<String> names = spec.tables().stream().map(RestoreSpec.Table::target).toList();
+  /**
+   * Puts the staging tables in the place of the source's. A table is dropped only just before its
+   * replacement is cloned, and one without a replacement after all others exist.
+   */
+  public void replaceTables(SourceFences fences) throws IOException {
+    NamespaceAdapter adapter = new NamespaceAdapter(site.getConnection());
+    NamespaceSettings settings = plan.settings();
     try (HBaseSite guarded =
             site.deriveSite(Map.of(), Map.of(ClusterFlags.REPLACER_ATTRIBUTE, new byte[] {1}));
-        org.apache.hadoop.hbase.client.Admin admin = site.getConnection().getAdmin()) {
-      if (!NamespaceSettingsConverter.hasNamespace(admin, namespace)) {
-        return;
-      }
-      for (org.apache.hadoop.hbase.TableName table : admin.listTableNamesByNamespace(namespace)) {
-        int index = names.indexOf(table.getQualifierAsString());
-        if (index < 0 || !HBaseRestoreTarget.isPublished(admin, spec, index)) {
-          new TableLoader(guarded).dropTable(table);
+        Admin admin = site.getConnection().getAdmin()) {
+      // An agent of an earlier release leaves the staging tables unsealed.
+      target.seal(spec, tables);
+      NamespaceSettingsConverter.setProperties(
+          admin, namespace, adapter.adaptForLoading(settings.properties()));
+      if (fences.isReplaceable(namespace)) {
+        TableLoader dropper = new TableLoader(guarded);
+        target.replaceTables(spec, dropper);
+        for (TableName table : admin.listTableNamesByNamespace(namespace)) {
+          if (spec.tables().stream()
+              .noneMatch(kept -> kept.target().equals(table.getQualifierAsString()))) {
+            dropper.dropTable(table);
+          }
         }
+        fences.setReplaceable(namespace, false);
       }
     }
+    // An agent that was paused may have dropped or disabled a table while that was allowed.
+    target.completeReplacement(spec, tables);
+    NamespaceSettingsConverter.apply(
+        site.getConnection(),
+        namespace,
+        new NamespaceSettings(
+            adapter.adaptForServing(settings.properties()),
+            settings.quotas(),
+            settings.permissions()));
   }
 
   public void deleteStaging() throws IOException {

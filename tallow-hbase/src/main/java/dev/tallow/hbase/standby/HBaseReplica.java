@@ -10,6 +10,8 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.SchemaConverter;
+import dev.tallow.hbase.adapt.NamespaceAdapter;
+import dev.tallow.hbase.adapt.TableAdapter;
 import dev.tallow.hbase.restore.TableLoader;
 import dev.tallow.plugin.standby.Fence;
 import dev.tallow.plugin.standby.StandbyPluginSettings;
@@ -125,8 +127,13 @@ final class HBaseReplica implements StandbyReplica {
 
   @Override
   public void applySettings(NamespaceSettings settings) throws IOException {
-    applySettings(
-        new NamespaceSettings(settings.properties(), Cell.EMPTY, settings.permissions()), fence);
+    try (Admin admin = openAdmin()) {
+      // A copy that was promoted before has the tenant's quotas.
+      NamespaceSettingsConverter.removeQuotas(admin, namespace);
+    }
+    Map<String, String> properties =
+        new NamespaceAdapter(site.getConnection()).adaptForLoading(settings.properties());
+    applySettings(new NamespaceSettings(properties, Cell.EMPTY, settings.permissions()), fence);
   }
 
   private void applySettings(NamespaceSettings settings, Fence newFence) throws IOException {
@@ -148,14 +155,19 @@ final class HBaseReplica implements StandbyReplica {
   }
 
   private TableDescriptor toDescriptor(TableSchema schema) throws IOException {
-    return StandbyDescriptors.suspendAttributes(
-        SchemaConverter.toHBase(schema, qualify(schema.name())));
+    return SchemaConverter.toHBase(schema, qualify(schema.name()));
+  }
+
+  private TableAdapter createAdapter() throws IOException {
+    return new TableAdapter(session.getSite().getConnection());
   }
 
   @Override
   public void createTable(TableSchema schema, List<byte[]> splitKeys) throws IOException {
     dropTable(schema.name());
-    loader.createTable(toDescriptor(schema), splitKeys);
+    loader.createTable(
+        createAdapter().adaptNewTable(toDescriptor(schema), TableAdapter.Purpose.LOADING),
+        splitKeys);
     reloadFences(qualify(schema.name()));
   }
 
@@ -163,7 +175,12 @@ final class HBaseReplica implements StandbyReplica {
   public void alterTable(TableSchema schema) throws IOException {
     try (Admin admin = openAdmin()) {
       if (admin.tableExists(qualify(schema.name()))) {
-        admin.modifyTable(toDescriptor(schema));
+        admin.modifyTable(
+            createAdapter()
+                .adaptExistingTable(
+                    admin.getDescriptor(qualify(schema.name())),
+                    toDescriptor(schema),
+                    TableAdapter.Purpose.LOADING));
       }
     }
   }
@@ -288,16 +305,27 @@ final class HBaseReplica implements StandbyReplica {
     try (Admin admin = openAdmin()) {
       for (TableDescriptor table :
           admin.listTableDescriptorsByNamespace(Bytes.toBytes(namespace))) {
-        TableDescriptor resumed = StandbyDescriptors.resumeAttributes(table);
+        TableDescriptor resumed =
+            createAdapter().adaptExistingTable(table, table, TableAdapter.Purpose.REMOTE_SERVING);
         if (!resumed.equals(table)) {
           admin.modifyTable(resumed);
         }
       }
+      Map<String, String> properties =
+          new NamespaceAdapter(site.getConnection())
+              .adaptForServing(
+                  settings == null
+                      ? admin.getNamespaceDescriptor(namespace).getConfiguration()
+                      : settings.properties());
       if (settings != null) {
-        applySettings(settings, fence);
+        applySettings(
+            new NamespaceSettings(properties, settings.quotas(), settings.permissions()), fence);
       }
       Fence promoted = new Fence(fence.incarnation(), fence.epoch(), fence.session(), true);
-      NamespaceClient.writeDescriptor(admin, admin.getNamespaceDescriptor(namespace), promoted);
+      NamespaceClient.writeDescriptor(
+          admin,
+          NamespaceDescriptor.create(namespace).addConfiguration(properties).build(),
+          promoted);
       reloadFences(admin);
     }
   }

@@ -23,6 +23,10 @@ public final class SourceFences {
     flags.setFence(branch.toString(), present);
   }
 
+  public boolean isReplaceable(String namespace) throws IOException {
+    return flags.isReplaceable(namespace);
+  }
+
   /** Allows or forbids a failback to drop the namespace's tables. */
   public void setReplaceable(String namespace, boolean replaceable) throws IOException {
     flags.setReplaceable(namespace, replaceable);

@@ -41,7 +41,7 @@ public final class ClusterFlags {
     setMarker(FENCES + "/" + fence, present);
   }
 
-  boolean isReplaceable(String namespace) throws IOException {
+  public boolean isReplaceable(String namespace) throws IOException {
     return records.exists(REPLACEABLE + namespace);
   }
 
