@@ -35,6 +35,11 @@
       <groupId>dev.tallow</groupId>
       <artifactId>tallow-rpc</artifactId>
     </dependency>
+    <dependency>
+      <groupId>net.java.dev.jna</groupId>
+      <artifactId>jna</artifactId>
+      <version>5.17.0</version>
+    </dependency>
   </dependencies>
 
   <build>

@@ -72,7 +72,8 @@ public final class Server {
         () -> store.keyHolders().publishKeys(ownership.getSelf(), MasterKeys.read(keyFile)));
     ChainService.start(context, repository);
     HBaseStandby standby = daemon.register(StandbyService.start(context)).getCluster();
-    ReturnBudget returnBudget = new ReturnBudget(file, () -> ownership.getMembers().size());
+    ReturnBudget returnBudget =
+        new ReturnBudget(file, InstantSource.system(), () -> ownership.getMembers().size());
     RestoreService restores = daemon.register(RestoreService.start(context, returnBudget));
     LinkHandlers handlers = daemon.register(LinkServer.start(context)).getHandlers();
     SealRequests seals = new SealRequests();

@@ -80,7 +80,8 @@ public final class FullService {
     boolean starting =
         !poller.listUnmeasuredFulls().isEmpty() || !poller.listSnapshotRequests().isEmpty();
     return starting
-            && agent.settings().get().get(LinkSettings.BANDWIDTH) >= FAST_LINK_BYTES_PER_SECOND
+            && agent.settings().get().get(LinkSettings.BANDWIDTH).defaultRate()
+                >= FAST_LINK_BYTES_PER_SECOND
         ? STEP_INTERVAL
         : POLL_INTERVAL;
   }

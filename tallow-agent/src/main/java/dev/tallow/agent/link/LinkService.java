@@ -75,8 +75,12 @@ public final class LinkService implements Closeable {
     return computeInterval(reportBytes, MAX_REMOTE_REPORT_INTERVAL);
   }
 
+  private long getBandwidth() {
+    return context.settings().get().get(LinkSettings.BANDWIDTH).getRate(context.clock().millis());
+  }
+
   private Duration computeInterval(long requestBytes, Duration maximum) {
-    long bandwidth = context.settings().get().get(LinkSettings.BANDWIDTH);
+    long bandwidth = getBandwidth();
     long budgetBytes =
         requestBytes * context.ownership().getMembers().size() * PERIODIC_SHARE_DIVISOR;
     long millis = Math.max(REPORT_INTERVAL.toMillis(), budgetBytes * 1000 / bandwidth);
@@ -109,7 +113,7 @@ public final class LinkService implements Closeable {
     return new AgentLinkReport(
         context.clock().millis() + REPORT_SLACK.toMillis(),
         link.isUp(),
-        context.settings().get().get(LinkSettings.BANDWIDTH),
+        getBandwidth(),
         totals.sendRate(),
         totals.sentBytes(),
         liveWriteRate,

@@ -5,12 +5,12 @@ import java.util.List;
 
 /** The link between the sites. */
 public final class LinkSettings {
-  public static final Setting<Long> BANDWIDTH =
+  public static final Setting<BandwidthSchedule> BANDWIDTH =
       new Setting<>(
           "link.bandwidth",
           null,
-          Units::parseBandwidth,
-          "rate that all agents together may send, such as 800Mbps");
+          BandwidthSchedule::parse,
+          "rate that all agents together may send, such as 800Mbps; daily periods may follow, such as 800Mbps, 08:00-18:00 Europe/London 300Mbps");
   public static final Setting<Long> RETURN_BANDWIDTH =
       new Setting<>(
           "link.return-bandwidth",

@@ -50,7 +50,8 @@ public final class Priorities {
   }
 
   public synchronized TrafficClass classifyLog(String tenant) {
-    long limit = settings.get().get(LinkSettings.BANDWIDTH) * LIVE_BACKLOG_SECONDS;
+    long limit =
+        settings.get().get(LinkSettings.BANDWIDTH).getRate(clock.millis()) * LIVE_BACKLOG_SECONDS;
     return getUsage(tenant).backlogBytes <= limit ? TrafficClass.LIVE_LOG : TrafficClass.BACKLOG;
   }
 

@@ -5,6 +5,7 @@ import dev.tallow.common.config.LinkSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.RefusedException;
 import java.io.InterruptedIOException;
+import java.time.InstantSource;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
@@ -19,10 +20,12 @@ public final class ReturnBudget {
   private static final int MAX_SLICE_BYTES = 1 << 20;
 
   private final Supplier<Settings> settings;
+  private final InstantSource clock;
   private final IntSupplier serverCount;
   private final RateLimiter limiter = RateLimiter.create(1);
 
-  public ReturnBudget(Supplier<Settings> settings, IntSupplier serverCount) {
+  public ReturnBudget(Supplier<Settings> settings, InstantSource clock, IntSupplier serverCount) {
+    this.clock = clock;
     this.settings = settings;
     this.serverCount = serverCount;
   }
@@ -52,7 +55,11 @@ public final class ReturnBudget {
     long total =
         current
             .find(LinkSettings.RETURN_BANDWIDTH)
-            .or(() -> current.find(LinkSettings.BANDWIDTH).map(rate -> rate / DEFAULT_DIVISOR))
+            .or(
+                () ->
+                    current
+                        .find(LinkSettings.BANDWIDTH)
+                        .map(schedule -> schedule.getRate(clock.millis()) / DEFAULT_DIVISOR))
             .orElseThrow(
                 () ->
                     new RefusedException(

@@ -34,7 +34,7 @@ class SettingsFileTest {
     Settings settings = load(text).get();
 
     assertThat(settings.get(SpoolSettings.CAP)).isEqualTo(10_000_000_000_000L);
-    assertThat(settings.get(LinkSettings.BANDWIDTH)).isEqualTo(100_000_000L);
+    assertThat(settings.get(LinkSettings.BANDWIDTH).defaultRate()).isEqualTo(100_000_000L);
     assertThat(settings.get(PolicySettings.TARGET, "Acme")).isEqualTo(Duration.ofMinutes(15));
     assertThat(settings.get(PolicySettings.TARGET, "acme")).isEqualTo(Duration.ofMinutes(60));
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.RefusedException;
+import java.time.InstantSource;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +22,7 @@ class ReturnBudgetTest {
   }
 
   private static int getSliceBytes(Map<String, String> values, int serverCount) {
-    return new ReturnBudget(() -> new Settings(values), () -> serverCount).getSliceBytes();
+    return new ReturnBudget(() -> new Settings(values), InstantSource.system(), () -> serverCount)
+        .getSliceBytes();
   }
 }

@@ -56,7 +56,7 @@ public record CapacityPlan(
                 + usage.storedBytesPerSecond() * (retention + interval);
       }
     }
-    long bandwidth = settings.get(LinkSettings.BANDWIDTH);
+    long bandwidth = settings.get(LinkSettings.BANDWIDTH).defaultRate();
     CapBudget current = new CapBudget(settings.get(SpoolSettings.CAP));
     double backlog = storedRate * toSeconds(outage);
     double requiredCap =

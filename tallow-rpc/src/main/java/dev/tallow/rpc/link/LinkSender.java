@@ -190,7 +190,7 @@ public final class LinkSender implements Closeable {
     // Bytes that a stalled server has not acknowledged must not block the other servers.
     long inFlightBytes =
         servers.listResponsive().stream().mapToLong(ServerConnection::getInFlightBytes).sum();
-    long bandwidth = settings.get().get(LinkSettings.BANDWIDTH);
+    long bandwidth = settings.get().get(LinkSettings.BANDWIDTH).getRate(clock.millis());
     SenderReport report =
         new SenderReport(
             bandwidth,

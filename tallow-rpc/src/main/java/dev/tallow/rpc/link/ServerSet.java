@@ -109,7 +109,7 @@ final class ServerSet {
 
   /** One tenant's log goes to one server, so the connections to each must carry the whole link. */
   private int computeConnectionCount() {
-    long bandwidth = settings.get().get(LinkSettings.BANDWIDTH);
+    long bandwidth = settings.get().get(LinkSettings.BANDWIDTH).getRate(clock.millis());
     return (int)
         Math.min(MAX_CONNECTIONS_PER_SERVER, (bandwidth - 1) / CONNECTION_BYTES_PER_SECOND + 1);
   }

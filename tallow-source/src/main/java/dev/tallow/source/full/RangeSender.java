@@ -95,7 +95,7 @@ public final class RangeSender {
     long maxBufferedBytes =
         Math.min(
             settings.get(FullSettings.SEND_BUFFER),
-            settings.get(LinkSettings.BANDWIDTH) * MAX_BUFFERED_SECONDS);
+            settings.get(LinkSettings.BANDWIDTH).defaultRate() * MAX_BUFFERED_SECONDS);
     ChunkPipeline pipeline = new ChunkPipeline(sendExecutor, bufferedBytes, maxBufferedBytes);
     Position position = FAILED;
     try {

@@ -105,9 +105,7 @@ public final class Shipper {
   /** Only tenants of a better rank count against a tenant's lookahead, so it overtakes the rest. */
   private void startShipments(List<Ranked> active, long initialBytes) {
     long bufferBytes = settings.get().get(LinkSettings.SEND_BUFFER);
-    long lookaheadBytes =
-        Math.min(
-            bufferBytes / 4 * 3, settings.get().get(LinkSettings.BANDWIDTH) * LOOKAHEAD_SECONDS);
+    long lookaheadBytes = computeLookaheadBytes(settings.get(), clock);
     long totalBytes = initialBytes;
     long bytesAhead = 0;
     int shipmentsAhead = 0;
@@ -129,6 +127,13 @@ public final class Shipper {
       bytesAhead += tenant.getHeldBytes();
       shipmentsAhead += tenant.getShipmentCount();
     }
+  }
+
+  /** Returns the bytes of parts that an agent holds in memory to keep the link full. */
+  public static long computeLookaheadBytes(Settings settings, InstantSource clock) {
+    return Math.min(
+        settings.get(LinkSettings.SEND_BUFFER) / 4 * 3,
+        settings.get(LinkSettings.BANDWIDTH).getRate(clock.millis()) * LOOKAHEAD_SECONDS);
   }
 
   /** Sends the idle ranges of all tenants in one request, unless the last one is unanswered. */

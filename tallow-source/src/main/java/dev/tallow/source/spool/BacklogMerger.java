@@ -122,7 +122,8 @@ public final class BacklogMerger {
       // The first segment may be partly sent, and its transfer resumes only if it stays.
       return state.queue().stream().skip(1).toList();
     }
-    long remainingBytes = SHIPPING_HORIZON_SECONDS * settings.get().get(LinkSettings.BANDWIDTH);
+    long remainingBytes =
+        SHIPPING_HORIZON_SECONDS * settings.get().get(LinkSettings.BANDWIDTH).defaultRate();
     int index = 0;
     while (index < state.queue().size() && remainingBytes > 0) {
       remainingBytes -= state.queue().get(index++).segment().getStoredBytes();

@@ -33,6 +33,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryType;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -160,7 +161,7 @@ class RestoreBenchmark {
               client.getSite(),
               context.storage(),
               context.catalog()),
-          new ReturnBudget(context.settings(), () -> 1));
+          new ReturnBudget(context.settings(), InstantSource.system(), () -> 1));
     }
   }
 

@@ -50,7 +50,7 @@ final class SimulatedLink implements LogTransport {
   /** Spends this agent's equal share of the bandwidth. */
   void sendForOneTick() {
     creditBytes =
-        simulation.settings.get(LinkSettings.BANDWIDTH)
+        simulation.settings.get(LinkSettings.BANDWIDTH).defaultRate()
             * scheduler.scenario.tickMillis()
             / 1000
             / Simulation.PROCESS_COUNT;

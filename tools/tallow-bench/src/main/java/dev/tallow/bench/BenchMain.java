@@ -3,6 +3,7 @@ package dev.tallow.bench;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.common.io.MoreFiles;
 import dev.tallow.bench.faults.FaultsCommand;
+import dev.tallow.bench.link.LinkCommand;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.Units;
 import dev.tallow.devcluster.ClusterSpec;
@@ -59,6 +60,9 @@ public final class BenchMain implements Callable<Integer> {
 
   /** Removes the name of a subcommand from {@code arguments}, and returns the command to run. */
   private static Object selectCommand(List<String> arguments) {
+    if (arguments.remove("link")) {
+      return new LinkCommand();
+    }
     if (arguments.remove("faults")) {
       return new FaultsCommand();
     }

@@ -1,0 +1,137 @@
+package dev.tallow.bench.link;
+
+import com.google.common.primitives.Ints;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.link.Priorities;
+import dev.tallow.common.link.TrafficClass;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.store.Checksums;
+import dev.tallow.rpc.link.LinkSender;
+import dev.tallow.rpc.link.Request;
+import dev.tallow.source.ship.Shipper;
+import java.nio.ByteBuffer;
+import java.time.InstantSource;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/**
+ * One agent's share of a backlog that outlasts the measurement. Like a shipper, it takes the
+ * smallest tenant first, and holds parts in three quarters of {@code link.send-buffer}.
+ */
+final class BacklogLoad {
+  private static final int MAX_PART_BYTES = 4 << 20;
+
+  /** Goodput counts whole parts, so a part is a small fraction of a second on the link. */
+  private static final int MIN_PARTS_PER_SECOND = 20;
+
+  private static final double BACKLOG_MARGIN = 1.2;
+  private static final long PROBE_INTERVAL_MILLIS = 100;
+
+  private final LinkSender sender;
+  private final Priorities priorities;
+  private final LoadOptions options;
+  private final TrafficClass trafficClass;
+  private final Semaphore bufferBytes;
+  private final byte[] content;
+  private final AtomicLong deliveredBytes = new AtomicLong();
+  private final AtomicLong failedCount = new AtomicLong();
+  private final AtomicLong requestCount = new AtomicLong();
+  private final AtomicLong maxControlMillis = new AtomicLong();
+
+  /**
+   * What one sending process measured.
+   *
+   * @param failedRequestCount includes the warm-up
+   * @param maxControlMillis the longest time from a small request to its response
+   */
+  record Result(
+      double goodputMbps, long failedRequestCount, long maxControlMillis, double cpuCores) {}
+
+  BacklogLoad(
+      LinkSender sender,
+      Priorities priorities,
+      Settings settings,
+      LoadOptions options,
+      TrafficClass trafficClass) {
+    this.sender = sender;
+    this.priorities = priorities;
+    this.options = options;
+    this.trafficClass = trafficClass;
+    content =
+        new byte[(int) Math.min(MAX_PART_BYTES, options.linkMbps * 125_000 / MIN_PARTS_PER_SECOND)];
+    ThreadLocalRandom.current().nextBytes(content);
+    bufferBytes =
+        new Semaphore(
+            Ints.saturatedCast(
+                content.length + Shipper.computeLookaheadBytes(settings, InstantSource.system())));
+  }
+
+  /**
+   * Sends the backlogs of the tenants whose index is {@code agentIndex} modulo {@code agentCount}.
+   */
+  void sendBacklogs(int agentIndex, int agentCount) throws InterruptedException {
+    double totalBytes =
+        options.linkMbps * 125_000 * (options.warmUpSeconds + options.seconds) * BACKLOG_MARGIN;
+    double weightSum =
+        IntStream.rangeClosed(1, options.tenantCount).mapToDouble(rank -> 1.0 / rank).sum();
+    for (int index = options.tenantCount - 1; index >= 0; index--) {
+      if (index % agentCount == agentIndex) {
+        sendBacklog("tenant" + index, (long) (totalBytes / weightSum / (index + 1)));
+      }
+    }
+  }
+
+  private void sendBacklog(String tenant, long backlogBytes) throws InterruptedException {
+    for (long unsentBytes = backlogBytes; unsentBytes > 0; unsentBytes -= content.length) {
+      byte[] part =
+          unsentBytes < content.length ? Arrays.copyOf(content, (int) unsentBytes) : content;
+      bufferBytes.acquire(part.length);
+      priorities.setBacklog(tenant, backlogBytes);
+      sendRequest(tenant, trafficClass, part)
+          .thenRun(() -> deliveredBytes.addAndGet(part.length))
+          .whenComplete((ignored, failure) -> bufferBytes.release(part.length));
+    }
+  }
+
+  private CompletableFuture<byte[]> sendRequest(String tenant, TrafficClass type, byte[] payload) {
+    byte[] header =
+        ByteBuffer.allocate(2 * Long.BYTES)
+            .putLong(Checksums.compute(payload))
+            .putLong(requestCount.incrementAndGet())
+            .array();
+    return sender
+        .send(tenant, type, new Request(type.getLane().name(), header, payload))
+        .whenComplete((response, failure) -> failedCount.addAndGet(failure == null ? 0 : 1));
+  }
+
+  /** Waits for the warm-up, then measures while it sends small requests. */
+  Result measureGoodput() throws InterruptedException {
+    TimeUnit.SECONDS.sleep(options.warmUpSeconds);
+    long startBytes = deliveredBytes.get();
+    long startCpuMillis = getCpuMillis();
+    long end = System.currentTimeMillis() + options.seconds * 1000L;
+    for (long now = System.currentTimeMillis(); now < end; now = System.currentTimeMillis()) {
+      long sendTime = now;
+      sendRequest("probe" + now, TrafficClass.CONTROL, Cell.EMPTY)
+          .thenRun(
+              () ->
+                  maxControlMillis.accumulateAndGet(
+                      System.currentTimeMillis() - sendTime, Math::max));
+      Thread.sleep(Math.min(PROBE_INTERVAL_MILLIS, end - now));
+    }
+    return new Result(
+        options.computeMbps(deliveredBytes.get() - startBytes),
+        failedCount.get(),
+        maxControlMillis.get(),
+        (getCpuMillis() - startCpuMillis) / 1000.0 / options.seconds);
+  }
+
+  private static long getCpuMillis() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis();
+  }
+}

@@ -1,0 +1,69 @@
+package dev.tallow.devcluster.packet;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * One direction of a link under the kernel's TCP: independent packet loss, then a tail-drop queue
+ * that drains at the link's rate, then a delay. Rates and counts include IP and TCP headers.
+ */
+public final class PacketForwarder {
+  private static final long QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final BlockingQueue<Packet> inFlight = new LinkedBlockingQueue<>();
+  private final AtomicLong deliveredBytes = new AtomicLong();
+  private volatile Parameters parameters = new Parameters(1, 0, 1);
+
+  private record Packet(byte[] content, long arrivalNanos) {}
+
+  private record Parameters(double bytesPerNano, long delayNanos, double lossFraction) {}
+
+  /** Starts forwarding, until the process ends. All packets are lost until {@link #configure}. */
+  public PacketForwarder(TunDevice input, TunDevice output) {
+    ThreadFactory threads =
+        new ThreadFactoryBuilder().setNameFormat("packets-%d").setDaemon(true).build();
+    threads.newThread(() -> readPackets(input)).start();
+    threads.newThread(() -> writePackets(output)).start();
+  }
+
+  public void configure(double mbps, long rttMs, double lossPercent) {
+    parameters =
+        new Parameters(mbps / 8000, TimeUnit.MILLISECONDS.toNanos(rttMs) / 2, lossPercent / 100);
+  }
+
+  public long getDeliveredBytes() {
+    return deliveredBytes.get();
+  }
+
+  private void readPackets(TunDevice input) {
+    long idleAtNanos = System.nanoTime();
+    while (true) {
+      byte[] packet = input.readPacket();
+      Parameters current = parameters;
+      long now = System.nanoTime();
+      if (ThreadLocalRandom.current().nextDouble() >= current.lossFraction()
+          && idleAtNanos - now < QUEUE_NANOS) {
+        idleAtNanos = Math.max(idleAtNanos, now) + (long) (packet.length / current.bytesPerNano());
+        inFlight.add(new Packet(packet, idleAtNanos + current.delayNanos()));
+      }
+    }
+  }
+
+  private void writePackets(TunDevice output) {
+    while (true) {
+      Packet packet = Uninterruptibles.takeUninterruptibly(inFlight);
+      while (packet.arrivalNanos() - System.nanoTime() > 0) {
+        LockSupport.parkNanos(packet.arrivalNanos() - System.nanoTime());
+      }
+      output.writePacket(packet.content());
+      deliveredBytes.addAndGet(packet.content().length);
+    }
+  }
+}
