@@ -1,7 +1,7 @@
 package dev.tallow.bench.link;
 
 import com.google.common.primitives.Longs;
-import dev.tallow.common.work.AsyncTasks;
+import dev.tallow.common.store.IoFutures;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -24,7 +24,7 @@ final class PlainTcp {
   static void acceptFlows(ServerSocket listener, Executor executor) throws IOException {
     while (!listener.isClosed()) {
       Socket socket = listener.accept();
-      AsyncTasks.run(() -> receiveFlow(socket), executor);
+      IoFutures.run(() -> receiveFlow(socket), executor);
     }
   }
 
@@ -55,7 +55,7 @@ final class PlainTcp {
       DataOutputStream output = new DataOutputStream(socket.getOutputStream());
       output.writeInt(load.warmUpSeconds);
       output.writeInt(load.seconds);
-      AsyncTasks.run(
+      IoFutures.run(
           () -> {
             byte[] buffer = new byte[BUFFER_BYTES];
             while (!socket.isClosed()) {

@@ -5,7 +5,7 @@ import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.link.Priorities;
 import dev.tallow.common.link.TrafficClass;
-import dev.tallow.common.work.AsyncTasks;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.rpc.link.LinkSender;
 import java.io.IOException;
@@ -107,7 +107,7 @@ final class SendCommand implements Callable<Integer> {
                   new InetSocketAddress(server.getHost(), server.getPort() + 1), load, executor));
     }
     waitForStart(0);
-    return load.computeMbps(AsyncTasks.callAll(flows, executor).stream().reduce(0L, Long::sum));
+    return load.computeMbps(IoFutures.callAll(flows, executor).stream().reduce(0L, Long::sum));
   }
 
   private BacklogLoad.Result measureTransport(TaskRunner tasks)
@@ -126,7 +126,7 @@ final class SendCommand implements Callable<Integer> {
                 + " answered; start 'tallow bench link serve' there, with the same certificates");
       }
       BacklogLoad backlog = new BacklogLoad(sender, priorities, settings, load, trafficClass);
-      AsyncTasks.run(
+      IoFutures.run(
           () -> backlog.sendBacklogs(agentIndex, agentCount), tasks.newExecutor("backlog", 1));
       return backlog.measureGoodput();
     }

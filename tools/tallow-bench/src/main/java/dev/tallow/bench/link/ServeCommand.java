@@ -7,7 +7,7 @@ import dev.tallow.common.link.Lane;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.store.Checksums;
-import dev.tallow.common.work.AsyncTasks;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.rpc.link.LinkListener;
 import dev.tallow.rpc.link.Request;
@@ -55,7 +55,7 @@ final class ServeCommand implements Callable<Integer> {
           new InetSocketAddress(HostAndPort.fromString(listen).getHost(), port + 1),
           PlainTcp.MAX_FLOW_COUNT);
       Executor executor = tasks.newExecutor("plain", PlainTcp.MAX_FLOW_COUNT + 1);
-      AsyncTasks.run(() -> PlainTcp.acceptFlows(plain, executor), executor);
+      IoFutures.run(() -> PlainTcp.acceptFlows(plain, executor), executor);
       System.out.println("Listening on " + listen);
       TimeUnit.SECONDS.sleep(seconds);
     }

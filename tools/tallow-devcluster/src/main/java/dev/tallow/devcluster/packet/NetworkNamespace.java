@@ -2,7 +2,7 @@ package dev.tallow.devcluster.packet;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.sun.jna.LastErrorException;
-import dev.tallow.common.work.AsyncTasks;
+import dev.tallow.common.store.IoFutures;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
@@ -34,6 +34,6 @@ public final class NetworkNamespace {
 
   /** The devices and processes that {@code action} creates belong to the namespace. */
   public <T> T callInside(Callable<T> action) throws IOException, InterruptedException {
-    return AsyncTasks.waitForResult(AsyncTasks.call(action, thread));
+    return IoFutures.getResultInterruptibly(IoFutures.call(action, thread));
   }
 }
