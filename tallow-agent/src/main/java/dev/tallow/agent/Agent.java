@@ -8,6 +8,7 @@ import dev.tallow.agent.link.LinkService;
 import dev.tallow.agent.spool.SpoolService;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.LinkSettings;
+import dev.tallow.common.config.SelectionSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SettingsFile;
 import dev.tallow.common.config.SiteSettings;
@@ -68,6 +69,16 @@ public final class Agent {
         "held-file-budget",
         () -> BUDGET_INTERVAL,
         () -> walSource.publishBudget(new CapBudget(file.get().get(SpoolSettings.CAP))));
+    tasks.repeat(
+        "namespace-selection",
+        () -> BUDGET_INTERVAL,
+        () -> {
+          // One agent decides, because their configurations differ during a change.
+          if (ownership.owns("namespace-selection")) {
+            walSource.publishSelection(SelectionSettings.getPluginSelection(file.get()));
+          }
+        });
+    tasks.repeat("record-expiry", () -> Duration.ofHours(1), walSource::deleteExpiredRecords);
     tasks.repeat("held-file-loan", () -> BUDGET_INTERVAL, spool::updateOffer);
     CaptureService capture = CaptureService.start(context, walSource);
     LinkService link = daemon.register(LinkService.start(context));

@@ -3,12 +3,14 @@ package dev.tallow.plugin;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.regionserver.InternalScanner;
 import org.apache.hadoop.hbase.regionserver.KeyValueScanner;
 import org.apache.hadoop.hbase.regionserver.NonReversedNonLazyKeyValueScanner;
 import org.apache.hadoop.hbase.regionserver.ScannerContext;
 import org.apache.hadoop.hbase.regionserver.Shipper;
+import org.slf4j.LoggerFactory;
 
 /**
  * Wraps the scanner of a flush or compaction. It is a KeyValueScanner because the MOB compactor
@@ -17,9 +19,24 @@ import org.apache.hadoop.hbase.regionserver.Shipper;
 public abstract class ForwardingScanner extends NonReversedNonLazyKeyValueScanner
     implements InternalScanner {
   private final InternalScanner input;
+  private final Consumer<Throwable> failureHandler;
+  private boolean failed;
 
   protected ForwardingScanner(InternalScanner input) {
+    this(
+        input,
+        failure ->
+            LoggerFactory.getLogger(ForwardingScanner.class)
+                .error("A Tallow scanner failed", failure));
+  }
+
+  /**
+   * An exception in a flush aborts the server. So a failure of {@link #processCells} goes to {@code
+   * failureHandler}, and the remaining cells pass unchanged.
+   */
+  protected ForwardingScanner(InternalScanner input, Consumer<Throwable> failureHandler) {
     this.input = input;
+    this.failureHandler = failureHandler;
   }
 
   /** Examines or changes the next cells of the output. */
@@ -29,7 +46,14 @@ public abstract class ForwardingScanner extends NonReversedNonLazyKeyValueScanne
   public final boolean next(List<Cell> cells, ScannerContext context) throws IOException {
     int start = cells.size();
     boolean hasMore = input.next(cells, context);
-    processCells(start == 0 ? cells : cells.subList(start, cells.size()), hasMore);
+    try {
+      if (!failed) {
+        processCells(start == 0 ? cells : cells.subList(start, cells.size()), hasMore);
+      }
+    } catch (RuntimeException | Error e) {
+      failed = true;
+      failureHandler.accept(e);
+    }
     return hasMore;
   }
 

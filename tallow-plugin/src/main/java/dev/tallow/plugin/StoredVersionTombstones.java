@@ -85,7 +85,7 @@ final class StoredVersionTombstones {
         Set<Long> timestamps = readTombstones(cell);
         remainingNanos -= System.nanoTime() - start;
         return timestamps::contains;
-      } catch (IOException | RuntimeException e) {
+      } catch (IOException | RuntimeException | Error e) {
         // An exception would fail the flush, which aborts the server.
         LoggerFactory.getLogger(StoredVersionTombstones.class)
             .warn("Tallow cannot search {} and keeps its excess versions", store, e);

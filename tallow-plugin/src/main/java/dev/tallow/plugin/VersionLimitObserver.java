@@ -15,6 +15,7 @@ import org.apache.hadoop.hbase.regionserver.ScanType;
 import org.apache.hadoop.hbase.regionserver.Store;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequest;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes flushes and compactions discard excess versions, and nothing else.
@@ -38,6 +39,11 @@ public abstract class VersionLimitObserver implements RegionObserver {
 
   /** Whether the region's next flush or compaction is changed. */
   protected abstract boolean limitsVersions(Store store);
+
+  /** Receives a failure after which a flush or compaction keeps its excess versions. */
+  protected void handleFailure(Throwable failure) {
+    LoggerFactory.getLogger(getClass()).error("Tallow cannot apply a version limit", failure);
+  }
 
   @Override
   public void preFlushScannerOpen(
@@ -71,6 +77,14 @@ public abstract class VersionLimitObserver implements RegionObserver {
 
   /** Leaves {@code options} unchanged if another coprocessor has set its own limits. */
   protected final void liftLimits(Store store, ScanType type, ScanOptions options) {
+    try {
+      changeOptions(store, type, options);
+    } catch (RuntimeException | Error e) {
+      handleFailure(e);
+    }
+  }
+
+  private void changeOptions(Store store, ScanType type, ScanOptions options) {
     liftedLimits.remove(Thread.currentThread());
     ColumnFamilyDescriptor family = store.getColumnFamilyDescriptor();
     boolean ordered = family.isNewVersionBehavior();
@@ -104,6 +118,16 @@ public abstract class VersionLimitObserver implements RegionObserver {
   /** Applies the limits that were lifted, or those that a later coprocessor has set instead. */
   protected final InternalScanner applyLimits(
       Store store, InternalScanner scanner, @Nullable CompactionRequest request) {
+    try {
+      return wrapScanner(store, scanner, request);
+    } catch (RuntimeException | Error e) {
+      handleFailure(e);
+      return scanner;
+    }
+  }
+
+  private InternalScanner wrapScanner(
+      Store store, InternalScanner scanner, @Nullable CompactionRequest request) {
     LiftedLimits lifted = liftedLimits.remove(Thread.currentThread());
     if (lifted == null || lifted.store() != store) {
       return scanner;
@@ -119,6 +143,7 @@ public abstract class VersionLimitObserver implements RegionObserver {
             ? family.getMaxVersions()
             : options.getMaxVersions(),
         System.currentTimeMillis() - options.getTTL(),
-        new StoredVersionTombstones((HStore) store, request));
+        new StoredVersionTombstones((HStore) store, request),
+        this::handleFailure);
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.KeepDeletedCells;
@@ -56,8 +57,9 @@ final class VersionLimitScanner extends ForwardingScanner {
       int minVersions,
       int maxVersions,
       long oldestTimestamp,
-      StoredVersionTombstones storedTombstones) {
-    super(input);
+      StoredVersionTombstones storedTombstones,
+      Consumer<Throwable> failureHandler) {
+    super(input, failureHandler);
     this.storedTombstones = storedTombstones;
     this.minVersions = minVersions;
     this.maxVersions = maxVersions;
@@ -75,16 +77,7 @@ final class VersionLimitScanner extends ForwardingScanner {
 
   @Override
   protected void processCells(List<Cell> cells, boolean hasMore) {
-    int keptCount = 0;
-    for (int index = 0; index < cells.size(); index++) {
-      Cell cell = cells.get(index);
-      if (cell.getSequenceId() > smallestReadPoint || acceptCell(cell)) {
-        cells.set(keptCount++, cell);
-      }
-    }
-    if (keptCount < cells.size()) {
-      cells.subList(keptCount, cells.size()).clear();
-    }
+    cells.removeIf(cell -> cell.getSequenceId() <= smallestReadPoint && !acceptCell(cell));
   }
 
   private boolean acceptCell(Cell cell) {

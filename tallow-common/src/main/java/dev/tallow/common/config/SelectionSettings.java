@@ -30,6 +30,15 @@ public final class SelectionSettings {
         && !settings.get(EXCLUDE).matcher(namespace).matches();
   }
 
+  /**
+   * Returns a pattern of the namespaces that need the plugin: tenants, and those being restored.
+   */
+  public static Pattern getPluginSelection(Settings settings) {
+    return Pattern.compile(
+        "%s.*|(?!(?:%s)$)(?:%s)"
+            .formatted(STAGING_PREFIX, settings.get(EXCLUDE), settings.get(INCLUDE)));
+  }
+
   private static Pattern compileGlobs(String text) {
     return Pattern.compile(
         Setting.splitList(text).stream()

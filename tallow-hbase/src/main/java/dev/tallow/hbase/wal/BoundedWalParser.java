@@ -4,11 +4,16 @@ import static dev.tallow.hbase.wal.CellLengthChecks.readLength;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.util.Set;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.codec.Codec;
 import org.apache.hadoop.hbase.io.util.Dictionary;
 import org.apache.hadoop.hbase.regionserver.wal.ProtobufWALTailingReader;
+import org.apache.hadoop.hbase.regionserver.wal.SecureWALCellCodec;
 import org.apache.hadoop.hbase.regionserver.wal.WALCellCodec;
 import org.apache.hadoop.hbase.shaded.protobuf.generated.WALProtos;
+import org.apache.hadoop.hbase.wal.WALEdit;
 import org.apache.hbase.thirdparty.com.google.protobuf.WireFormat;
 
 /**
@@ -18,6 +23,18 @@ import org.apache.hbase.thirdparty.com.google.protobuf.WireFormat;
 final class BoundedWalParser extends ProtobufWALTailingReader {
   /** A timestamp and a type, which no compression shortens. */
   private static final int MIN_CELL_BYTES = 9;
+
+  /** The codecs whose framing is known. Any other one decodes its cells unchecked. */
+  private static final Set<String> KNOWN_CODECS =
+      Set.of(WALCellCodec.class.getName(), SecureWALCellCodec.class.getName(), PhoenixCells.CODEC);
+
+  /** Stands for a skipped cell, because HBase counts an entry's cells. */
+  private static final KeyValue PLACEHOLDER =
+      new KeyValue(
+          new byte[1],
+          WALEdit.METAFAMILY,
+          HConstants.EMPTY_BYTE_ARRAY,
+          HConstants.EMPTY_BYTE_ARRAY);
 
   private final WalInputStream input;
 
@@ -90,7 +107,6 @@ final class BoundedWalParser extends ProtobufWALTailingReader {
   }
 
   private void checkCellLength() throws IOException {
-    long position = input.getPos();
     if (decryptor != null) {
       CellLengthChecks.checkEncryptedCell(input, decryptor);
     } else if (hasCompression) {
@@ -98,11 +114,14 @@ final class BoundedWalParser extends ProtobufWALTailingReader {
     } else {
       CellLengthChecks.checkPlainCell(input);
     }
-    input.seek(position);
   }
 
   private final class CheckingDecoder implements Codec.Decoder {
     private final Codec.Decoder decoder;
+    private final boolean isKnownCodec =
+        codecClsName == null || KNOWN_CODECS.contains(codecClsName);
+    private final boolean isPhoenixCodec = PhoenixCells.CODEC.equals(codecClsName);
+    private boolean skipped;
 
     CheckingDecoder(Codec.Decoder decoder) {
       this.decoder = decoder;
@@ -110,13 +129,21 @@ final class BoundedWalParser extends ProtobufWALTailingReader {
 
     @Override
     public boolean advance() throws IOException {
-      checkCellLength();
+      long position = input.getPos();
+      skipped = isPhoenixCodec && PhoenixCells.skipIndexCell(input, compressionCtx);
+      if (skipped) {
+        return true;
+      }
+      if (isKnownCodec) {
+        checkCellLength();
+        input.seek(position);
+      }
       return decoder.advance();
     }
 
     @Override
     public org.apache.hadoop.hbase.Cell current() {
-      return decoder.current();
+      return skipped ? PLACEHOLDER : decoder.current();
     }
   }
 }

@@ -145,7 +145,7 @@ final class CellLengthChecks {
     }
   }
 
-  private static void requireAvailable(WalInputStream input, long length) throws EOFException {
+  static void requireAvailable(WalInputStream input, long length) throws EOFException {
     if (length > input.available()) {
       throw new EOFException("the cell at offset " + input.getPos() + " is incomplete");
     }

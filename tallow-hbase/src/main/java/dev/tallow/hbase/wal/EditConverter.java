@@ -5,6 +5,7 @@ import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.ColumnResets;
 import dev.tallow.hbase.CellConverter;
 import dev.tallow.plugin.source.ColumnReset;
+import dev.tallow.plugin.source.WalMarkers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,10 @@ import org.apache.hadoop.hbase.wal.WALKey;
 final class EditConverter {
   private EditConverter() {}
 
-  /** Returns cells with distinct keys. Among equal keys the edit's last cell wins, as in HBase. */
+  /**
+   * Returns the data cells, with distinct keys. Among equal keys the edit's last cell wins, as in
+   * HBase.
+   */
   static List<Cell> convertCells(WALKey key, WALEdit edit) throws IOException {
     try {
       return listCells(key, edit);
@@ -44,7 +48,9 @@ final class EditConverter {
               sequenceId));
       reset.survivors().forEach(cell -> cells.add(CellConverter.fromHBase(cell, sequenceId)));
     }
-    edit.getCells().forEach(cell -> cells.add(CellConverter.fromHBase(cell, sequenceId)));
+    for (org.apache.hadoop.hbase.Cell cell : WalMarkers.listDataCells(edit)) {
+      cells.add(CellConverter.fromHBase(cell, sequenceId));
+    }
     // The sort is stable.
     cells.sort(Cell::compareKeys);
     int count = 0;

@@ -6,15 +6,15 @@ import com.google.common.cache.LoadingCache;
 import com.google.common.io.Closeables;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellCursors;
-import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.snapshot.UncoveredCells;
 import dev.tallow.plugin.source.LossRecord;
+import dev.tallow.plugin.source.SampleService;
 import dev.tallow.plugin.source.ServerRecords;
-import dev.tallow.plugin.source.ServerRecords.LoadIntent;
 import dev.tallow.plugin.source.ServerSample;
 import dev.tallow.plugin.source.WalFileName;
 import dev.tallow.plugin.source.WalOffset;
@@ -28,13 +28,13 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.apache.hadoop.hbase.NamespaceNotFoundException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,49 +56,65 @@ public final class HBaseWalSource implements WalSource, Closeable {
   private final SampleClient client;
   private final JournalReader journal;
   private final LoadingCache<WalFileName, StreamReader> readers;
-  private final Map<String, Map<String, String>> releasedFiles = new ConcurrentHashMap<>();
-  private long lastMembershipChange = -1;
+  private final ServerRegistry registry;
+  private final Map<String, ServerCache> caches = new ConcurrentHashMap<>();
+
+  /**
+   * What need not be read again about one server.
+   *
+   * @param losses by id
+   * @param releasedFiles by stream: the file whose predecessors are released
+   */
+  private record ServerCache(
+      RegionEpochs epochs, Map<String, Loss> losses, Map<String, String> releasedFiles) {}
 
   public HBaseWalSource(HBaseSite site, URI spool) throws IOException {
     this.site = site;
     this.cluster = SourceCluster.open(site.getConfiguration(), spool);
+    this.registry = new ServerRegistry(cluster);
     this.client = new SampleClient(site.getConfiguration());
     this.journal = new JournalReader(cluster, this::readNamespaceSettings);
     this.readers =
         CacheBuilder.newBuilder()
             .expireAfterAccess(Duration.ofMinutes(10))
             .<WalFileName, StreamReader>removalListener(removal -> closeReader(removal.getValue()))
-            .build(CacheLoader.from(stream -> new StreamReader(cluster, stream.server())));
+            .build(
+                CacheLoader.from(
+                    stream ->
+                        new StreamReader(
+                            cluster, stream.server(), getCache(stream.server()).epochs())));
   }
 
   public Borrower createBorrower() {
     return new PluginBorrower(cluster);
   }
 
-  /** Tells the plugin's cleaners how much they may hold, and deletes expired loss records. */
+  /** Tells the plugin's cleaners how much they may hold. */
   public void publishBudget(CapBudget budget) throws IOException {
-    cluster.control().publishBudget(budget.getHeldFileBytes());
+    if (cluster.control().readBudget() != budget.getHeldFileBytes()) {
+      cluster.control().publishBudget(budget.getHeldFileBytes());
+      cluster.control().markAttached();
+    }
+  }
+
+  /**
+   * Turns the plugin's region hooks off in the namespaces that {@code selection} does not match.
+   */
+  public void publishSelection(Pattern selection) throws IOException {
+    cluster.flags().publishSelection(selection);
+  }
+
+  public void deleteExpiredRecords() throws IOException {
     cluster.control().deleteRecordsBefore(Instant.now().minus(RECORD_RETENTION).toEpochMilli());
   }
 
   @Override
   public synchronized Set<String> listServers() throws IOException {
-    Set<String> servers = cluster.wals().listServers();
-    // A server without the plugin may have come and gone since the previous call.
-    long membershipChange = cluster.wals().getMembershipChangeTime();
-    if (membershipChange != lastMembershipChange) {
-      cluster.control().markAttached();
-      claimArchivedWals();
-      lastMembershipChange = membershipChange;
-    }
-    Set<String> recorded = cluster.control().listServers();
-    for (String server : List.copyOf(servers)) {
-      if (!recorded.contains(server) && cluster.control().getServer(server).isRetired()) {
-        servers.remove(server);
-      }
-    }
-    servers.addAll(recorded);
+    Set<String> servers = registry.listServers();
     servers.add(JOURNAL_SERVER);
+    if (caches.keySet().retainAll(servers)) {
+      readers.asMap().keySet().removeIf(stream -> !servers.contains(stream.server()));
+    }
     return servers;
   }
 
@@ -109,7 +125,22 @@ public final class HBaseWalSource implements WalSource, Closeable {
 
   @Override
   public boolean hasTenant(String tenant) throws IOException {
-    return cluster.hasTenant(tenant);
+    return cluster.namespaces().hasNamespace(tenant);
+  }
+
+  @Override
+  public OptionalLong findNamespaceId(String tenant) throws IOException {
+    return cluster.namespaces().findDirectoryId(tenant);
+  }
+
+  @Override
+  public OptionalLong findIncarnation(String tenant, long namespaceId) throws IOException {
+    return cluster.namespaces().findIncarnation(tenant, namespaceId);
+  }
+
+  @Override
+  public void recordTenantId(TenantId tenant, long namespaceId) throws IOException {
+    cluster.namespaces().recordIncarnation(tenant.name(), namespaceId, tenant.incarnation());
   }
 
   @Override
@@ -120,19 +151,30 @@ public final class HBaseWalSource implements WalSource, Closeable {
   @Override
   public Sample sample(String server) throws IOException {
     if (server.equals(JOURNAL_SERVER)) {
-      ServerSample sample = client.sampleMaster();
+      ServerSample sample = client.sampleMaster(SampleService.Purpose.CAPTURE);
       WalPosition end = new WalPosition(JournalReader.STREAM, sample.journalEnd());
       return new Sample(Map.of(JournalReader.STREAM, end), false, sample.heldTenants(), List.of());
     }
-    if (!cluster.wals().isLive(server)) {
-      return sampleDeadServer(server);
+    ServerCache cache = getCache(server);
+    if (!registry.isLive(server)) {
+      return new DeadServerSampler(cluster, registry).takeSample(server, cache.epochs());
     }
-    ServerSample sample = client.sampleRegionServer(server);
+    ServerSample sample = client.sampleRegionServer(server, SampleService.Purpose.CAPTURE);
+    cache.epochs().setExpectedCount(sample.presenceCount());
     Map<String, WalPosition> ends = new TreeMap<>();
     for (WalOffset end : sample.ends()) {
       ends.put(end.file().stream(), new WalPosition(end.file().toString(), end.offset()));
     }
-    return new Sample(ends, false, sample.heldTenants(), convertLosses(sample.losses()));
+    List<Loss> losses = new ArrayList<>();
+    for (LossRecord record : sample.losses()) {
+      Loss loss = cache.losses().get(record.id());
+      if (loss == null) {
+        loss = cluster.convertLoss(record);
+        cache.losses().put(record.id(), loss);
+      }
+      losses.add(loss);
+    }
+    return new Sample(ends, false, sample.heldTenants(), losses, sample.excludedNamespaces());
   }
 
   @Override
@@ -177,8 +219,7 @@ public final class HBaseWalSource implements WalSource, Closeable {
 
   @Override
   public void release(String server, Map<String, WalPosition> positions) throws IOException {
-    Map<String, String> released =
-        releasedFiles.computeIfAbsent(server, name -> new ConcurrentHashMap<>());
+    Map<String, String> released = getCache(server).releasedFiles();
     ServerRecords records = cluster.control().getServer(server);
     for (Map.Entry<String, WalPosition> stream : positions.entrySet()) {
       WalPosition position = stream.getValue();
@@ -190,6 +231,13 @@ public final class HBaseWalSource implements WalSource, Closeable {
         for (WalFileName file : records.listWalFiles(current.stream()).headSet(current)) {
           records.removeWalFile(file);
         }
+        cluster
+            .flags()
+            .getWalLinks(server)
+            .removeLinks(
+                link ->
+                    link.file().stream().equals(current.stream())
+                        && link.file().number() < current.number());
         released.put(stream.getKey(), position.file());
       }
     }
@@ -197,13 +245,8 @@ public final class HBaseWalSource implements WalSource, Closeable {
 
   @Override
   public void retire(String server) throws IOException {
-    ServerRecords records = cluster.control().getServer(server);
-    for (LoadIntent intent : records.listLoadIntents()) {
-      cluster.control().releaseLoadedFile(intent.fileName());
-    }
-    records.retire();
-    cluster.flags().clearBacklogged(server);
-    releasedFiles.remove(server);
+    cluster.control().getServer(server).retire();
+    cluster.flags().retireServer(server);
     readers.asMap().keySet().removeIf(stream -> stream.server().equals(server));
   }
 
@@ -213,72 +256,14 @@ public final class HBaseWalSource implements WalSource, Closeable {
     client.close();
   }
 
-  private Sample sampleDeadServer(String server) throws IOException {
-    if (cluster.wals().isSplitting(server)) {
-      throw new IOException(server + " is dead, and HBase is still recovering its WALs");
-    }
-    ServerRecords records = cluster.control().getServer(server);
-    List<Loss> losses = convertLosses(cluster.control().listLosses(server + "."));
-    if (cluster.flags().listBacklogged().contains(server)) {
-      String message = server + " stopped while it could not write to the spool";
-      losses.add(SourceCluster.createLoss(server + "/backlog", listTenants(), message));
-    }
-    if (!records.isCovered()) {
-      claimArchivedWals();
-    }
-    for (LoadIntent intent : records.listLoadIntents()) {
-      BulkLoadReference load =
-          new BulkLoadReference(
-              intent.table(),
-              intent.encodedRegion(),
-              0,
-              List.of(intent.family() + "/" + intent.fileName()));
-      // The hold outlives this check, so a file that exists nowhere was never committed.
-      if (cluster.loads().findMissingFile(load).isEmpty()
-          || cluster.control().findLoss(intent.fileName()).isPresent()) {
-        String message = server + " stopped during a bulk load into " + intent.table();
-        losses.add(SourceCluster.createTableLoss(intent.fileName(), intent.table(), message));
-      }
-    }
-    for (String tenant : records.listPurgingTenants()) {
-      String message = server + " stopped while it committed a major compaction";
-      losses.add(SourceCluster.createLoss(server + "/purge/" + tenant, Set.of(tenant), message));
-    }
-    Map<String, WalPosition> ends = new TreeMap<>();
-    for (WalFileName file : new TreeSet<>(records.listWalFiles())) {
-      ends.put(file.stream(), new WalPosition(file.toString(), END_OF_FILE));
-    }
-    return new Sample(ends, true, Set.of(), losses);
-  }
-
-  /** Records the archived WALs of servers that did not record them. */
-  private void claimArchivedWals() throws IOException {
-    Map<String, Boolean> unrecorded = new HashMap<>();
-    for (Map.Entry<WalFileName, Long> file : cluster.wals().listArchive().entrySet()) {
-      String server = file.getKey().server();
-      if (!unrecorded.containsKey(server)) {
-        ServerRecords records = cluster.control().getServer(server);
-        unrecorded.put(server, !records.isCovered() && !records.isRetired());
-      }
-      if (unrecorded.getOrDefault(server, false)) {
-        cluster.control().claimArchivedWal(file.getKey(), file.getValue());
-      }
-    }
-  }
-
-  private List<Loss> convertLosses(List<LossRecord> records) throws IOException {
-    List<Loss> losses = new ArrayList<>();
-    for (LossRecord loss : records) {
-      Set<String> tenants =
-          loss.tenants().isEmpty() ? listTenantsOn(loss.server()) : loss.tenants();
-      losses.add(
-          new Loss(
-              loss.id(),
-              tenants,
-              new Gap(Gap.Cause.CAPTURE_LOSS, loss.message()),
-              loss.findTable().orElse(null)));
-    }
-    return losses;
+  private ServerCache getCache(String server) {
+    return caches.computeIfAbsent(
+        server,
+        name ->
+            new ServerCache(
+                new RegionEpochs(cluster.control().getServer(name)),
+                new ConcurrentHashMap<>(),
+                new ConcurrentHashMap<>()));
   }
 
   private NamespaceSettings readNamespaceSettings(String namespace) throws IOException {

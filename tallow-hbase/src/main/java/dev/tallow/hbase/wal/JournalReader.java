@@ -5,6 +5,7 @@ import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.hbase.SchemaConverter;
+import dev.tallow.plugin.source.DamagedRecordException;
 import dev.tallow.plugin.source.JournalFiles;
 import dev.tallow.plugin.source.JournalRecord;
 import dev.tallow.source.capture.RegionEpoch;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.apache.hadoop.hbase.TableName;
@@ -64,7 +66,12 @@ final class JournalReader {
     while (number < last) {
       number++;
       long sequenceId = number << RECORD_INDEX_BITS;
-      for (JournalRecord record : files.findFile(number).orElse(createMissingRecord(number))) {
+      Optional<List<JournalRecord>> file = findIntactFile(files, number);
+      List<JournalRecord> records = file.orElse(createMissingRecord(number));
+      if (file.isEmpty()) {
+        number = Math.min(end.offset(), findNextNumber(files, number) - 1);
+      }
+      for (JournalRecord record : records) {
         if (record.kind() == JournalRecord.Kind.LOSS && record.arguments().size() == 1) {
           losses.add(convertLoss("journal-" + sequenceId++, record));
         }
@@ -79,6 +86,22 @@ final class JournalReader {
       }
     }
     return new Read(entries, new WalPosition(STREAM, number), number >= end.offset(), 0, losses);
+  }
+
+  private static Optional<List<JournalRecord>> findIntactFile(JournalFiles files, long number)
+      throws IOException {
+    try {
+      return files.findFile(number);
+    } catch (DamagedRecordException e) {
+      return Optional.empty();
+    }
+  }
+
+  private static long findNextNumber(JournalFiles files, long number) throws IOException {
+    return files.listNumbers().stream()
+        .filter(next -> next > number)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
   private Loss convertLoss(String id, JournalRecord record) throws IOException {
@@ -112,7 +135,8 @@ final class JournalReader {
   }
 
   private static List<JournalRecord> createMissingRecord(long number) {
-    byte[] cause = Bytes.toBytes("file " + number + " of the master's journal is missing");
+    byte[] cause =
+        Bytes.toBytes("file " + number + " of the master's journal is missing or damaged");
     return List.of(new JournalRecord(JournalRecord.Kind.LOSS, "", "", 0, 0, List.of(cause)));
   }
 

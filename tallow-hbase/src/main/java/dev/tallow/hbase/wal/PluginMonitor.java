@@ -1,22 +1,27 @@
 package dev.tallow.hbase.wal;
 
+import com.google.common.collect.Sets;
 import dev.tallow.common.model.Event;
 import dev.tallow.operations.status.SourceProbe;
 import dev.tallow.plugin.PluginSettings;
 import dev.tallow.plugin.source.LossRecord;
+import dev.tallow.plugin.source.SampleService;
 import dev.tallow.plugin.source.ServerSample;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 
 /** Reports the source plugin's state and sets its kill switch. It needs no running agent. */
 public final class PluginMonitor {
   private final SourceCluster cluster;
+  private final Set<String> coveredServers = ConcurrentHashMap.newKeySet();
 
   public PluginMonitor(Configuration configuration, URI spool) throws IOException {
     this.cluster = SourceCluster.open(configuration, spool);
@@ -25,6 +30,7 @@ public final class PluginMonitor {
   /** Lists the losses that the cleaners and RegionServers recorded, oldest first. */
   public List<LossRecord> listLosses() throws IOException {
     return cluster.control().listLosses("").stream()
+        .filter(loss -> !loss.isInclusion())
         .sorted(Comparator.comparingLong(LossRecord::time))
         .toList();
   }
@@ -46,22 +52,34 @@ public final class PluginMonitor {
     }
     List<String> faults = new ArrayList<>();
     try (SampleClient client = new SampleClient(cluster.configuration())) {
-      faults.addAll(listFaults("the master", client::sampleMaster));
-      for (String server : cluster.wals().listServers()) {
-        if (cluster.wals().isLive(server)) {
-          faults.addAll(listFaults(server, () -> sampleRegionServer(client, server)));
-        }
+      faults.addAll(
+          listFaults("the master", () -> client.sampleMaster(SampleService.Purpose.COVERAGE)));
+      coveredServers.retainAll(cluster.control().listServers());
+      for (String server : cluster.wals().listServers().live()) {
+        faults.addAll(listFaults(server, () -> sampleRegionServer(client, server)));
       }
     }
     return faults;
   }
 
+  /** Lists the live RegionServers whose plugin cannot detect an emptied or older spool. */
+  public List<String> listOutdatedServers() throws IOException {
+    Set<String> servers =
+        Sets.intersection(cluster.wals().listServers().live(), cluster.control().listServers());
+    return List.copyOf(Sets.difference(servers, cluster.flags().listWriters()));
+  }
+
   private ServerSample sampleRegionServer(SampleClient client, String server) throws IOException {
-    ServerSample sample = client.sampleRegionServer(server);
-    if (!cluster.control().getServer(server).isCovered()) {
-      throw new IOException(
-          PluginSettings.SPOOL_KEY
-              + " differs from the agents' spool, or the spool was deleted; restart the server");
+    ServerSample sample = client.sampleRegionServer(server, SampleService.Purpose.COVERAGE);
+    if (sample.faults().isEmpty() && !coveredServers.contains(server)) {
+      // Makes the server write the records again that the spool has lost.
+      client.sampleRegionServer(server, SampleService.Purpose.CAPTURE);
+      if (!cluster.control().getServer(server).isCovered()) {
+        throw new IOException(
+            PluginSettings.SPOOL_KEY
+                + " differs from the agents' spool, or the spool was deleted under an older plugin; restart the server");
+      }
+      coveredServers.add(server);
     }
     return sample;
   }

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -20,17 +21,33 @@ final class RegionEpochs {
   private final Set<String> loadedNames = new HashSet<>();
   private final Map<String, NavigableMap<WalOffset, RegionEpoch>> epochs = new HashMap<>();
 
+  private volatile int expectedCount;
+
   RegionEpochs(ServerRecords records) {
     this.records = records;
   }
 
+  /** Makes {@link #refresh} fail unless it finds as many records as the server has written. */
+  void setExpectedCount(int count) {
+    expectedCount = count;
+  }
+
   /** Loads new records. Afterwards every entry that was durable before this call has its epoch. */
   synchronized void refresh() throws IOException {
+    int requiredCount = expectedCount;
     for (String name : records.listPresenceNames()) {
       if (!loadedNames.contains(name)) {
-        records.findPresence(name).ifPresent(this::addPresence);
-        loadedNames.add(name);
+        Optional<RegionPresence> presence = records.findPresence(name);
+        if (presence.isPresent()) {
+          addPresence(presence.get());
+          loadedNames.add(name);
+        }
       }
+    }
+    if (loadedNames.size() < requiredCount) {
+      throw new IOException(
+          "the spool has %d of the %d region records that the server wrote; it writes them again within a minute"
+              .formatted(loadedNames.size(), requiredCount));
     }
   }
 

@@ -26,16 +26,17 @@ final class SampleClient implements Closeable {
     configuration.setInt(HConstants.HBASE_CLIENT_RETRIES_NUMBER, 1);
   }
 
-  ServerSample sampleMaster() throws IOException {
+  ServerSample sampleMaster(SampleService.Purpose purpose) throws IOException {
     try (Admin admin = getConnection().getAdmin()) {
-      return SampleService.requestSample(admin.coprocessorService());
+      return SampleService.requestSample(admin.coprocessorService(), purpose);
     }
   }
 
-  ServerSample sampleRegionServer(String server) throws IOException {
+  ServerSample sampleRegionServer(String server, SampleService.Purpose purpose) throws IOException {
     try (Admin admin = getConnection().getAdmin()) {
       ServerSample sample =
-          SampleService.requestSample(admin.coprocessorService(ServerName.valueOf(server)));
+          SampleService.requestSample(
+              admin.coprocessorService(ServerName.valueOf(server)), purpose);
       if (!sample.server().equals(server)) {
         throw new IOException(
             server + " was replaced by " + sample.server() + " and awaits recovery");

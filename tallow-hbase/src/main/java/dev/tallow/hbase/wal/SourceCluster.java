@@ -3,27 +3,24 @@ package dev.tallow.hbase.wal;
 import dev.tallow.common.model.Gap;
 import dev.tallow.plugin.source.ClusterFlags;
 import dev.tallow.plugin.source.ControlDirectory;
+import dev.tallow.plugin.source.LossRecord;
+import dev.tallow.plugin.source.NamespaceDirectories;
 import dev.tallow.plugin.source.ServerRecords;
+import dev.tallow.plugin.source.SpoolContinuity;
 import dev.tallow.plugin.source.StoreMarker;
 import dev.tallow.source.capture.WalSource.Loss;
 import java.io.IOException;
 import java.net.URI;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.hbase.HConstants;
-import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
-import org.apache.hadoop.hbase.util.CommonFSUtils;
 
 /** The source cluster's files that capture reads. */
 record SourceCluster(
     Configuration configuration,
     ControlDirectory control,
     ClusterFlags flags,
+    NamespaceDirectories namespaces,
     WalDirectories wals,
     BulkLoadFiles loads) {
 
@@ -32,6 +29,7 @@ record SourceCluster(
         configuration,
         new ControlDirectory(spool, configuration),
         new ClusterFlags(configuration),
+        new NamespaceDirectories(configuration),
         new WalDirectories(configuration),
         new BulkLoadFiles(configuration));
   }
@@ -48,36 +46,26 @@ record SourceCluster(
         table.getQualifierAsString());
   }
 
-  /** Lists directories, which unlike table hbase:namespace need no RegionServer. */
   Set<String> listTenants() throws IOException {
-    Path data = getDataDirectory();
-    return Stream.of(data.getFileSystem(configuration).listStatus(data))
-        .map(status -> status.getPath().getName())
-        .filter(SourceCluster::isTenantName)
-        .collect(Collectors.toCollection(TreeSet::new));
-  }
-
-  boolean hasTenant(String name) throws IOException {
-    Path data = getDataDirectory();
-    return isTenantName(name) && data.getFileSystem(configuration).exists(new Path(data, name));
-  }
-
-  private Path getDataDirectory() throws IOException {
-    return new Path(CommonFSUtils.getRootDir(configuration), HConstants.BASE_NAMESPACE_DIR);
-  }
-
-  private static boolean isTenantName(String name) {
-    return !name.isEmpty()
-        && !name.startsWith(".")
-        && !name.equals(NamespaceDescriptor.SYSTEM_NAMESPACE_NAME_STR);
+    return namespaces.listNamespaces();
   }
 
   /** Without complete presence records, the answer is every tenant. */
   Set<String> listTenantsOn(String server) throws IOException {
     ServerRecords records = control.getServer(server);
-    return records.isCovered() && !flags.listBacklogged().contains(server)
+    return records.isCovered()
+            && !flags.listBacklogged().contains(server)
+            && SpoolContinuity.isIntact(control, flags, server)
         ? records.listTenants()
         : listTenants();
+  }
+
+  Loss convertLoss(LossRecord loss) throws IOException {
+    return new Loss(
+        loss.id(),
+        loss.tenants().isEmpty() ? listTenantsOn(loss.server()) : loss.tenants(),
+        new Gap(loss.isInclusion() ? Gap.Cause.OPERATOR : Gap.Cause.CAPTURE_LOSS, loss.message()),
+        loss.findTable().orElse(null));
   }
 
   Loss describeMissingFile(String fileName, Set<String> tenants) throws IOException {

@@ -17,15 +17,14 @@ import java.io.Closeable;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Function;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.TableName;
@@ -45,7 +44,10 @@ final class StreamReader implements Closeable {
   private final String server;
   private final RegionEpochs epochs;
   private @Nullable WalFileReader reader;
-  private boolean recoversPendingChanges;
+  private final IncompleteEntryTimer incompleteEntry;
+
+  /** The newest sampled end in an open file. If the server dies, no link has that file's length. */
+  private @Nullable WalOffset sampledEnd;
 
   /** The final length of the file of {@link #reader}, once it is known. */
   private OptionalLong closedLength = OptionalLong.empty();
@@ -58,6 +60,7 @@ final class StreamReader implements Closeable {
     WalOffset position;
     long walBytes;
     boolean epochsRefreshed;
+    @Nullable WalChain chain;
 
     Batch(WalOffset position, long maxBytes) {
       this.position = position;
@@ -69,27 +72,30 @@ final class StreamReader implements Closeable {
     }
   }
 
-  StreamReader(SourceCluster cluster, String server) {
+  StreamReader(SourceCluster cluster, String server, RegionEpochs epochs) {
     this.cluster = cluster;
     this.server = server;
-    this.epochs = new RegionEpochs(cluster.control().getServer(server));
+    this.incompleteEntry =
+        new IncompleteEntryTimer(cluster.configuration(), InstantSource.system());
+    this.epochs = epochs;
   }
 
   synchronized Read read(WalPosition from, WalPosition endPosition, long maxBytes)
       throws IOException {
     WalOffset end = new WalOffset(WalFileName.parse(endPosition.file()), endPosition.offset());
+    if (end.offset() != HBaseWalSource.END_OF_FILE) {
+      sampledEnd = end;
+    }
     Batch batch =
-        new Batch(
-            from.equals(WalPosition.START)
-                ? new WalOffset(listFiles(end).first(), 0)
-                : new WalOffset(WalFileName.parse(from.file()), from.offset()),
-            maxBytes);
+        from.equals(WalPosition.START)
+            ? startStream(end, maxBytes)
+            : new Batch(new WalOffset(WalFileName.parse(from.file()), from.offset()), maxBytes);
     boolean reachedEnd = batch.position.file().compareTo(end.file()) > 0;
     try {
       while (!reachedEnd && readFile(batch, end)) {
         reachedEnd = batch.position.file().equals(end.file());
         if (!reachedEnd) {
-          batch.position = new WalOffset(listFiles(end).higher(batch.position.file()), 0);
+          advanceFile(batch, end);
         }
       }
     } catch (IOException | RuntimeException e) {
@@ -104,10 +110,45 @@ final class StreamReader implements Closeable {
         List.copyOf(batch.losses.values()));
   }
 
-  private NavigableSet<WalFileName> listFiles(WalOffset end) throws IOException {
-    NavigableSet<WalFileName> files = new TreeSet<>(Set.of(end.file()));
-    files.addAll(cluster.control().getServer(server).listWalFiles(end.file().stream()));
-    return files;
+  private Batch startStream(WalOffset end, long maxBytes) throws IOException {
+    Batch batch = new Batch(end, maxBytes);
+    WalChain chain = getChain(batch, end);
+    batch.position = new WalOffset(chain.getFirstFile(), 0);
+    if (!chain.isContiguousFromStart()) {
+      addChainLoss(batch, "the start of its stream");
+    }
+    return batch;
+  }
+
+  private void advanceFile(Batch batch, WalOffset end) throws IOException {
+    WalFileName file = batch.position.file();
+    WalChain chain = getChain(batch, end);
+    batch.position = new WalOffset(chain.getNextFile(file), 0);
+    if (!chain.isContiguousAfter(file)) {
+      addChainLoss(batch, file.toString());
+    }
+  }
+
+  private void addChainLoss(Batch batch, String cursor) throws IOException {
+    WalFileName file = batch.position.file();
+    String message =
+        "the WALs between %s and %s were released, so the spool's cursor is outdated"
+            .formatted(cursor, file);
+    batch.addLoss(SourceCluster.createLoss(file + "/link", cluster.listTenantsOn(server), message));
+  }
+
+  private WalChain getChain(Batch batch, WalOffset end) throws IOException {
+    if (batch.chain == null) {
+      batch.chain = new WalChain(cluster.control(), cluster.flags(), end.file());
+    }
+    return batch.chain;
+  }
+
+  private long findSyncedLength(Batch batch, WalOffset end) throws IOException {
+    WalFileName file = batch.position.file();
+    return Math.max(
+        getChain(batch, end).findSyncedLength(file).orElse(0),
+        sampledEnd != null && sampledEnd.file().equals(file) ? sampledEnd.offset() : 0);
   }
 
   @Override
@@ -137,13 +178,18 @@ final class StreamReader implements Closeable {
                 .formatted(file, limit, batch.position.offset()),
             null);
       }
-      if (!readEntries(batch, limit)) {
+      WalFileReader current = positionReader(batch);
+      if (!readEntries(batch, current, limit)) {
         closedLength = open ? OptionalLong.empty() : OptionalLong.of(limit);
         return false;
       }
       if (open) {
-        return true;
+        if (!current.hasParsed(limit)) {
+          incompleteEntry.checkDeadline(batch.position, limit);
+        }
+        return current.hasParsed(limit);
       }
+      current.requireParsed(limit, findSyncedLength(batch, end));
     } catch (FileNotFoundException e) {
       batch.addLoss(cluster.describeMissingFile(file.toString(), cluster.listTenantsOn(server)));
     } catch (WalFileReader.DamagedWalException e) {
@@ -182,7 +228,7 @@ final class StreamReader implements Closeable {
     return reader != null && reader.getOffset().equals(position);
   }
 
-  private boolean readEntries(Batch batch, long limit) throws IOException {
+  private WalFileReader positionReader(Batch batch) throws IOException {
     if (reader == null || !isReaderAt(batch.position)) {
       close();
       // Another reader may have passed the open markers before this position.
@@ -194,7 +240,10 @@ final class StreamReader implements Closeable {
               batch.position.offset(),
               cluster.configuration());
     }
-    WalFileReader current = reader;
+    return reader;
+  }
+
+  private boolean readEntries(Batch batch, WalFileReader current, long limit) throws IOException {
     while (batch.walBytes < batch.maxBytes) {
       WAL.Entry entry = current.readEntry(limit);
       if (entry == null) {
@@ -211,24 +260,29 @@ final class StreamReader implements Closeable {
   }
 
   private void convertEntry(Batch batch, WALKey key, WALEdit edit) throws IOException {
-    org.apache.hadoop.hbase.Cell first = edit.getCells().get(0);
-    if (!WALEdit.isMetaEditFamily(first)) {
-      List<Cell> cells = EditConverter.convertCells(key, edit);
+    List<Cell> cells = EditConverter.convertCells(key, edit);
+    if (!cells.isEmpty()) {
       addEntry(batch, key, epoch -> new WalEntry.Cells(cells));
       return;
     }
-    RegionEventDescriptor event = WALEdit.getRegionEventDescriptor(first);
+    for (org.apache.hadoop.hbase.Cell marker : edit.getCells()) {
+      convertMarker(batch, key, marker);
+    }
+  }
+
+  private void convertMarker(Batch batch, WALKey key, org.apache.hadoop.hbase.Cell marker)
+      throws IOException {
+    RegionEventDescriptor event = WALEdit.getRegionEventDescriptor(marker);
     if (event != null && event.getEventType() == RegionEventDescriptor.EventType.REGION_OPEN) {
       refreshEpochs(batch);
       addEntry(batch, key, epoch -> new WalEntry.RegionOpen());
-      checkRecovery(batch, key);
     }
-    BulkLoadDescriptor load = WALEdit.getBulkLoadDescriptor(first);
+    BulkLoadDescriptor load = WALEdit.getBulkLoadDescriptor(marker);
     if (load != null) {
       convertBulkLoad(batch, key, load);
     }
-    StoreMarker.tryParse(first).ifPresent(store -> convertStore(batch, key, store));
-    Optional<PurgeMarker> purge = PurgeMarker.tryParse(first);
+    StoreMarker.tryParse(marker).ifPresent(store -> convertStore(batch, key, store));
+    Optional<PurgeMarker> purge = PurgeMarker.tryParse(marker);
     if (purge.isPresent()) {
       String table = key.getTableName().getQualifierAsString();
       addEntry(
@@ -265,20 +319,6 @@ final class StreamReader implements Closeable {
                 reference,
                 new Operation.UncoverCells(
                     table.getQualifierAsString(), epoch.range(), before, after)));
-  }
-
-  /** A version 0.1.0 plugin ignores the changes that a newer one left pending. */
-  private void checkRecovery(Batch batch, WALKey key) throws IOException {
-    String region = Bytes.toString(key.getEncodedRegionName());
-    recoversPendingChanges =
-        recoversPendingChanges || cluster.control().getServer(server).recoversPendingChanges();
-    if (!recoversPendingChanges
-        && cluster.control().hasPendingChanges(key.getTableName(), region)) {
-      String message = "region " + region + " was recovered on " + server + " by an older plugin";
-      batch.addLoss(
-          SourceCluster.createTableLoss(
-              batch.position.file() + "/" + region, key.getTableName(), message));
-    }
   }
 
   private void convertBulkLoad(Batch batch, WALKey key, BulkLoadDescriptor descriptor)

@@ -41,13 +41,16 @@ final class WalDirectories {
     return fileSystem;
   }
 
-  /** Lists the servers that are live or whose WALs are being split. */
-  Set<String> listServers() throws IOException {
-    Set<String> servers = new TreeSet<>();
+  /** The servers that have a directory: the live ones, and those whose WALs are being split. */
+  record Servers(Set<String> live, Set<String> splitting) {}
+
+  Servers listServers() throws IOException {
+    Servers servers = new Servers(new TreeSet<>(), new TreeSet<>());
     for (FileStatus status : listDirectory(live)) {
-      String server = status.getPath().getName().replaceFirst(SPLITTING_SUFFIX + "$", "");
+      String name = status.getPath().getName();
+      String server = name.replaceFirst(SPLITTING_SUFFIX + "$", "");
       if (ServerName.isFullServerName(server)) {
-        servers.add(server);
+        (server.equals(name) ? servers.live() : servers.splitting()).add(server);
       }
     }
     return servers;

@@ -5,6 +5,7 @@ import dev.tallow.plugin.source.WalFileName;
 import dev.tallow.plugin.source.WalOffset;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Arrays;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
@@ -13,6 +14,7 @@ import org.apache.hadoop.fs.FilterFileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.io.compress.Compression.Algorithm;
+import org.apache.hadoop.hbase.regionserver.wal.AbstractProtobufWALReader;
 import org.apache.hadoop.hbase.regionserver.wal.WALHeaderEOFException;
 import org.apache.hadoop.hbase.shaded.protobuf.generated.WALProtos;
 import org.apache.hadoop.hbase.util.CompressionTest;
@@ -51,11 +53,18 @@ final class WalFileReader implements Closeable {
   private @Nullable WALTailingReader parser;
   private long offset;
 
+  /** The end of the header or of the last entry. */
+  private long parsedLength;
+
+  /** A limit at which the next entry was incomplete, so that parsing it again is useless. */
+  private long incompleteLimit;
+
   /** {@code offset} is zero or the end of an entry. */
   WalFileReader(
       WalDirectories directories, WalFileName file, long offset, Configuration configuration) {
     this.file = file;
     this.offset = offset;
+    this.parsedLength = offset;
     this.configuration = configuration;
     this.input = new WalInputStream(directories, file);
     this.view =
@@ -78,9 +87,39 @@ final class WalFileReader implements Closeable {
     return new WalOffset(file, offset);
   }
 
-  /** Returns the next entry that ends at or before {@code limit}, or null. */
+  /** Whether every entry that begins before {@code length} has been returned. */
+  boolean hasParsed(long length) {
+    return length - parsedLength <= TRAILER_BYTES;
+  }
+
+  /**
+   * Requires that {@link #readEntry} has returned all that a closed file must hold. Only a writer
+   * that failed leaves a partial entry: after {@code syncedLength}, and without a trailer.
+   */
+  void requireParsed(long closedLength, long syncedLength) throws IOException {
+    long requiredLength =
+        !hasParsed(closedLength) && hasTrailer(closedLength) ? closedLength : syncedLength;
+    if (!hasParsed(requiredLength)) {
+      throw new DamagedWalException(
+          "WAL %s has no complete entry after offset %d, but %d bytes were synced"
+              .formatted(file, parsedLength, requiredLength),
+          null);
+    }
+  }
+
+  private boolean hasTrailer(long closedLength) throws IOException {
+    input.setLimit(closedLength);
+    input.seek(closedLength - MAGIC_BYTES);
+    return Arrays.equals(
+        input.readNBytes(MAGIC_BYTES), AbstractProtobufWALReader.PB_WAL_COMPLETE_MAGIC);
+  }
+
+  /**
+   * Returns the next entry that ends at or before {@code limit}. Null does not prove that nothing
+   * is left; see {@link #hasParsed} and {@link #requireParsed}.
+   */
   WAL.@Nullable Entry readEntry(long limit) throws IOException {
-    if (limit - offset <= TRAILER_BYTES) {
+    if (hasParsed(limit) || limit <= incompleteLimit) {
       return null;
     }
     input.setLimit(limit);
@@ -95,10 +134,13 @@ final class WalFileReader implements Closeable {
       result = parser.next(limit);
     } catch (RuntimeException e) {
       result = WALTailingReader.State.ERROR_AND_RESET.getResult();
+    } catch (LinkageError e) {
+      throw new UnsupportedWalException(file, e);
     }
     input.rethrowFailure();
     if (result.getState() == WALTailingReader.State.NORMAL) {
       offset = result.getEntryEndPos();
+      parsedLength = offset;
       return result.getEntry();
     }
     // A partial entry may have changed the dictionaries.
@@ -106,6 +148,7 @@ final class WalFileReader implements Closeable {
     if (!result.getState().eof()) {
       throw new DamagedWalException("WAL " + file + " is damaged after offset " + offset, null);
     }
+    incompleteLimit = limit;
     return null;
   }
 
@@ -133,14 +176,16 @@ final class WalFileReader implements Closeable {
       input.seek(0);
       BoundedWalParser opened = new BoundedWalParser(input);
       opened.init(view, new Path("/wal/" + file), configuration, offset == 0 ? -1 : offset);
+      parsedLength = input.getPos();
       return opened;
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | LinkageError e) {
       input.rethrowFailure();
       if (e instanceof WALHeaderEOFException && offset == 0) {
         return null;
       }
       if (encrypted
           || e instanceof DoNotRetryIOException
+          || Throwables.getCausalChain(e).stream().anyMatch(LinkageError.class::isInstance)
           || Throwables.getRootCause(e) instanceof ClassNotFoundException) {
         throw new UnsupportedWalException(file, e);
       }

@@ -15,11 +15,14 @@ import org.apache.hadoop.hbase.HBaseConfiguration;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.io.compress.Compression;
 import org.apache.hadoop.hbase.io.compress.Compression.Algorithm;
 import org.apache.hadoop.hbase.io.compress.zstd.ZstdCodec;
 import org.apache.hadoop.hbase.io.crypto.KeyProvider;
 import org.apache.hadoop.hbase.regionserver.wal.CompressionContext;
+import org.apache.hadoop.hbase.regionserver.wal.IndexedWALEditCodec;
+import org.apache.hadoop.hbase.regionserver.wal.WALCellCodec;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.wal.FSHLogProvider;
@@ -27,6 +30,7 @@ import org.apache.hadoop.hbase.wal.WAL;
 import org.apache.hadoop.hbase.wal.WALEdit;
 import org.apache.hadoop.hbase.wal.WALKeyImpl;
 import org.apache.hadoop.hbase.wal.WALProvider;
+import org.apache.phoenix.hbase.index.wal.IndexedKeyValue;
 
 /** A WAL file on the local filesystem, written by HBase's own writer. */
 final class LocalWal {
@@ -34,11 +38,15 @@ final class LocalWal {
 
   private final Configuration configuration = HBaseConfiguration.create();
   private final Path path;
+  private final boolean hasIndexCells;
 
   enum Encoding {
     PLAIN,
     COMPRESSED,
-    ENCRYPTED
+    ENCRYPTED,
+    /** Each edit starts with an index cell. */
+    PHOENIX,
+    PHOENIX_COMPRESSED
   }
 
   /** Gives every alias the provider's parameter as its key. */
@@ -66,7 +74,13 @@ final class LocalWal {
     configuration.set("fs.file.impl", org.apache.hadoop.fs.RawLocalFileSystem.class.getName());
     configuration.setBoolean("fs.file.impl.disable.cache", true);
     configuration.setBoolean(CommonFSUtils.UNSAFE_STREAM_CAPABILITY_ENFORCE, false);
-    configuration.setBoolean(HConstants.ENABLE_WAL_COMPRESSION, encoding == Encoding.COMPRESSED);
+    configuration.setBoolean(
+        HConstants.ENABLE_WAL_COMPRESSION,
+        encoding == Encoding.COMPRESSED || encoding == Encoding.PHOENIX_COMPRESSED);
+    hasIndexCells = encoding == Encoding.PHOENIX || encoding == Encoding.PHOENIX_COMPRESSED;
+    if (hasIndexCells) {
+      configuration.set(WALCellCodec.WAL_CELL_CODEC_CLASS_KEY, IndexedWALEditCodec.class.getName());
+    }
     configuration.setBoolean(HConstants.ENABLE_WAL_ENCRYPTION, encoding == Encoding.ENCRYPTED);
     configuration.set(HConstants.CRYPTO_KEYPROVIDER_CONF_KEY, FixedKeyProvider.class.getName());
     setMasterKey("first");
@@ -95,6 +109,12 @@ final class LocalWal {
         FSHLogProvider.createWriter(configuration, fileSystem, path, false)) {
       for (int sequenceId = 1; sequenceId <= entryCount; sequenceId++) {
         WALEdit edit = new WALEdit();
+        if (hasIndexCells) {
+          byte[] name = Bytes.toBytes("index");
+          edit.add(
+              IndexedKeyValue.newIndexedKeyValue(
+                  name, new Put(name).addColumn(name, name, new byte[200])));
+        }
         for (int column = 0; column < cellCount; column++) {
           edit.add(
               new KeyValue(

@@ -3,14 +3,19 @@ package dev.tallow.hbase.wal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallow.plugin.source.WalFileName;
+import dev.tallow.plugin.source.WalOffset;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.io.compress.Compression.Algorithm;
 import org.apache.hadoop.hbase.io.util.Dictionary;
@@ -99,6 +104,74 @@ class WalFileReaderTest {
     try (WalFileReader reader = wal.openReader(0)) {
       assertThatThrownBy(() -> reader.readEntry(bytes.length))
           .isInstanceOf(WalFileReader.DamagedWalException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void truncatedFileIsDamagedOnlyBelowItsSyncedLength(LocalWal.Encoding encoding)
+      throws IOException {
+    LocalWal wal = new LocalWal(directory, encoding);
+    List<Long> ends = wal.writeEntries(3, 1, 100);
+    byte[] bytes = Files.readAllBytes(wal.getFile());
+    assertThat(countEntries(wal, bytes.length)).isEqualTo(3);
+    for (long length : List.of(ends.get(1), ends.get(1) + 50)) {
+      Files.write(wal.getFile(), Arrays.copyOf(bytes, (int) length));
+      assertThat(countEntries(wal, ends.get(1))).isEqualTo(2);
+      assertThatThrownBy(() -> countEntries(wal, ends.get(2)))
+          .isInstanceOf(WalFileReader.DamagedWalException.class);
+    }
+  }
+
+  @Test
+  void lengthBeyondTheTrailerIsDamage() throws IOException {
+    LocalWal wal = new LocalWal(directory, LocalWal.Encoding.PLAIN);
+    List<Long> ends = wal.writeEntries(3, 1, 10);
+    byte[] bytes = Files.readAllBytes(wal.getFile());
+    ByteBuffer.wrap(bytes).put(ends.get(0).intValue(), HexFormat.of().parseHex("ffff03"));
+    Files.write(wal.getFile(), bytes);
+
+    assertThatThrownBy(() -> countEntries(wal, 0))
+        .isInstanceOf(WalFileReader.DamagedWalException.class)
+        .hasMessageContaining("after offset " + ends.get(0));
+    try (WalFileReader reader = wal.openReader(ends.get(0))) {
+      assertThat(reader.readEntry(ends.get(2))).isNull();
+      assertThat(reader.hasParsed(ends.get(2))).isFalse();
+    }
+  }
+
+  @Test
+  void fileWithoutEntriesIsComplete() throws IOException {
+    LocalWal wal = new LocalWal(directory, LocalWal.Encoding.PLAIN);
+    wal.writeEntries(0, 0, 0);
+    assertThat(countEntries(wal, Files.size(wal.getFile()))).isZero();
+  }
+
+  @Test
+  void incompleteEntryBecomesAStallAndThenDamage() throws IOException {
+    AtomicLong seconds = new AtomicLong();
+    var timer =
+        new IncompleteEntryTimer(new Configuration(), () -> Instant.ofEpochSecond(seconds.get()));
+    WalOffset start = new WalOffset(WalFileName.parse("host%2C1%2C2.3"), 100);
+    timer.checkDeadline(start, 200);
+    seconds.set(11);
+    assertThatThrownBy(() -> timer.checkDeadline(start, 300))
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageContaining("offset 100");
+    seconds.set(301);
+    assertThatThrownBy(() -> timer.checkDeadline(start, 400))
+        .isInstanceOf(WalFileReader.DamagedWalException.class);
+  }
+
+  private static int countEntries(LocalWal wal, long syncedLength) throws IOException {
+    long length = Files.size(wal.getFile());
+    try (WalFileReader reader = wal.openReader(0)) {
+      int count = 0;
+      while (reader.readEntry(length) != null) {
+        count++;
+      }
+      reader.requireParsed(length, syncedLength);
+      return count;
     }
   }
 

@@ -1,10 +1,16 @@
 package dev.tallow.plugin.source;
 
 import java.io.IOException;
+import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.jspecify.annotations.Nullable;
 
 /** Markers under HBase's root directory, which stay usable while the spool is not. */
 public final class ClusterFlags {
@@ -16,7 +22,16 @@ public final class ClusterFlags {
   private static final String FENCES = "fences";
   private static final String REPLACEABLE = "replaceable/";
 
+  private static final String SELECTION = "selection.";
+
   private final RecordDirectory records;
+
+  /**
+   * The flags that a server polls.
+   *
+   * @param selectionName changes with the selection of namespaces; null until one is published
+   */
+  record State(boolean disabled, Set<String> fences, @Nullable String selectionName) {}
 
   public ClusterFlags(Configuration configuration) throws IOException {
     Path root = new Path(CommonFSUtils.getRootDir(configuration), ".tallow");
@@ -80,5 +95,63 @@ public final class ClusterFlags {
 
   public void clearBacklogged(String process) throws IOException {
     records.delete("backlogged/" + process);
+  }
+
+  /** Costs one call to the NameNode, unless a namespace was ever fenced. */
+  State readState() throws IOException {
+    NavigableSet<String> names = records.listNames(".");
+    NavigableSet<String> selections = filterSelections(names);
+    return new State(
+        names.contains(DISABLED),
+        names.contains(FENCES) ? listFences() : Set.of(),
+        selections.isEmpty() ? null : selections.last());
+  }
+
+  Optional<Pattern> findSelection(String name) throws IOException {
+    return records.findRecord(
+        name, input -> Pattern.compile(Bytes.toString(RecordCodec.readBytes(input))));
+  }
+
+  /**
+   * Makes the RegionServers run stock HBase in namespaces that {@code selection} does not match.
+   */
+  public void publishSelection(Pattern selection) throws IOException {
+    byte[] content = Bytes.toBytes(selection.pattern());
+    String suffix = "." + UUID.nameUUIDFromBytes(content);
+    NavigableSet<String> previous = filterSelections(records.listNames("."));
+    if (previous.isEmpty() || !previous.last().endsWith(suffix)) {
+      long version =
+          previous.isEmpty() ? 0 : Long.parseLong(previous.last().split("\\.", -1)[1]) + 1;
+      records.createRecord(
+          "%s%019d%s".formatted(SELECTION, version, suffix),
+          output -> RecordCodec.writeBytes(output, content));
+      for (String name : previous) {
+        records.delete(name);
+      }
+    }
+  }
+
+  private static NavigableSet<String> filterSelections(NavigableSet<String> names) {
+    return names.subSet(SELECTION, true, SELECTION + Character.MAX_VALUE, false);
+  }
+
+  public WalLinks getWalLinks(String server) {
+    return new WalLinks(records, server);
+  }
+
+  WriteCounter getCounter(String process) {
+    return new WriteCounter(records, process);
+  }
+
+  /** Lists the masters and RegionServers that have written to the spool and are not retired. */
+  public Set<String> listWriters() throws IOException {
+    return records.listNames(WriteCounter.DIRECTORY);
+  }
+
+  /** Deletes the markers of a server that is retired in the spool. */
+  public void retireServer(String server) throws IOException {
+    clearBacklogged(server);
+    getWalLinks(server).delete();
+    getCounter(server).delete();
   }
 }

@@ -18,6 +18,9 @@ import org.apache.hadoop.hbase.TableName;
  * docs/plugin.md.
  */
 public final class ControlDirectory {
+  /** Holds the time at which the spool was last found emptied or replaced. */
+  static final String RESET = "reset";
+
   private static final String ATTACHED = "attached";
 
   private final RecordDirectory records;
@@ -46,10 +49,14 @@ public final class ControlDirectory {
     return new PendingRaises(records, table);
   }
 
-  /** Whether a bulk load, a purge or a raised limit of the region may lack its marker. */
-  public boolean hasPendingChanges(TableName table, String encodedRegion) throws IOException {
-    return !getPendingChanges(encodedRegion).read(this).isEmpty()
-        || !getPendingRaises(table).listRaises(encodedRegion).isEmpty();
+  WriteCounter getCounter(String process) {
+    return new WriteCounter(records, process);
+  }
+
+  /** Records that earlier records may be missing, and that deleted ones may have returned. */
+  void recordReset() throws IOException {
+    long now = System.currentTimeMillis();
+    records.writeNumber(RESET, now, now);
   }
 
   public JournalFiles getJournal() {
@@ -66,7 +73,7 @@ public final class ControlDirectory {
     records.createMarker(ATTACHED);
   }
 
-  OptionalLong findAttachTime() throws IOException {
+  public OptionalLong findAttachTime() throws IOException {
     return records.findModificationTime(ATTACHED);
   }
 

@@ -35,7 +35,7 @@ public final class HFileCleaner extends BaseHFileCleanerDelegate implements Hold
 
   @Override
   public Iterable<FileStatus> getDeletableFiles(Iterable<FileStatus> files) {
-    return HeldFiles.SHARED.selectDeletable(files, this, getConf());
+    return selectDeletable(files);
   }
 
   @Override

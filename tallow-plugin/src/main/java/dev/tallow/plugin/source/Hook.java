@@ -13,16 +13,21 @@ interface Hook {
     try {
       hook.run();
     } catch (Throwable failure) {
-      Logger log = LoggerFactory.getLogger(Hook.class);
-      log.error("A Tallow hook failed; the affected tenants will be re-baselined", failure);
-      try {
-        lossRecorder.accept("a plugin hook failed: %.500s".formatted(failure));
-      } catch (Throwable recordFailure) {
-        log.error("Tallow cannot record the hook's failure", recordFailure);
-      }
-      if (failure instanceof InterruptedException) {
-        Thread.currentThread().interrupt();
-      }
+      recordFailure(failure, lossRecorder);
+    }
+  }
+
+  /** Passes the cause of {@code failure} to {@code lossRecorder}. It never throws. */
+  static void recordFailure(Throwable failure, Consumer<String> lossRecorder) {
+    Logger log = LoggerFactory.getLogger(Hook.class);
+    log.error("A Tallow hook failed, and HBase proceeds without it", failure);
+    try {
+      lossRecorder.accept("a plugin hook failed: %.500s".formatted(failure));
+    } catch (Throwable recordFailure) {
+      log.error("Tallow cannot record the hook's failure", recordFailure);
+    }
+    if (failure instanceof InterruptedException) {
+      Thread.currentThread().interrupt();
     }
   }
 }

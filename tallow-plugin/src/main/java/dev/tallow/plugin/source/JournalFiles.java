@@ -9,6 +9,7 @@ import org.apache.hadoop.hbase.TableName;
 /** The master's records in the control directory: the journal, intents and table generations. */
 public final class JournalFiles {
   private static final String GENERATIONS = "generations/";
+  private static final String DIRECTORY_IDS = "directory-ids/";
   private static final String FAMILY_DROPS = "family-drops/";
 
   private final RecordDirectory records;
@@ -60,9 +61,11 @@ public final class JournalFiles {
     records.delete("intents/" + name);
   }
 
-  /** Returns zero for a table that has none. */
+  /** Generations are times, so the spool's last reset bounds those that it lost. Zero if none. */
   long readGeneration(TableName table) throws IOException {
-    return records.readNumber(getTableDirectory(GENERATIONS, table));
+    return Math.max(
+        records.readNumber(getTableDirectory(GENERATIONS, table)),
+        records.readNumber(ControlDirectory.RESET));
   }
 
   void writeGeneration(TableName table, long generation) throws IOException {
@@ -87,11 +90,18 @@ public final class JournalFiles {
     return records.exists("namespaces/" + namespace);
   }
 
-  void addNamespace(String namespace) throws IOException {
+  /** Returns the {@link NamespaceDirectories} id that the journal defined; zero if unknown. */
+  long readDirectoryId(String namespace) throws IOException {
+    return records.readNumber(DIRECTORY_IDS + namespace);
+  }
+
+  void addNamespace(String namespace, long directoryId) throws IOException {
+    records.writeNumber(DIRECTORY_IDS + namespace, directoryId);
     records.createMarker("namespaces/" + namespace);
   }
 
   void removeNamespace(String namespace) throws IOException {
+    records.delete(DIRECTORY_IDS + namespace);
     records.delete(GENERATIONS + namespace);
     records.delete(FAMILY_DROPS + namespace);
     records.delete(PendingRaises.DIRECTORY + namespace);

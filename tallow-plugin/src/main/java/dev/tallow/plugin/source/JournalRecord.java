@@ -29,10 +29,7 @@ public record JournalRecord(
      * table's last drop of a family. The regions below that generation have closed.
      */
     ALTER_TABLE,
-    /**
-     * As {@link #ALTER_TABLE}, and each region logs a {@link StoreMarker}. A version 0.1.0 agent,
-     * which would skip those, stops at this record.
-     */
+    /** As {@link #ALTER_TABLE}, and each region logs a {@link StoreMarker}. */
     RAISE_LIMITS,
     ENABLE_TABLE,
     DISABLE_TABLE,

@@ -25,12 +25,20 @@ public record LossRecord(
     long time,
     String message) {
 
+  /** Ends the id of a loss that only covers the time in which its tenant was excluded. */
+  static final String INCLUSION_SUFFIX = ",included";
+
   /** File names have at most 255 bytes. */
   private static final int MAX_TABLE_NAME_BYTES = 128;
 
   /** Whether a record's file name has room for the table. Otherwise it names only the tenant. */
   static boolean fitsInName(TableName table) {
     return table.getName().length <= MAX_TABLE_NAME_BYTES;
+  }
+
+  /** Whether the loss is intended: the configuration excluded its tenant until now. */
+  public boolean isInclusion() {
+    return id.endsWith(INCLUSION_SUFFIX);
   }
 
   /** Returns the only table that is affected. */

@@ -34,6 +34,7 @@ final class MasterJournal {
 
   private final MasterServices master;
   private final RecordWriter writer;
+  private final NamespaceDirectories directories;
   private final Set<DdlIntent> intents = new HashSet<>();
   private final Map<TableName, Long> submissionDeadlines = new ConcurrentHashMap<>();
   private final Map<DdlIntent, Long> markerDeadlines = new HashMap<>();
@@ -47,14 +48,31 @@ final class MasterJournal {
     this.master = master;
     String process = PROCESS_PREFIX + master.getServerName();
     this.writer =
-        new RecordWriter(master.getConfiguration(), process, cause -> createLossWrite("", cause));
-    writer.write(control -> recover(control.getJournal(), process));
+        new RecordWriter(
+            master.getConfiguration(),
+            process,
+            cause -> createLossWrite("", cause),
+            this::repairJournal);
+    this.directories = new NamespaceDirectories(master.getConfiguration());
+    writer.write(control -> recover(control, process));
   }
 
   /** Whether a master has let an operation proceed whose record is not in the journal yet. */
   static boolean isBacklogged(Configuration configuration) throws IOException {
     return new ClusterFlags(configuration)
         .listBacklogged().stream().anyMatch(process -> process.startsWith(PROCESS_PREFIX));
+  }
+
+  /** Whether the spool lacks a record that a master wrote, and no master has repaired that. */
+  static boolean hasMissingRecords(ControlDirectory control, ClusterFlags flags)
+      throws IOException {
+    for (String process : flags.listWriters()) {
+      if (process.startsWith(PROCESS_PREFIX)
+          && !SpoolContinuity.isIntact(control, flags, process)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Records an operation that needs no intent. */
@@ -214,7 +232,11 @@ final class MasterJournal {
     writer.write(
         control -> {
           for (NamespaceDescriptor namespace : namespaces) {
-            control.getJournal().addNamespace(namespace.getName());
+            control
+                .getJournal()
+                .addNamespace(
+                    namespace.getName(),
+                    directories.findDirectoryId(namespace.getName()).orElse(0));
           }
           appendFile(control.getJournal(), records);
         });
@@ -246,10 +268,13 @@ final class MasterJournal {
     writer.write(createLossWrite(tenant, cause));
   }
 
-  ServerSample takeSample() throws IOException {
+  ServerSample takeSample(SampleService.Purpose purpose) throws IOException {
     return writer.callAfterWrites(
         () -> {
           ControlDirectory control = ControlDirectory.open(master.getConfiguration());
+          if (purpose == SampleService.Purpose.CAPTURE) {
+            writer.getContinuity().incrementCounter(control);
+          }
           JournalFiles files = control.getJournal();
           Set<String> heldTenants = new TreeSet<>();
           for (DdlIntent intent : List.copyOf(intents)) {
@@ -265,7 +290,14 @@ final class MasterJournal {
           }
           String server = master.getServerName().getServerName();
           return new ServerSample(
-              server, List.of(), lastNumber, heldTenants, List.of(), HeldFiles.listFaults());
+              server,
+              List.of(),
+              lastNumber,
+              heldTenants,
+              List.of(),
+              HeldFiles.listFaults(),
+              0,
+              Set.of());
         });
   }
 
@@ -319,10 +351,44 @@ final class MasterJournal {
                         && !restore.isFinished());
   }
 
-  private void recover(JournalFiles files, String process) throws IOException {
+  /**
+   * Ends the tenants whose drop the spool may have lost, so that a later namespace of the same name
+   * inherits no backups. All others get a gap.
+   */
+  private void repairJournal(ControlDirectory control) throws IOException {
+    JournalFiles files = control.getJournal();
+    appendLoss(files, "", SpoolContinuity.LOSS_CAUSE);
+    Set<String> existing = directories.listNamespaces();
+    for (String namespace : files.listNamespaces()) {
+      long definedId = files.readDirectoryId(namespace);
+      if (!existing.contains(namespace)
+          || (definedId != 0 && definedId != directories.findDirectoryId(namespace).orElse(0))) {
+        appendDrop(files, namespace);
+      }
+    }
+    for (String namespace : existing) {
+      files.addNamespace(namespace, directories.findDirectoryId(namespace).orElse(0));
+    }
+    for (DdlIntent intent : intents) {
+      files.addIntent(intent.formatName());
+    }
+  }
+
+  private void recover(ControlDirectory control, String process) throws IOException {
+    JournalFiles files = control.getJournal();
     lastNumber = files.listNumbers().stream().reduce(0L, Math::max);
     files.listIntents().forEach(name -> intents.add(DdlIntent.parse(name)));
     ClusterFlags flags = new ClusterFlags(master.getConfiguration());
+    if (hasMissingRecords(control, flags)) {
+      control.recordReset();
+      repairJournal(control);
+    }
+    for (String previous : flags.listWriters()) {
+      // Its counter in the spool stays: a master that was only paused would report that as a loss.
+      if (previous.startsWith(PROCESS_PREFIX) && !previous.equals(process)) {
+        flags.getCounter(previous).delete();
+      }
+    }
     for (String previous : flags.listBacklogged()) {
       if (previous.startsWith(PROCESS_PREFIX) && !previous.equals(process)) {
         appendLoss(files, "", previous + " stopped with operations missing from the journal");

@@ -33,6 +33,9 @@ final class OpeningReader {
       if (MasterJournal.isBacklogged(configuration)) {
         throw new IOException("the master has not written its pending records yet");
       }
+      if (MasterJournal.hasMissingRecords(control, new ClusterFlags(configuration))) {
+        control.recordReset();
+      }
       result.compareAndSet(
           null,
           new Result(

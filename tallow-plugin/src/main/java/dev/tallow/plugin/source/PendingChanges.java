@@ -38,10 +38,15 @@ final class PendingChanges {
    * The records of the region.
    *
    * @param releasedFiles the loaded files that the cleaner released at the cap
+   * @param unusableNames records that are damaged, or that an older copy of the spool brought back
    */
-  record Content(List<LoadIntent> loads, Set<String> releasedFiles, List<PurgeIntent> purges) {
+  record Content(
+      List<LoadIntent> loads,
+      Set<String> releasedFiles,
+      List<PurgeIntent> purges,
+      Set<String> unusableNames) {
     boolean isEmpty() {
-      return loads.isEmpty() && purges.isEmpty();
+      return loads.isEmpty() && purges.isEmpty() && unusableNames.isEmpty();
     }
   }
 
@@ -67,22 +72,32 @@ final class PendingChanges {
   }
 
   Content read(ControlDirectory control) throws IOException {
-    Content content = new Content(new ArrayList<>(), new TreeSet<>(), new ArrayList<>());
+    Content content =
+        new Content(new ArrayList<>(), new TreeSet<>(), new ArrayList<>(), new TreeSet<>());
     for (String name : records.listNames(DIRECTORY)) {
-      if (name.startsWith(region + LOAD)) {
-        records
-            .findRecord(DIRECTORY + "/" + name, LoadIntent::read)
-            .ifPresent(content.loads()::add);
-      } else if (name.startsWith(region + PURGE)) {
-        records
-            .findRecord(DIRECTORY + "/" + name, PurgeIntent::read)
-            .ifPresent(content.purges()::add);
+      if (name.startsWith(region + ".")) {
+        readRecord(DIRECTORY + "/" + name, content);
       }
     }
     for (LoadIntent load : content.loads()) {
       control.findLoss(load.fileName()).ifPresent(loss -> content.releasedFiles().add(loss.id()));
     }
     return content;
+  }
+
+  private void readRecord(String name, Content content) throws IOException {
+    try {
+      if (records.findModificationTime(name).orElse(Long.MAX_VALUE)
+          <= records.findModificationTime(ControlDirectory.RESET).orElse(0)) {
+        content.unusableNames().add(name);
+      } else if (name.startsWith(getName(LOAD, ""))) {
+        records.findRecord(name, LoadIntent::read).ifPresent(content.loads()::add);
+      } else {
+        records.findRecord(name, PurgeIntent::read).ifPresent(content.purges()::add);
+      }
+    } catch (DamagedRecordException e) {
+      content.unusableNames().add(name);
+    }
   }
 
   void clear() throws IOException {

@@ -46,7 +46,10 @@ final class PurgeRecorder extends ForwardingScanner {
       InternalScanner input,
       ServerRecorder recorder,
       long purgeLimit) {
-    super(input);
+    super(
+        input,
+        failure ->
+            Hook.recordFailure(failure, cause -> recorder.recordLoss(store.getTableName(), cause)));
     this.purgeLimit = purgeLimit;
     this.store = store;
     this.request = request;

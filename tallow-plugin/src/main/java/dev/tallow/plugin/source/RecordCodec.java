@@ -39,7 +39,8 @@ final class RecordCodec {
   static <T> T decode(byte[] bytes, Decoder<T> decoder) throws IOException {
     int length = bytes.length - Integer.BYTES;
     if (length < 1 || ByteBuffer.wrap(bytes).getInt(length) != computeChecksum(bytes, length)) {
-      throw new IOException("a plugin record of " + bytes.length + " bytes fails its checksum");
+      throw new DamagedRecordException(
+          "a plugin record of " + bytes.length + " bytes fails its checksum");
     }
     if (bytes[0] != VERSION) {
       throw new IOException(

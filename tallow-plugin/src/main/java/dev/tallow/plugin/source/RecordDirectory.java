@@ -122,16 +122,39 @@ final class RecordDirectory {
   }
 
   <T> Optional<T> findRecord(String name, RecordCodec.Decoder<T> decoder) throws IOException {
-    try (FSDataInputStream input = fileSystem.open(resolve(name))) {
-      byte[] content = input.readAllBytes();
-      return Optional.of(
-          RecordCodec.decode(
-              content.length > 0 ? content : fileSystem.getXAttr(resolve(name), ATTRIBUTE),
-              decoder));
+    try {
+      return Optional.of(RecordCodec.decode(readContent(resolve(name)), decoder));
     } catch (FileNotFoundException e) {
       return Optional.empty();
     } catch (IOException e) {
-      throw new IOException("cannot read " + resolve(name) + ": " + e.getMessage(), e);
+      String message = "cannot read " + resolve(name) + ": " + e.getMessage();
+      throw e instanceof DamagedRecordException
+          ? new DamagedRecordException(message)
+          : new IOException(message, e);
+    }
+  }
+
+  private byte[] readContent(Path file) throws IOException {
+    byte[] attribute;
+    try {
+      attribute = fileSystem.getXAttrs(file).get(ATTRIBUTE);
+    } catch (RemoteException | UnsupportedOperationException disabled) {
+      attribute = null;
+    }
+    if (attribute != null) {
+      return attribute;
+    }
+    try (FSDataInputStream input = fileSystem.open(file)) {
+      return input.readAllBytes();
+    }
+  }
+
+  /** Returns whether {@code target} exists afterwards, so that a repeated call also succeeds. */
+  boolean renameMarker(String source, String target) throws IOException {
+    try {
+      return fileSystem.rename(resolve(source), resolve(target)) || exists(target);
+    } catch (FileNotFoundException e) {
+      return exists(target);
     }
   }
 

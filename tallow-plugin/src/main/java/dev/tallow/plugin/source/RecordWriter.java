@@ -12,6 +12,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
@@ -50,9 +51,11 @@ final class RecordWriter {
   private final String process;
   private final Function<String, Write> lossFactory;
   private final ClusterFlags flags;
+  private final SpoolContinuity continuity;
   private final ExecutorService writeExecutor = createExecutor("tallow-records");
   private final ExecutorService readExecutor = createExecutor("tallow-record-reader");
   private final ScheduledExecutorService pollExecutor = createExecutor("tallow-kill-switch");
+  private volatile Consumer<ClusterFlags.State> flagListener = state -> {};
   private volatile boolean disabled;
   private volatile Set<String> fencedNamespaces = Set.of();
   private volatile boolean flagOutdated;
@@ -65,18 +68,32 @@ final class RecordWriter {
   /**
    * @param lossFactory given a cause, returns the write that records a loss of all the process's
    *     tenants
+   * @param repair runs when the spool lacks records that this process wrote
    */
-  RecordWriter(Configuration configuration, String process, Function<String, Write> lossFactory)
+  RecordWriter(
+      Configuration configuration,
+      String process,
+      Function<String, Write> lossFactory,
+      Write repair)
       throws IOException {
     this.configuration = configuration;
     this.process = process;
     this.lossFactory = lossFactory;
     this.flags = new ClusterFlags(configuration);
+    this.continuity = new SpoolContinuity(flags, process, repair);
     pollFences();
     pollExecutor.scheduleWithFixedDelay(
-        this::pollFences, POLL_MILLIS, POLL_MILLIS, TimeUnit.MILLISECONDS);
-    pollExecutor.scheduleWithFixedDelay(
         this::pollFlags, POLL_MILLIS, POLL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Passes the result of each poll to {@code listener}, on the polling thread. */
+  void setFlagListener(Consumer<ClusterFlags.State> listener) {
+    flagListener = listener;
+  }
+
+  /** Only a {@link Write} or a query of {@link #callAfterWrites} may use the result. */
+  SpoolContinuity getContinuity() {
+    return continuity;
   }
 
   /** Whether the namespace's standby was promoted. The kill switch lifts every fence. */
@@ -195,7 +212,16 @@ final class RecordWriter {
     Future<?> result =
         writeExecutor.submit(
             () -> {
-              runWithRetries(write);
+              runWithRetries(
+                  control -> {
+                    continuity.incrementCounter(control);
+                    write.run(control);
+                  });
+              runWithRetries(
+                  control -> {
+                    continuity.incrementCounter(control);
+                    continuity.copyCounter();
+                  });
               finishWrite();
               return null;
             });
@@ -209,7 +235,7 @@ final class RecordWriter {
         write.run(ControlDirectory.open(configuration));
         spoolFull = false;
         return;
-      } catch (IOException | RuntimeException e) {
+      } catch (IOException | RuntimeException | Error e) {
         spoolFull = isQuotaExceeded(e);
         if (attempt % 120 == 0) {
           LOG.warn("Tallow cannot write to the spool and will retry", e);
@@ -219,8 +245,8 @@ final class RecordWriter {
     }
   }
 
-  private static boolean isQuotaExceeded(Exception failure) {
-    Exception cause =
+  private static boolean isQuotaExceeded(Throwable failure) {
+    Throwable cause =
         failure instanceof RemoteException remote ? remote.unwrapRemoteException() : failure;
     return cause instanceof QuotaExceededException;
   }
@@ -265,25 +291,29 @@ final class RecordWriter {
       updateBacklogFlag();
     }
     try {
-      boolean requested = flags.isDisabled();
-      if (requested && !disabled) {
+      ClusterFlags.State state = flags.readState();
+      setFences(state.fences());
+      if (state.disabled() && !disabled) {
         write(lossFactory.apply("the plugin's kill switch was set"));
       }
-      disabled = requested;
-    } catch (IOException | RuntimeException e) {
-      LOG.warn("Tallow cannot read its kill switch", e);
+      disabled = state.disabled();
+      flagListener.accept(state);
+    } catch (IOException | RuntimeException | Error e) {
+      LOG.warn("Tallow cannot read its kill switch and fences, and keeps their previous state", e);
     }
   }
 
   private void pollFences() {
     try {
-      fencedNamespaces =
-          flags.listFences().stream()
-              .map(fence -> fence.replaceFirst("@.*", ""))
-              .collect(Collectors.toSet());
-    } catch (IOException | RuntimeException e) {
+      setFences(flags.listFences());
+    } catch (IOException | RuntimeException | Error e) {
       LOG.warn("Tallow cannot read its fences and keeps the previous ones", e);
     }
+  }
+
+  private void setFences(Set<String> fences) {
+    fencedNamespaces =
+        fences.stream().map(fence -> fence.replaceFirst("@.*", "")).collect(Collectors.toSet());
   }
 
   static ScheduledExecutorService createExecutor(String threadName) {

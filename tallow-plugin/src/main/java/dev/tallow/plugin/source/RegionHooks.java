@@ -3,9 +3,12 @@ package dev.tallow.plugin.source;
 import dev.tallow.plugin.CompactionOptions;
 import dev.tallow.plugin.FlushProbe;
 import dev.tallow.plugin.VersionLimitObserver;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
@@ -50,6 +53,7 @@ final class RegionHooks extends VersionLimitObserver {
   static final long LOCK_TIMEOUT_SECONDS = 30;
 
   private final HRegion region;
+  private final String namespace;
   private final RegionServerServices services;
   private volatile @Nullable ServerRecorder recorder;
 
@@ -64,9 +68,16 @@ final class RegionHooks extends VersionLimitObserver {
 
   private final StoreFileChanges fileChanges;
   private final OrderedColumns orderedColumns;
+  private final boolean hasMetaFamily;
+
+  /** The running compactions that began with the hooks off. Requests are compared by identity. */
+  private final Set<CompactionRequest> unobservedCompactions =
+      Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
 
   RegionHooks(HRegion region, RegionServerServices services) {
     this.region = region;
+    this.namespace = region.getRegionInfo().getTable().getNamespaceAsString();
+    this.hasMetaFamily = region.getTableDescriptor().hasColumnFamily(WALEdit.METAFAMILY);
     this.services = services;
     this.orderedColumns = new OrderedColumns(region);
     this.fileChanges = new StoreFileChanges(region, services, this::getRecorder);
@@ -78,6 +89,8 @@ final class RegionHooks extends VersionLimitObserver {
         () -> getRecorder().recordOpening(region).ifPresent(fileChanges::beginRecovery),
         this::recordLoss);
     Hook.runGuarded(orderedColumns::trackStoreFiles, this::recordLoss);
+    // After a failure the hooks stay on until the next poll, which loses nothing.
+    Hook.runGuarded(() -> getRecorder().applySelection(namespace), cause -> {});
   }
 
   @Override
@@ -99,7 +112,7 @@ final class RegionHooks extends VersionLimitObserver {
   public void preGetOp(
       ObserverContext<RegionCoprocessorEnvironment> context, Get get, List<Cell> result) {
     fileChanges.completeRecovery();
-    FlushProbe.answerRequest(context, get, result);
+    Hook.runGuarded(() -> FlushProbe.answerRequest(context, get, result), cause -> {});
   }
 
   @Override
@@ -109,26 +122,26 @@ final class RegionHooks extends VersionLimitObserver {
 
   @Override
   public void prePut(ObserverContext<RegionCoprocessorEnvironment> context, Put put, WALEdit edit) {
-    upgradeDurability(put);
+    prepareMutation(put, edit);
   }
 
   @Override
   public void preDelete(
       ObserverContext<RegionCoprocessorEnvironment> context, Delete delete, WALEdit edit) {
-    upgradeDurability(delete);
+    prepareMutation(delete, edit);
   }
 
   @Override
   public @Nullable Result preAppend(
       ObserverContext<RegionCoprocessorEnvironment> context, Append append, WALEdit edit) {
-    upgradeDurability(append);
+    prepareMutation(append, edit);
     return null;
   }
 
   @Override
   public @Nullable Result preIncrement(
       ObserverContext<RegionCoprocessorEnvironment> context, Increment increment, WALEdit edit) {
-    upgradeDurability(increment);
+    prepareMutation(increment, edit);
     return null;
   }
 
@@ -163,13 +176,14 @@ final class RegionHooks extends VersionLimitObserver {
     runIfEnabled(
         () -> {
           try {
+
             if (batchLock.isWriteLockedByCurrentThread()) {
               ColumnReset.Attribute resets = new ColumnReset.Attribute();
               ColumnReset.addResets(edit, region, resets);
               orderedColumns.addResets(edit, resets);
               resets.attachTo(key);
             }
-            orderedColumns.trackEdit(edit);
+
             fileChanges.trackEdit(edit);
           } catch (NotServingRegionException e) {
             refusal.set(e);
@@ -179,6 +193,8 @@ final class RegionHooks extends VersionLimitObserver {
     if (exception != null) {
       throw exception;
     }
+    // Also with the hooks off, because the resets after their return depend on these writes.
+    Hook.runGuarded(() -> orderedColumns.trackEdit(edit), this::recordLoss);
   }
 
   @Override
@@ -191,8 +207,17 @@ final class RegionHooks extends VersionLimitObserver {
 
   @Override
   protected boolean limitsVersions(Store store) {
+    return isEnabled();
+  }
+
+  @Override
+  protected void handleFailure(Throwable failure) {
+    Hook.recordFailure(failure, this::recordLoss);
+  }
+
+  private boolean isEnabled() {
     ServerRecorder current = recorder;
-    return current == null || !current.isDisabled();
+    return current == null || !current.isDisabled(namespace);
   }
 
   @Override
@@ -204,12 +229,17 @@ final class RegionHooks extends VersionLimitObserver {
       CompactionLifeCycleTracker tracker,
       CompactionRequest request) {
     liftLimits(store, type, options);
-    runIfEnabled(
+    Hook.runGuarded(
         () -> {
-          if (!fileChanges.beginCompaction((HStore) store, request)) {
+          if (!isEnabled()) {
+            if (request != null && type == ScanType.COMPACT_DROP_DELETES) {
+              unobservedCompactions.add(request);
+            }
+          } else if (!fileChanges.beginCompaction((HStore) store, request)) {
             CompactionOptions.keepTombstones(options);
           }
-        });
+        },
+        this::recordLoss);
   }
 
   @Override
@@ -222,12 +252,13 @@ final class RegionHooks extends VersionLimitObserver {
       @Nullable CompactionRequest request) {
     InternalScanner limited = applyLimits(store, scanner, request);
     AtomicReference<InternalScanner> result = new AtomicReference<>(limited);
-    runIfEnabled(
+    Hook.runGuarded(
         () -> {
           if (request != null) {
             result.set(fileChanges.observeCompaction((HStore) store, request, limited));
           }
-        });
+        },
+        this::recordLoss);
     return Objects.requireNonNull(result.get());
   }
 
@@ -240,7 +271,14 @@ final class RegionHooks extends VersionLimitObserver {
       CompactionLifeCycleTracker tracker,
       @Nullable CompactionRequest request) {
     if (request != null) {
-      Hook.runGuarded(() -> fileChanges.logPurge(request), this::recordLoss);
+      Hook.runGuarded(
+          () -> {
+            fileChanges.logPurge(request);
+            if (unobservedCompactions.remove(request) && isEnabled()) {
+              recordLoss("a major compaction began while the plugin's hooks were off");
+            }
+          },
+          this::recordLoss);
     }
   }
 
@@ -253,7 +291,6 @@ final class RegionHooks extends VersionLimitObserver {
   }
 
   private void checkFence() throws DoNotRetryIOException {
-    String namespace = region.getRegionInfo().getTable().getNamespaceAsString();
     ServerRecorder current = recorder;
     if (current != null && current.isFenced(namespace)) {
       throw new DoNotRetryIOException(
@@ -297,6 +334,16 @@ final class RegionHooks extends VersionLimitObserver {
     Hook.runGuarded(() -> fileChanges.endLoad(loadedFiles != null), this::recordLoss);
   }
 
+  private void prepareMutation(Mutation mutation, WALEdit edit) {
+    runIfEnabled(
+        () -> {
+          upgradeDurability(mutation);
+          if (hasMetaFamily) {
+            WalMarkers.markAsWrite(edit);
+          }
+        });
+  }
+
   /** Must precede {@link #preBatchMutate}, by which time HBase has chosen not to sync. */
   private void upgradeDurability(Mutation mutation) {
     Durability durability = mutation.getDurability();
@@ -304,7 +351,7 @@ final class RegionHooks extends VersionLimitObserver {
       durability = region.getTableDescriptor().getDurability();
     }
     if (durability == Durability.SKIP_WAL || durability == Durability.ASYNC_WAL) {
-      runIfEnabled(() -> mutation.setDurability(Durability.SYNC_WAL));
+      mutation.setDurability(Durability.SYNC_WAL);
     }
   }
 
@@ -340,8 +387,7 @@ final class RegionHooks extends VersionLimitObserver {
   }
 
   private void runIfEnabled(Hook hook) {
-    ServerRecorder current = recorder;
-    if (current == null || !current.isDisabled()) {
+    if (isEnabled()) {
       Hook.runGuarded(hook, this::recordLoss);
     }
   }

@@ -2,30 +2,80 @@ package dev.tallow.plugin.source;
 
 import com.google.protobuf.Service;
 import dev.tallow.plugin.BinaryRpc;
+import dev.tallow.plugin.PluginLinkage;
 import java.io.IOException;
-import java.util.concurrent.Callable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
+import org.apache.hadoop.hbase.Server;
 import org.apache.hadoop.hbase.ipc.CoprocessorRpcChannel;
 
 /** The coprocessor RPC that returns a {@link ServerSample}. */
 public final class SampleService {
-  private static final BinaryRpc RPC = new BinaryRpc("TallowSource", "GetSample");
+  /** Initialized on first use, where a failure is caught. */
+  private static final class Method {
+    static final BinaryRpc RPC = new BinaryRpc("TallowSource", "GetSample");
+  }
+
+  /** Why a sample is requested. The request is as many bytes as the ordinal. */
+  public enum Purpose {
+    /** The server first proves that the spool has all its records. */
+    CAPTURE,
+    /** Only the faults are used, so the server leaves the spool alone. */
+    COVERAGE
+  }
+
+  /** The server's side of the RPC. */
+  interface Sampler {
+    ServerSample takeSample(Purpose purpose) throws IOException;
+  }
 
   private SampleService() {}
 
-  static Service createService(Callable<ServerSample> sampler) {
-    return RPC.createService(
-        request -> {
-          try {
-            return RecordCodec.encode(sampler.call()::write);
-          } catch (Exception e) {
-            throw new DoNotRetryIOException(e.toString(), e);
-          }
-        });
+  /** Returns no service if even that cannot be linked, because an exception would abort HBase. */
+  static List<Service> createServices(Supplier<Server> server, Sampler sampler) {
+    List<Service> services = new ArrayList<>();
+    Hook.runGuarded(
+        () ->
+            services.add(
+                Method.RPC.createService(request -> answerRequest(request, server, sampler))),
+        cause -> {});
+    return services;
+  }
+
+  private static byte[] answerRequest(byte[] request, Supplier<Server> server, Sampler sampler)
+      throws IOException {
+    Purpose purpose = request.length == 0 ? Purpose.CAPTURE : Purpose.COVERAGE;
+    Optional<String> fault = PluginLinkage.findSourceFault();
+    if (fault.isPresent() && purpose == Purpose.CAPTURE) {
+      throw new DoNotRetryIOException(fault.get());
+    }
+    try {
+      ServerSample sample =
+          fault.isEmpty()
+              ? sampler.takeSample(purpose)
+              : new ServerSample(
+                  server.get().getServerName().getServerName(),
+                  List.of(),
+                  0,
+                  Set.of(),
+                  List.of(),
+                  Set.of(fault.get()),
+                  0,
+                  Set.of());
+      return RecordCodec.encode(sample::write);
+    } catch (IOException | RuntimeException | Error e) {
+      throw new DoNotRetryIOException(e.toString(), e);
+    }
   }
 
   /** Calls the service of the server behind {@code channel}. */
-  public static ServerSample requestSample(CoprocessorRpcChannel channel) throws IOException {
-    return RecordCodec.decode(RPC.sendRequest(channel, new byte[0]), ServerSample::read);
+  public static ServerSample requestSample(CoprocessorRpcChannel channel, Purpose purpose)
+      throws IOException {
+    return RecordCodec.decode(
+        Method.RPC.sendRequest(channel, new byte[purpose.ordinal()]), ServerSample::read);
   }
 }

@@ -6,23 +6,21 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.Region;
 import org.apache.hadoop.hbase.regionserver.RegionServerServices;
 import org.apache.hadoop.hbase.regionserver.wal.AbstractFSWAL;
-import org.apache.hadoop.hbase.regionserver.wal.WALActionsListener;
 import org.apache.hadoop.hbase.security.visibility.VisibilityController;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.wal.WAL;
@@ -31,13 +29,16 @@ import org.apache.hadoop.hbase.wal.WALSplitUtil;
 /** Records a RegionServer's WAL files, regions, bulk loads and losses, and answers samples. */
 final class ServerRecorder {
   private static final int MAX_LOSS_COUNT = 1_000;
+  private static final int SAMPLES_PER_AUDIT = 30;
   private static final Map<RegionServerServices, ServerRecorder> INSTANCES =
       new ConcurrentHashMap<>();
 
   private final RegionServerServices services;
   private final String server;
   private final RecordWriter writer;
-  private final Map<WAL, AbstractFSWAL<?>> trackedWals = new ConcurrentHashMap<>();
+  private final WalLinks links;
+  private final NamespaceExclusions exclusions;
+  private final Map<WAL, WalTracker> trackedWals = new ConcurrentHashMap<>();
   private final Set<LoadIntent> loadIntents = ConcurrentHashMap.newKeySet();
   private final AtomicLong recordCounter = new AtomicLong();
 
@@ -47,13 +48,10 @@ final class ServerRecorder {
   /** Keys of the losses that no sample has returned. Guarded by {@link #losses}. */
   private final Set<String> unreportedLosses = new HashSet<>();
 
-  private static final class ClosedWalException extends IOException {
-    private static final long serialVersionUID = 1L;
+  /** Every presence record that was written, by name. Belongs to the writer's thread. */
+  private final Map<String, RegionPresence> presences = new LinkedHashMap<>();
 
-    ClosedWalException(WAL wal) {
-      super("WAL " + wal + " has no open file");
-    }
-  }
+  private long sampleCount;
 
   private ServerRecorder(RegionServerServices services) {
     this.services = services;
@@ -61,10 +59,17 @@ final class ServerRecorder {
     try {
       this.writer =
           new RecordWriter(
-              services.getConfiguration(), server, cause -> addLoss(Set.of(), "", cause));
+              services.getConfiguration(),
+              server,
+              cause -> addLoss(Set.of(), "", cause),
+              this::rewriteRecords);
+      ClusterFlags flags = new ClusterFlags(services.getConfiguration());
+      this.links = flags.getWalLinks(server);
+      this.exclusions = new NamespaceExclusions(flags, writer, server, this::recordInclusion);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    writer.setFlagListener(exclusions::updateSelection);
     writer.write(control -> control.getServer(server).markCovered());
   }
 
@@ -83,8 +88,9 @@ final class ServerRecorder {
     return writer.isFenced(namespace);
   }
 
-  boolean isDisabled() {
-    return writer.isDisabled();
+  /** Whether the kill switch or an exclusion has turned off the hooks of {@code namespace}. */
+  boolean isDisabled(String namespace) {
+    return writer.isDisabled() || exclusions.isExcluded(namespace);
   }
 
   /**
@@ -96,8 +102,8 @@ final class ServerRecorder {
     String tenant = info.getTable().getNamespaceAsString();
     WalOffset start;
     try {
-      start = getSyncedOffset(trackWal(region.getWAL()));
-    } catch (ClosedWalException e) {
+      start = trackWal(region.getWAL()).getSyncedOffset();
+    } catch (WalTracker.ClosedWalException e) {
       if (services.isStopped() || services.isAborted()) {
         // The region can log nothing, so it can acknowledge nothing.
         return Optional.empty();
@@ -112,7 +118,7 @@ final class ServerRecorder {
                 region::getFilesystem,
                 () -> CommonFSUtils.getWALFileSystem(configuration))
             + 1;
-    long number = recordCounter.incrementAndGet();
+    String name = tenant + "." + recordCounter.incrementAndGet();
     OpeningReader reader = new OpeningReader(info, configuration);
     boolean durable =
         writer.write(
@@ -125,7 +131,8 @@ final class ServerRecorder {
                       Math.max(info.getRegionId(), reader.readOnce(control).generation() + 1),
                       openSequenceId,
                       start);
-              control.getServer(server).addPresence(tenant, number, presence);
+              control.getServer(server).addPresence(name, presence);
+              presences.put(name, presence);
             });
     if (!durable && !writer.readWhileBacklogged(reader::readOnce)) {
       // A late read may return a generation that is newer than the opening.
@@ -135,6 +142,14 @@ final class ServerRecorder {
     }
     return Optional.of(reader.getResult())
         .filter(result -> !result.pending().isEmpty() || !result.raises().isEmpty());
+  }
+
+  void applySelection(String namespace) throws IOException {
+    exclusions.addNamespace(namespace);
+  }
+
+  private void recordInclusion(String namespace) {
+    recordLoss(namespace, LossRecord.INCLUSION_SUFFIX, "the namespace was excluded until now");
   }
 
   void removeRaise(RegionInfo region, PendingRaises.Raise raise) {
@@ -208,37 +223,90 @@ final class ServerRecorder {
     writer.write(addLoss(Set.of(tenant), idSuffix, cause));
   }
 
-  ServerSample takeSample() throws IOException {
+  ServerSample takeSample(SampleService.Purpose purpose) throws IOException {
     Set<String> heldTenants = new TreeSet<>();
     Set<String> faults = new TreeSet<>();
     loadIntents.forEach(intent -> heldTenants.add(intent.table().getNamespaceAsString()));
     for (Region region : services.getRegions()) {
-      if (isProtected(region.getRegionInfo())
-          && ((HRegion) region).getCoprocessorHost().findCoprocessor(SourceRegionObserver.class)
-              == null) {
+      Optional<String> fault = findFault((HRegion) region);
+      if (fault.isPresent()) {
         trackWal(((HRegion) region).getWAL());
         heldTenants.add(region.getRegionInfo().getTable().getNamespaceAsString());
-        faults.add("SourceRegionObserver is not in hbase.coprocessor.region.classes");
-      }
-      // Labels decide which cells a tombstone masks, and their ordinals are local to the cluster.
-      if (isProtected(region.getRegionInfo())
-          && ((HRegion) region).getCoprocessorHost().findCoprocessor(VisibilityController.class)
-              != null) {
-        heldTenants.add(region.getRegionInfo().getTable().getNamespaceAsString());
-        faults.add("VisibilityController is loaded, and Tallow cannot restore visibility labels");
+        faults.add(fault.get());
       }
     }
     List<WalOffset> ends = new ArrayList<>();
-    for (AbstractFSWAL<?> wal : trackedWals.values()) {
-      ends.add(getSyncedOffset(wal));
+    for (WalTracker wal : trackedWals.values()) {
+      ends.add(wal.getSyncedOffset());
     }
+    Set<String> excluded = exclusions.listNamespaces();
     return writer.callAfterWrites(
         () -> {
+          if (purpose == SampleService.Purpose.CAPTURE) {
+            verifyRecords(ControlDirectory.open(services.getConfiguration()));
+          }
           synchronized (losses) {
             unreportedLosses.clear();
-            return new ServerSample(server, ends, 0, heldTenants, List.copyOf(losses), faults);
+            return new ServerSample(
+                server,
+                ends,
+                0,
+                heldTenants,
+                List.copyOf(losses),
+                faults,
+                presences.size(),
+                excluded);
           }
         });
+  }
+
+  private static Optional<String> findFault(HRegion region) {
+    if (!isProtected(region.getRegionInfo())) {
+      return Optional.empty();
+    }
+    SourceRegionObserver observer =
+        region.getCoprocessorHost().findCoprocessor(SourceRegionObserver.class);
+    if (observer == null) {
+      return Optional.of("SourceRegionObserver is not in hbase.coprocessor.region.classes");
+    }
+    if (observer.getRegionObserver().isEmpty()) {
+      return Optional.of("SourceRegionObserver failed to start; see that server's log");
+    }
+    // Labels decide which cells a tombstone masks, and their ordinals are local to the cluster.
+    return region.getCoprocessorHost().findCoprocessor(VisibilityController.class) == null
+        ? Optional.empty()
+        : Optional.of(
+            "VisibilityController is loaded, and Tallow cannot restore visibility labels");
+  }
+
+  /** The audit finds records that went missing while the counter stayed, as in a partial copy. */
+  private void verifyRecords(ControlDirectory control) throws IOException {
+    writer.getContinuity().incrementCounter(control);
+    if (++sampleCount % SAMPLES_PER_AUDIT == 0 && !hasAllRecords(control.getServer(server))) {
+      writer.getContinuity().repairRecords(control);
+    }
+  }
+
+  private boolean hasAllRecords(ServerRecords records) throws IOException {
+    return records.isCovered()
+        && records.listPresenceNames().containsAll(presences.keySet())
+        && (presences.isEmpty()
+            || records.hasReadablePresence(presences.keySet().iterator().next()));
+  }
+
+  private void rewriteRecords(ControlDirectory control) throws IOException {
+    ServerRecords records = control.getServer(server);
+    for (WalTracker wal : trackedWals.values()) {
+      records.addWalFile(wal.getCurrentFile());
+    }
+    for (Map.Entry<String, RegionPresence> presence : presences.entrySet()) {
+      records.addPresence(presence.getKey(), presence.getValue());
+    }
+    for (String namespace : exclusions.listNamespaces()) {
+      records.addExcludedNamespace(namespace);
+    }
+    records.markCovered();
+    addLoss(Set.of(), "", SpoolContinuity.LOSS_CAUSE).run(control);
   }
 
   private RecordWriter.Write addLoss(Set<String> tenants, String idSuffix, String cause) {
@@ -257,42 +325,19 @@ final class ServerRecorder {
     return control -> control.addLoss(loss);
   }
 
-  private synchronized AbstractFSWAL<?> trackWal(WAL wal) throws IOException {
-    AbstractFSWAL<?> tracked = trackedWals.get(wal);
+  private synchronized WalTracker trackWal(WAL wal) throws IOException {
+    WalTracker tracked = trackedWals.get(wal);
     if (tracked != null) {
       return tracked;
     }
     if (!(wal instanceof AbstractFSWAL<?> fileWal)) {
       throw new IOException("WAL " + wal + " is not file-based; check hbase.wal.provider");
     }
-    wal.registerWALActionsListener(
-        new WALActionsListener() {
-          @Override
-          public void preLogRoll(Path oldPath, Path newPath) {
-            Hook.runGuarded(
-                () -> recordWalFile(WalFileName.parse(newPath.getName())),
-                cause -> writer.write(addLoss(Set.of(), "", cause)));
-          }
-        });
+    WalTracker tracker =
+        new WalTracker(fileWal, links, writer, cause -> writer.write(addLoss(Set.of(), "", cause)));
     wal.registerWALActionsListener(new WalLeaseRecovery(wal, services.getConfiguration()));
-    recordWalFile(getSyncedOffset(fileWal).file());
-    trackedWals.put(wal, fileWal);
-    return fileWal;
-  }
-
-  private void recordWalFile(WalFileName file) {
-    writer.write(control -> control.getServer(server).addWalFile(file));
-  }
-
-  private static WalOffset getSyncedOffset(AbstractFSWAL<?> wal) throws IOException {
-    // The length is absent if the WAL rolled between the two calls, or is closed.
-    for (int attempt = 0; attempt < 10; attempt++) {
-      Path file = wal.getCurrentFileName();
-      OptionalLong length = wal.getLogFileSizeIfBeingWritten(file);
-      if (length.isPresent() && file.equals(wal.getCurrentFileName())) {
-        return new WalOffset(WalFileName.parse(file.getName()), length.getAsLong());
-      }
-    }
-    throw new ClosedWalException(wal);
+    tracker.startTracking();
+    trackedWals.put(wal, tracker);
+    return tracker;
   }
 }

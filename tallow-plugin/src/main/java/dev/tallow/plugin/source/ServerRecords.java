@@ -3,7 +3,6 @@ package dev.tallow.plugin.source;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -39,13 +38,9 @@ public final class ServerRecords {
   }
 
   void markCovered() throws IOException {
+    // Agents of format 2 take a server without this marker for one that ignores pending changes.
     records.createMarker(directory + "recovers");
     records.createMarker(directory + "covered");
-  }
-
-  /** Whether the server logs the {@link PendingChanges} of the regions that it opens. */
-  public boolean recoversPendingChanges() throws IOException {
-    return records.exists(directory + "recovers");
   }
 
   /** Whether the server ran the plugin, so that its presence records name all its tenants. */
@@ -72,8 +67,21 @@ public final class ServerRecords {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  void addPresence(String tenant, long openingNumber, RegionPresence presence) throws IOException {
-    records.createRecord(directory + "regions/" + tenant + "." + openingNumber, presence::write);
+  /** {@code name} is the namespace, a dot and a number. Replaces a damaged record. */
+  void addPresence(String name, RegionPresence presence) throws IOException {
+    String path = directory + "regions/" + name;
+    if (!records.createRecord(path, presence::write) && !hasReadablePresence(name)) {
+      records.delete(path);
+      records.createRecord(path, presence::write);
+    }
+  }
+
+  boolean hasReadablePresence(String name) throws IOException {
+    try {
+      return findPresence(name).isPresent();
+    } catch (DamagedRecordException e) {
+      return false;
+    }
   }
 
   public Set<String> listPresenceNames() throws IOException {
@@ -86,33 +94,35 @@ public final class ServerRecords {
 
   /** Lists the namespaces with a presence record. */
   public Set<String> listTenants() throws IOException {
-    return parseTenants(listPresenceNames());
-  }
-
-  private static Set<String> parseTenants(Set<String> names) {
-    return names.stream()
+    return listPresenceNames().stream()
         .map(name -> name.substring(0, name.indexOf('.')))
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  /** Lists the interrupted loads of a version 0.1.0 plugin, which has no {@link PendingChanges}. */
-  public List<LoadIntent> listLoadIntents() throws IOException {
-    List<LoadIntent> intents = new ArrayList<>();
-    for (String name : records.listNames(directory + "intents")) {
-      records.findRecord(directory + "intents/" + name, LoadIntent::read).ifPresent(intents::add);
-    }
-    return intents;
+  /** Lists the namespaces whose regions run without the plugin's hooks on this server. */
+  public Set<String> listExcludedNamespaces() throws IOException {
+    return records.listNames(directory + "excluded");
   }
 
-  /** Lists the namespaces in which a version 0.1.0 plugin left a compaction without its marker. */
-  public Set<String> listPurgingTenants() throws IOException {
-    return parseTenants(records.listNames(directory + "purges"));
+  void addExcludedNamespace(String namespace) throws IOException {
+    records.createMarker(directory + "excluded/" + namespace);
+  }
+
+  void removeExcludedNamespace(String namespace) throws IOException {
+    records.delete(directory + "excluded/" + namespace);
+  }
+
+  /** Whether a format 1 record names a bulk load or a purge that may lack its WAL marker. */
+  public boolean hasFormat1Intents() throws IOException {
+    return !records.listNames(directory + "intents").isEmpty()
+        || !records.listNames(directory + "purges").isEmpty();
   }
 
   /** Deletes the records. A marker remains, so that the server's WALs are not claimed again. */
   public void retire() throws IOException {
     records.createMarker("retired/" + server);
     records.delete(directory);
+    new WriteCounter(records, server).delete();
   }
 
   public boolean isRetired() throws IOException {

@@ -13,6 +13,9 @@ import java.util.Set;
  * @param journalEnd the number of the journal's last file; zero for a RegionServer
  * @param heldTenants tenants with a change whose outcome is not yet known
  * @param faults what is wrong with the plugin's installation on the server
+ * @param presenceCount the number of {@link RegionPresence} records that the server has written
+ * @param excludedNamespaces namespaces whose changes the WAL may not reproduce, because the hooks
+ *     are off for them
  */
 public record ServerSample(
     String server,
@@ -20,7 +23,13 @@ public record ServerSample(
     long journalEnd,
     Set<String> heldTenants,
     List<LossRecord> losses,
-    Set<String> faults) {
+    Set<String> faults,
+    int presenceCount,
+    Set<String> excludedNamespaces) {
+  /**
+   * The {@code presenceCount} of a plugin of format 2, which has no links and no counter either.
+   */
+  public static final int UNCOUNTED = -1;
 
   void write(DataOutputStream output) throws IOException {
     output.writeUTF(server);
@@ -35,6 +44,8 @@ public record ServerSample(
       loss.write(output);
     }
     RecordCodec.writeStrings(output, faults);
+    output.writeInt(presenceCount);
+    RecordCodec.writeStrings(output, excludedNamespaces);
   }
 
   static ServerSample read(DataInputStream input) throws IOException {
@@ -44,6 +55,8 @@ public record ServerSample(
         input.readLong(),
         RecordCodec.readStrings(input),
         RecordCodec.readList(input, LossRecord::read),
-        RecordCodec.readStrings(input));
+        RecordCodec.readStrings(input),
+        input.available() > 0 ? input.readInt() : UNCOUNTED,
+        input.available() > 0 ? RecordCodec.readStrings(input) : Set.of());
   }
 }

@@ -1,5 +1,6 @@
 package dev.tallow.plugin.source;
 
+import dev.tallow.plugin.PluginLinkage;
 import java.util.Optional;
 import org.apache.hadoop.hbase.CoprocessorEnvironment;
 import org.apache.hadoop.hbase.coprocessor.CoreCoprocessor;
@@ -18,12 +19,18 @@ public final class SourceRegionObserver implements RegionCoprocessor {
   @Override
   @SuppressWarnings("rawtypes")
   public void start(CoprocessorEnvironment environment) {
-    HRegion region = (HRegion) ((RegionCoprocessorEnvironment) environment).getRegion();
-    if (ServerRecorder.isProtected(region.getRegionInfo())) {
-      observer =
-          new RegionHooks(
-              region, ((HasRegionServerServices) environment).getRegionServerServices());
-    }
+    // A region without an observer is a fault in its server's samples.
+    Hook.runGuarded(
+        () -> {
+          HRegion region = (HRegion) ((RegionCoprocessorEnvironment) environment).getRegion();
+          if (PluginLinkage.findSourceFault().isEmpty()
+              && ServerRecorder.isProtected(region.getRegionInfo())) {
+            observer =
+                new RegionHooks(
+                    region, ((HasRegionServerServices) environment).getRegionServerServices());
+          }
+        },
+        cause -> {});
   }
 
   @Override

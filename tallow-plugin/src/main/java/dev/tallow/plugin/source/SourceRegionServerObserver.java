@@ -1,7 +1,6 @@
 package dev.tallow.plugin.source;
 
 import com.google.protobuf.Service;
-import java.util.List;
 import java.util.Objects;
 import org.apache.hadoop.hbase.CoprocessorEnvironment;
 import org.apache.hadoop.hbase.coprocessor.CoreCoprocessor;
@@ -18,13 +17,16 @@ public final class SourceRegionServerObserver implements RegionServerCoprocessor
   @Override
   @SuppressWarnings("rawtypes")
   public void start(CoprocessorEnvironment environment) {
-    services = ((HasRegionServerServices) environment).getRegionServerServices();
+    Hook.runGuarded(
+        () -> services = ((HasRegionServerServices) environment).getRegionServerServices(),
+        cause -> {});
   }
 
   @Override
   public Iterable<Service> getServices() {
-    return List.of(
-        SampleService.createService(
-            () -> ServerRecorder.getInstance(Objects.requireNonNull(services)).takeSample()));
+    return SampleService.createServices(
+        () -> Objects.requireNonNull(services),
+        purpose ->
+            ServerRecorder.getInstance(Objects.requireNonNull(services)).takeSample(purpose));
   }
 }

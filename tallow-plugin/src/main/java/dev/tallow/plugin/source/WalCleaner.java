@@ -13,7 +13,7 @@ public final class WalCleaner extends BaseLogCleanerDelegate implements HoldingC
 
   @Override
   public Iterable<FileStatus> getDeletableFiles(Iterable<FileStatus> files) {
-    return HeldFiles.SHARED.selectDeletable(files, this, getConf());
+    return selectDeletable(files);
   }
 
   @Override
@@ -41,6 +41,10 @@ public final class WalCleaner extends BaseLogCleanerDelegate implements HoldingC
     ServerRecords server = control.getServer(name.server());
     if (!attached) {
       server.removeWalFile(name);
+      // The first link stays, as the proof that capture has released nothing.
+      new ClusterFlags(getConf())
+          .getWalLinks(name.server())
+          .removeLinks(link -> link.file().equals(name) && link.predecessor() != null);
       return;
     }
     Set<String> tenants = server.isCovered() ? server.listTenants() : Set.of();

@@ -39,7 +39,7 @@ public final class WalLeaseRecovery implements WALActionsListener {
   @Override
   public void postLogRoll(@Nullable Path oldPath, Path newPath) {
     if (oldPath != null) {
-      scheduleAttempt(oldPath, FIRST_DELAY_SECONDS);
+      Hook.runGuarded(() -> scheduleAttempt(oldPath, FIRST_DELAY_SECONDS), cause -> {});
     }
   }
 

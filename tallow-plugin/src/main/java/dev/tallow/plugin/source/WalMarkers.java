@@ -1,15 +1,49 @@
 package dev.tallow.plugin.source;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.function.Predicate;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.wal.WALEdit;
 import org.apache.hadoop.hbase.wal.WALKeyImpl;
 
 /** Writes the plugin's own WAL markers. HBase's recovery skips them. */
-final class WalMarkers {
+public final class WalMarkers {
+  private static final byte[] WRITE = Bytes.toBytes("TALLOW::WRITE");
+
   private WalMarkers() {}
+
+  /** HBase accepts a column family with the name of its markers' family. This tells them apart. */
+  static void markAsWrite(WALEdit edit) {
+    edit.add(new KeyValue(WRITE, WALEdit.METAFAMILY, WRITE, HConstants.LATEST_TIMESTAMP, WRITE));
+  }
+
+  /** Returns the cells that belong to a store. Coprocessors add others to the edit of a write. */
+  public static List<Cell> listDataCells(WALEdit edit) {
+    List<Cell> cells = edit.getCells();
+    for (Cell cell : cells) {
+      if (WALEdit.isMetaEditFamily(cell)) {
+        Predicate<Cell> isMarker =
+            cells.stream().anyMatch(WalMarkers::isWriteMarker)
+                ? WalMarkers::isWriteMarker
+                : WALEdit::isMetaEditFamily;
+        return cells.stream().filter(isMarker.negate()).toList();
+      }
+    }
+    return cells;
+  }
+
+  /** No client's cell has this timestamp, because HBase replaces it. */
+  private static boolean isWriteMarker(Cell cell) {
+    return cell.getTimestamp() == HConstants.LATEST_TIMESTAMP
+        && CellUtil.matchingColumn(cell, WALEdit.METAFAMILY, WRITE);
+  }
 
   /** Appends a marker to the region's WAL and syncs it. */
   static void appendMarker(HRegion region, byte[] qualifier, byte[] value) throws IOException {

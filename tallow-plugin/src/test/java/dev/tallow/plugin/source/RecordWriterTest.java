@@ -16,7 +16,8 @@ class RecordWriterTest {
     Configuration configuration = new Configuration();
     configuration.set(HConstants.HBASE_DIR, directory.toURI().toString());
     configuration.set(PluginSettings.SPOOL_KEY, directory.toURI().toString());
-    RecordWriter writer = new RecordWriter(configuration, "server", cause -> control -> {});
+    RecordWriter writer =
+        new RecordWriter(configuration, "server", cause -> control -> {}, control -> {});
 
     Thread.currentThread().interrupt();
     boolean durable = writer.write(ControlDirectory::markAttached);

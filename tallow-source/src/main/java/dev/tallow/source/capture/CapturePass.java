@@ -2,6 +2,7 @@ package dev.tallow.source.capture;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.tallow.common.model.Gap;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -20,6 +21,8 @@ import java.util.function.BooleanSupplier;
 final class CapturePass {
   private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final Gap EXCLUSION =
+      new Gap(Gap.Cause.OPERATOR, "a RegionServer still treats the namespace as excluded");
   private static final long SCAN_READ_BYTES = 1 << 20;
   private static final int SCAN_READ_COUNT = 256;
 
@@ -151,6 +154,9 @@ final class CapturePass {
           .putAll(read.getValue().getMarks());
       walBytes += read.getValue().getWalBytes();
     }
+    Set<String> excluded = new TreeSet<>();
+    samples.values().forEach(sample -> excluded.addAll(sample.excludedTenants()));
+    batch.addLoss(new WalSource.Loss("excluded", excluded, EXCLUSION), latestTime);
     Map<String, Progress> delays = new TreeMap<>();
     Progress progress = resolve(servers, cursors, delays);
     List<Slice> slices = batch.finish();

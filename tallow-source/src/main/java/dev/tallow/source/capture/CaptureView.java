@@ -2,7 +2,6 @@ package dev.tallow.source.capture;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,16 +32,12 @@ public final class CaptureView {
         Suppliers.memoize(() -> states.stream().mapToLong(ShardState::getBatchBytes).toArray());
   }
 
-  CaptureView advanceTo(List<ShardState> candidates) {
-    List<ShardState> newest = new ArrayList<>(states);
-    boolean changed = false;
-    for (int i = 0; i < newest.size(); i++) {
-      if (candidates.get(i).revision() > newest.get(i).revision()) {
-        newest.set(i, candidates.get(i));
-        changed = true;
-      }
-    }
-    return changed ? new CaptureView(newest) : this;
+  /** Keeps this view, and what it has computed, unless a state differs. */
+  CaptureView withStates(List<ShardState> current) {
+    return IntStream.range(0, states.size())
+            .allMatch(i -> states.get(i).isSameRevision(current.get(i)))
+        ? this
+        : new CaptureView(current);
   }
 
   public ShardState getState(Shard shard) {
@@ -107,6 +102,11 @@ public final class CaptureView {
             .flatMap(state -> state.slices().stream())
             .flatMap(slice -> slice.markers().stream())
             .anyMatch(Slice.Marker::beginsEpoch);
+  }
+
+  /** Whether a shard has fewer passes than in {@code start}, so that the spool was replaced. */
+  public boolean precedes(long[] start) {
+    return IntStream.range(0, states.size()).anyMatch(i -> states.get(i).pass() < start[i]);
   }
 
   /** Returns the argument for {@link #hasCapturedBeyond}. */

@@ -129,8 +129,9 @@ final class PassReader {
         .forEach(
             (stream, read) -> {
               if (batches.tryAdd(read)) {
+                boolean advanced = !read.getPosition().equals(getCursor(stream).position());
                 reads.put(stream, read);
-                if (getCursor(stream).backlogged()) {
+                if (advanced && getCursor(stream).backlogged()) {
                   continued.add(stream);
                 }
               } else if (reads.isEmpty()) {

@@ -42,8 +42,7 @@ public final class Shard {
 
   /** Commits {@code change} unless another followed {@code base}; returns the newest state. */
   public ShardState commit(ShardState base, ShardChange change) throws IOException {
-    return log.commit(state -> state.revision() == base.revision() ? List.of(change) : List.of())
-        .state();
+    return log.commit(state -> state.isSameRevision(base) ? List.of(change) : List.of()).state();
   }
 
   /**

@@ -28,6 +28,8 @@ public final class ShardCapture {
   private final PendingSamples pendingSamples = new PendingSamples();
   private final Map<String, Map<String, WalPosition>> released = new ConcurrentHashMap<>();
 
+  private long lastPass;
+
   /** How a pass ended. */
   public enum Outcome {
     /** There is too little log, or too little space, for a pass before the next interval. */
@@ -57,6 +59,11 @@ public final class ShardCapture {
 
   public Outcome runOnce() throws IOException, InterruptedException {
     ShardState base = shard.refresh();
+    if (base.pass() == 0 || base.pass() < lastPass) {
+      shards.restoreLayout();
+      released.clear();
+    }
+    lastPass = base.pass();
     long usedBytes = shard.deleteUnusedBatches(base);
     // Following the newest shard keeps the shards together when one agent's clock is wrong.
     long sampleTime =

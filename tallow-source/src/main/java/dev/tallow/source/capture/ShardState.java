@@ -34,6 +34,11 @@ public record ShardState(
   /** The last sequence id of an epoch, and the sample time at which it was captured. */
   public record Mark(long sequenceId, long time) {}
 
+  /** An older copy of the spool reuses revision numbers, with later sample times. */
+  boolean isSameRevision(ShardState other) {
+    return revision == other.revision && sampleTime == other.sampleTime;
+  }
+
   public Progress getProgress(String tenant) {
     return delays.getOrDefault(tenant, progress);
   }

@@ -31,6 +31,7 @@ public final class Shards {
 
   private final List<Shard> shards;
   private final Supplier<Settings> settings;
+  private final Storage storage;
   private final Executor readers;
   private volatile CaptureView view;
 
@@ -38,6 +39,7 @@ public final class Shards {
   public record Layout(int shardCount) {}
 
   private Shards(Storage storage, Supplier<Settings> settings, int shardCount, Executor readers) {
+    this.storage = storage;
     this.readers = readers;
     this.settings = settings;
     this.shards = IntStream.range(0, shardCount).mapToObj(i -> new Shard(i, storage)).toList();
@@ -57,13 +59,27 @@ public final class Shards {
                 .get()
                 .find(CaptureSettings.SHARDS)
                 .orElseGet(() -> selectShardCount(settings.get())));
+    return new Shards(
+        storage, settings, readOrCreateLayout(storage, configured).shardCount(), readers);
+  }
+
+  private static Layout readOrCreateLayout(Storage storage, Layout layout) throws IOException {
     // Only a running agent can drain a full spool, so a restart must not need to write.
     if (storage.objects().list(DIRECTORY).stream()
         .noneMatch(entry -> LAYOUT.equals(DIRECTORY + "/" + entry.name()))) {
-      storage.objects().create(LAYOUT, storage.documents().encode(configured));
+      storage.objects().create(LAYOUT, storage.documents().encode(layout));
     }
-    return new Shards(
-        storage, settings, storage.readDocument(LAYOUT, Layout.class).shardCount(), readers);
+    return storage.readDocument(LAYOUT, Layout.class);
+  }
+
+  /** Stores the layout again if the spool was emptied, and fails if it has another one now. */
+  void restoreLayout() throws IOException {
+    int storedCount = readOrCreateLayout(storage, new Layout(shards.size())).shardCount();
+    if (storedCount != shards.size()) {
+      throw new IOException(
+          "the spool now has %d capture shards, and this agent started with %d; restart it"
+              .formatted(storedCount, shards.size()));
+    }
   }
 
   /**
@@ -100,7 +116,7 @@ public final class Shards {
     return ShardBudget.of(new CapBudget(settings.get().get(SpoolSettings.CAP)), shards.size());
   }
 
-  /** Returns the last view. No view is older than one that was returned before. */
+  /** Returns the last view. Views go back only if an older copy replaces the spool. */
   public CaptureView getView() {
     return view;
   }
@@ -109,24 +125,19 @@ public final class Shards {
   public CaptureView refresh() throws IOException {
     List<Future<ShardState>> reads = new ArrayList<>();
     shards.forEach(shard -> reads.add(Futures.submit(shard::refresh, readers)));
-    List<ShardState> states = new ArrayList<>();
     for (Future<ShardState> read : reads) {
-      states.add(IoFutures.getResult(read));
+      IoFutures.getResult(read);
     }
-    return advanceView(states);
+    return updateView();
   }
 
   /** Returns a view that includes every commit that this process has made or read. */
-  public CaptureView updateView() throws IOException {
+  public synchronized CaptureView updateView() throws IOException {
     List<ShardState> states = new ArrayList<>();
     for (Shard shard : shards) {
       states.add(shard.getState());
     }
-    return advanceView(states);
-  }
-
-  private synchronized CaptureView advanceView(List<ShardState> states) {
-    view = view.advanceTo(states);
+    view = view.withStates(states);
     return view;
   }
 }

@@ -3,9 +3,11 @@ package dev.tallow.source.capture;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.TenantId;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,19 @@ public interface WalSource {
   default boolean hasTenant(String tenant) throws IOException {
     return listTenants().contains(tenant);
   }
+
+  /** Returns a number that differs for each lifetime of the namespace; empty if there is none. */
+  default OptionalLong findNamespaceId(String tenant) throws IOException {
+    return OptionalLong.empty();
+  }
+
+  /** Returns the incarnation that {@link #recordTenantId} stored for {@code namespaceId}. */
+  default OptionalLong findIncarnation(String tenant, long namespaceId) throws IOException {
+    return OptionalLong.empty();
+  }
+
+  /** Stores the id of the namespace's lifetime {@code namespaceId} outside the spool. */
+  default void recordTenantId(TenantId tenant, long namespaceId) throws IOException {}
 
   /**
    * Returns how far the server's streams are durable. The result covers every change acknowledged
@@ -78,12 +93,22 @@ public interface WalSource {
    *     whose outcome is unknown; their resolved time must not advance
    * @param losses changes since the server started that no stream holds. A loss is reported by
    *     every later sample, under the same id.
+   * @param excludedTenants tenants whose changes the server does not log completely at present
    */
   record Sample(
       Map<String, WalPosition> ends,
       boolean finished,
       Set<String> heldTenants,
-      List<Loss> losses) {}
+      List<Loss> losses,
+      Set<String> excludedTenants) {
+    public Sample(
+        Map<String, WalPosition> ends,
+        boolean finished,
+        Set<String> heldTenants,
+        List<Loss> losses) {
+      this(ends, finished, heldTenants, losses, Set.of());
+    }
+  }
 
   /**
    * The result of a read.

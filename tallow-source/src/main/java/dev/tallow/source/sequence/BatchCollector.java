@@ -68,7 +68,16 @@ public final class BatchCollector {
   private long observationTime;
 
   /** What the tenants' queues held at or after this process's time {@code startTime}. */
-  private record SealedTimes(long startTime, Map<String, Long> byTenant) {}
+  private record SealedTimes(long startTime, Map<String, SealedTime> byTenant) {}
+
+  /** {@code unneededTo} exceeds {@code sealedTo} only for a namespace that is no tenant. */
+  private record SealedTime(long sealedTo, long unneededTo) {
+    static final SealedTime UNKNOWN = new SealedTime(0, 0);
+
+    SealedTime {
+      unneededTo = Math.max(sealedTo, unneededTo);
+    }
+  }
 
   /** A tenant with slices has been at {@code logTime} since this process's time {@code since}. */
   private record Stall(long logTime, long since) {}
@@ -119,7 +128,7 @@ public final class BatchCollector {
 
   private Future<SealedTimes> startRead() throws IOException {
     long startTime = clock.millis();
-    Map<String, ListenableFuture<Long>> reads = new HashMap<>();
+    Map<String, ListenableFuture<SealedTime>> reads = new HashMap<>();
     groupByTenant(shard.getState().slices().stream())
         .forEach(
             (tenant, slices) ->
@@ -127,8 +136,8 @@ public final class BatchCollector {
     return Futures.whenAllComplete(reads.values())
         .call(
             () -> {
-              Map<String, Long> times = new HashMap<>();
-              for (Map.Entry<String, ListenableFuture<Long>> read : reads.entrySet()) {
+              Map<String, SealedTime> times = new HashMap<>();
+              for (Map.Entry<String, ListenableFuture<SealedTime>> read : reads.entrySet()) {
                 times.put(read.getKey(), IoFutures.getResult(read.getValue()));
               }
               // After the sealed times, so the view holds every entry that decided final times.
@@ -148,14 +157,15 @@ public final class BatchCollector {
     for (Map.Entry<String, List<Slice>> entry : slicesByTenant.entrySet()) {
       String tenant = entry.getKey();
       Timeline timeline = new Timeline(view.listSlices(tenant));
-      long sealedTo = sealedTimes.byTenant().getOrDefault(tenant, 0L);
+      SealedTime sealed = sealedTimes.byTenant().getOrDefault(tenant, SealedTime.UNKNOWN);
+      long sealedTo = sealed.unneededTo();
       long collectableTime = timeline.getCollectableTime(sealedTo);
       long waitTime = view.getProgress(tenant).time();
       for (Slice slice : entry.getValue()) {
         waitTime = Math.min(waitTime, timeline.getFirstTimeAfter(slice, sealedTo));
         if (timeline.getLastTime(slice) <= collectableTime && releaseBulkLoads(slice)) {
           removedIds.add(slice.id());
-          collectedTo.put(tenant, collectableTime);
+          collectedTo.put(tenant, Math.min(collectableTime, sealed.sealedTo()));
         }
       }
       Stall current = new Stall(Math.max(sealedTo, waitTime), clock.millis());
@@ -169,7 +179,7 @@ public final class BatchCollector {
   }
 
   /** Returns a time up to which the tenant needs no slice; zero if its queue cannot be read. */
-  private long readSealedTime(String tenant, List<Slice> slices) {
+  private SealedTime readSealedTime(String tenant, List<Slice> slices) {
     long now = clock.millis();
     long interval =
         SealTiming.getIntervalMillis(settings.get(), shards.getView(), shards.getBudget());
@@ -179,12 +189,12 @@ public final class BatchCollector {
         // Read first: a later registration's baseline then holds every change up to this time.
         long resolvedTime = shards.getView().getProgress(tenant).time();
         SpoolState state = queue.refresh();
-        return state.tenant() == null ? Math.max(state.sealedTo(), resolvedTime) : state.sealedTo();
+        return new SealedTime(state.sealedTo(), state.tenant() == null ? resolvedTime : 0);
       }
       long knownTime = queue.getState().sealedTo();
       if (Math.abs(now - refreshTimes.computeIfAbsent(tenant, name -> now)) < interval
           && !isSealDue(tenant, slices, knownTime, interval)) {
-        return knownTime;
+        return new SealedTime(knownTime, knownTime);
       }
       refreshTimes.put(tenant, now);
       SpoolState state = queue.refresh();
@@ -192,13 +202,13 @@ public final class BatchCollector {
         // Losses and repeated drops of a namespace that is gone are never sealed.
         Timeline timeline = new Timeline(shards.refresh().listSlices(tenant));
         if (!timeline.hasContentAfter(state.sealedTo()) && !source.hasTenant(tenant)) {
-          return Math.max(state.sealedTo(), timeline.getLastTime());
+          return new SealedTime(state.sealedTo(), timeline.getLastTime());
         }
       }
-      return state.sealedTo();
+      return new SealedTime(state.sealedTo(), state.sealedTo());
     } catch (IOException e) {
       LOG.warn("cannot read how far tenant {} is sealed: {}", tenant, e.toString());
-      return 0;
+      return SealedTime.UNKNOWN;
     }
   }
 

@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,10 @@ import org.slf4j.LoggerFactory;
 public final class Sequencer implements CaptureClock {
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
   private static final int MIN_PARTS_FOR_EARLY_SEAL = 2;
+  private static final Gap OUTDATED_QUEUE =
+      new Gap(
+          Gap.Cause.CAPTURE_LOSS,
+          "the tenant's queue in the spool was emptied or replaced by an older copy");
 
   /**
    * A segment of this size compresses nearly as well as a larger one, and reaches the standby
@@ -68,9 +73,14 @@ public final class Sequencer implements CaptureClock {
   /** What this process remembers about a tenant. Losing it only delays the next segment. */
   private static final class TenantState {
     final Map<String, long[]> barriersByEpoch = new HashMap<>();
+    final TenantIdentity identity;
     long sealedTick;
     int ticksWithLoss;
     boolean lossReported;
+
+    TenantState(TenantIdentity identity) {
+      this.identity = identity;
+    }
   }
 
   public Sequencer(
@@ -120,7 +130,9 @@ public final class Sequencer implements CaptureClock {
 
   /** Seals the tenant's segments that are due, and reports the idle range that follows them. */
   public void runOnce(String tenant) throws IOException {
-    TenantState memory = states.computeIfAbsent(tenant, name -> new TenantState());
+    TenantState memory =
+        states.computeIfAbsent(
+            tenant, name -> new TenantState(new TenantIdentity(name, source, shards, this)));
     long interval =
         SealTiming.getIntervalMillis(settings.get(), shards.getView(), shards.getBudget());
     // An agent's tenants are due together and share batch reads; agents are due at different times.
@@ -148,9 +160,10 @@ public final class Sequencer implements CaptureClock {
             || request != null
             || queue.getState().sealedTo() < view.getEarlySealTime(tenant, shards.getBudget());
     boolean sealed = true;
-    while (sealed && register(tenant, queue, timeline)) {
-      sealed = sealNext(queue, timeline, limit, due, interval);
+    while (sealed && register(tenant, queue, timeline, memory.identity)) {
+      sealed = sealNext(queue, timeline, view.getCollectedTo(tenant), limit, due, interval);
     }
+    memory.identity.maybeRecordId(queue);
     if (newTick) {
       reportDelayedLoss(queue, timeline, limit, memory);
       memory.sealedTick = tick;
@@ -193,7 +206,7 @@ public final class Sequencer implements CaptureClock {
       if (marker.beginsEpoch()) {
         String key = marker.getEpochKey() + "@" + marker.order();
         long[] start = memory.barriersByEpoch.get(key);
-        if (start == null) {
+        if (start == null || shards.getView().precedes(start)) {
           currentPasses = currentPasses == null ? shards.refresh().getPasses() : currentPasses;
           start = currentPasses;
         }
@@ -211,7 +224,9 @@ public final class Sequencer implements CaptureClock {
   /**
    * Gives a namespace a tenant id if it exists, or has a drop to seal; returns whether it has one.
    */
-  private boolean register(String tenant, TenantSpool queue, Timeline timeline) throws IOException {
+  private boolean register(
+      String tenant, TenantSpool queue, Timeline timeline, TenantIdentity identity)
+      throws IOException {
     if (queue.getState().tenant() != null) {
       return true;
     }
@@ -226,17 +241,34 @@ public final class Sequencer implements CaptureClock {
     // A listing from before the drop was sealed would bring the namespace back.
     return (droppedLater || (mayExist && source.hasTenant(tenant)))
         && queue.refresh().sealedTo() == sealedTo
-        && queue.register().tenant() != null;
+        && queue.register(droppedLater ? OptionalLong.empty() : identity.findIncarnation()).tenant()
+            != null;
   }
 
   /** Returns whether it sealed a segment. */
   private boolean sealNext(
-      TenantSpool queue, Timeline timeline, long limit, boolean due, long interval)
+      TenantSpool queue,
+      Timeline timeline,
+      long collectedTo,
+      long limit,
+      boolean due,
+      long interval)
       throws IOException {
     SpoolState state = queue.getState();
     long from = state.sealedTo();
     if (state.tenant() == null || limit <= from) {
       return false;
+    }
+    if (from < collectedTo && !state.isDiscarding()) {
+      // Slices are deleted only once they are sealed, so the queue has gone back.
+      long to = Math.min(limit, collectedTo);
+      OptionalLong dropTime = timeline.findDropTime(from, to);
+      appendGap(
+          queue,
+          from,
+          new SealPlan(dropTime.orElse(to), OUTDATED_QUEUE, dropTime.isPresent()),
+          OUTDATED_QUEUE);
+      return queue.getState().sealedTo() > from;
     }
     long firstTime =
         timeline.listSlices().stream()
@@ -318,10 +350,11 @@ public final class Sequencer implements CaptureClock {
 
   @Override
   public Barrier startBarrier(String tenant) throws IOException {
-    long[] start = shards.refresh().getPasses();
+    AtomicReference<long[]> passes = new AtomicReference<>(shards.refresh().getPasses());
     AtomicLong result = new AtomicLong();
     return () -> {
       CaptureView view = shards.getView();
+      long[] start = passes.updateAndGet(old -> view.precedes(old) ? view.getPasses() : old);
       if (result.get() == 0 && view.hasCapturedBeyond(start, tenant)) {
         long lastTime = new Timeline(view.listSlices(tenant)).getLastTime();
         long passedTime = Math.max(view.getProgress(tenant).time(), view.getCollectedTo(tenant));

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -64,7 +65,7 @@ public final class TenantQueue implements TenantSpool {
   }
 
   @Override
-  public SpoolState register() throws IOException {
+  public SpoolState register(OptionalLong recordedIncarnation) throws IOException {
     return commit(
         state ->
             state.tenant() != null
@@ -73,8 +74,12 @@ public final class TenantQueue implements TenantSpool {
                     new SpoolChange.Register(
                         new TenantId(
                             name,
-                            Longs.max(
-                                clock.millis(), state.sealedTo(), state.lastIncarnation() + 1)))));
+                            recordedIncarnation.orElse(0) > state.lastIncarnation()
+                                ? recordedIncarnation.getAsLong()
+                                : Longs.max(
+                                    clock.millis(),
+                                    state.sealedTo(),
+                                    state.lastIncarnation() + 1)))));
   }
 
   @Override

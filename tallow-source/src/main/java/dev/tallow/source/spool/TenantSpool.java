@@ -9,6 +9,7 @@ import dev.tallow.common.store.RunFormat;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * The source's durable queue of one namespace's segments. Every change is a conditional commit, so
@@ -24,7 +25,12 @@ public interface TenantSpool {
   SpoolState getRecent() throws IOException;
 
   /** Gives the namespace a tenant id, unless it has one. */
-  SpoolState register() throws IOException;
+  default SpoolState register() throws IOException {
+    return register(OptionalLong.empty());
+  }
+
+  /** As {@link #register()}, but restores an incarnation that the spool has lost. */
+  SpoolState register(OptionalLong recordedIncarnation) throws IOException;
 
   /**
    * Reserves space for a part and stores it durably. Under pressure, the tenant furthest over its

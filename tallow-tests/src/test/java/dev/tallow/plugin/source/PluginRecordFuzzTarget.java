@@ -27,7 +27,9 @@ public final class PluginRecordFuzzTarget extends SelectingFuzzTarget {
                 1,
                 Set.of("a"),
                 List.of(records.create(LossRecord.class)),
-                Set.of("b"))
+                Set.of("b"),
+                2,
+                Set.of("c"))
             ::write);
     FamilyLimits limits = FamilyLimits.parse("1,0,60,FALSE,f");
     addRecord(StoreMarker::read, new StoreMarker(limits, limits, Set.of("a"))::write);

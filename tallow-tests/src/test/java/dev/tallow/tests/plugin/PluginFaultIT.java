@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
@@ -127,6 +128,32 @@ class PluginFaultIT {
     assertThat(rig.source.read(server, old.getKey(), beyond, end, Long.MAX_VALUE).losses())
         .singleElement()
         .matches(loss -> loss.tenants().contains("shortened"));
+  }
+
+  @Test
+  void linksRevealTheFilesThatAnOutdatedCursorSkips() throws IOException {
+    TableName table = rig.createTenant("linked", 1);
+    String server = rig.findServer(table).getServerName();
+    Map.Entry<String, WalPosition> old =
+        rig.source.sample(server).ends().entrySet().iterator().next();
+    for (int roll = 0; roll < 2; roll++) {
+      rig.putValue(table, "unflushed");
+      String file = rig.source.sample(server).ends().get(old.getKey()).file();
+      rig.admin.rollWALWriter(ServerName.valueOf(server));
+      await()
+          .atMost(CaptureProbe.TIMEOUT)
+          .until(() -> !rig.source.sample(server).ends().get(old.getKey()).file().equals(file));
+    }
+    rig.probe.catchUp();
+    assertThat(rig.probe.listGaps("linked")).isEmpty();
+
+    WalPosition end = rig.source.sample(server).ends().get(old.getKey());
+    for (WalPosition cursor : List.of(old.getValue(), WalPosition.START)) {
+      assertThat(rig.source.read(server, old.getKey(), cursor, end, Long.MAX_VALUE).losses())
+          .anyMatch(
+              loss ->
+                  loss.tenants().contains("linked") && loss.gap().message().contains("outdated"));
+    }
   }
 
   @Test

@@ -89,6 +89,10 @@ final class SourceRig implements Closeable {
 
   /** Flushes every table and rolls every WAL, so that HBase archives the current files. */
   void archiveWals() throws IOException {
+    archiveWals(admin);
+  }
+
+  static void archiveWals(Admin admin) throws IOException {
     for (TableName table : admin.listTableNames((Pattern) null, true)) {
       if (admin.isTableEnabled(table)) {
         admin.flush(table);

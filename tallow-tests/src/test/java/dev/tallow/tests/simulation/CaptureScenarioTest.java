@@ -10,6 +10,7 @@ import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.Window;
 import dev.tallow.source.capture.CaptureView;
 import dev.tallow.source.capture.Shards;
+import dev.tallow.source.capture.Slice;
 import dev.tallow.source.spool.CappedSpool;
 import dev.tallow.source.spool.Spool;
 import dev.tallow.source.spool.SpoolState;
@@ -93,7 +94,9 @@ class CaptureScenarioTest {
                 assertThat(simulation.repository.findTenant("n1")).isEmpty();
                 assertThat(spool.open("n2").refresh().mode()).isEqualTo(SpoolState.Mode.EXCLUDED);
                 assertThat(spool.open("n2").refresh().getRetainedBytes()).isZero();
-                assertThat(view.getCollectedTo("n1")).isGreaterThan(scheduler.getTime() - 15_000);
+                assertThat(view.listSlices("n1"))
+                    .flatMap(Slice::spans)
+                    .allMatch(span -> span.firstTime() > scheduler.getTime() - 15_000);
                 simulation.setExcluded();
               });
           scheduler.schedule(

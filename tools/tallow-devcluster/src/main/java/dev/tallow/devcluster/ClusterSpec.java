@@ -23,6 +23,7 @@ public final class ClusterSpec {
   private boolean hbaseProxied;
   private boolean c2Disabled;
   private final List<String> hbaseJars = new ArrayList<>();
+  private final List<String> codecJars = new ArrayList<>();
   private final Map<Site, Map<Role, Integer>> nodeCounts = new TreeMap<>();
   private final Map<Site, Map<Role, List<String>>> hosts = new TreeMap<>();
   private String localHost = ClusterFiles.HOST;
@@ -126,6 +127,16 @@ public final class ClusterSpec {
   public ClusterSpec withoutC2OnSmallHost() {
     c2Disabled = isSmallHost();
     return this;
+  }
+
+  /** Adds a jar to the classpaths of HBase and of Tallow's daemons. */
+  public ClusterSpec withCodecJar(Path jar) {
+    codecJars.add(jar.toAbsolutePath().toString());
+    return withHBaseJar(jar);
+  }
+
+  List<String> listCodecJars() {
+    return codecJars;
   }
 
   /** Adds a jar to the classpath of HBase at both sites. */

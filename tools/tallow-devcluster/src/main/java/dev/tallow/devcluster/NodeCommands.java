@@ -79,6 +79,7 @@ record NodeCommands(Installation installation, ClusterFiles files) {
       for (Path jar : installation.listDependencies(module)) {
         classpath.add(copyIfRebuildable(jar));
       }
+      classpath.addAll(files.spec().listCodecJars());
       return classpath;
     }
     classpath.add(files.getSiteConfig(node.site()).toString());

@@ -1,0 +1,83 @@
+package dev.tallow.plugin.source;
+
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+
+/**
+ * Tells the lifetimes of a namespace apart by the inode id of its directory, which HDFS never
+ * reuses. The tenant id of each lifetime is kept under HBase's root directory, so that it survives
+ * the spool.
+ */
+public final class NamespaceDirectories {
+  private final Path root;
+  private final FileSystem fileSystem;
+  private final RecordDirectory tenants;
+
+  public NamespaceDirectories(Configuration configuration) throws IOException {
+    this.root = CommonFSUtils.getRootDir(configuration);
+    this.fileSystem = root.getFileSystem(configuration);
+    this.tenants = new RecordDirectory(new Path(root, ".tallow/tenants"), configuration);
+  }
+
+  /** Lists all but {@code hbase}. Unlike table hbase:namespace, this needs no RegionServer. */
+  public Set<String> listNamespaces() throws IOException {
+    return Stream.of(fileSystem.listStatus(new Path(root, HConstants.BASE_NAMESPACE_DIR)))
+        .map(status -> status.getPath().getName())
+        .filter(NamespaceDirectories::isUserNamespace)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  public boolean hasNamespace(String name) throws IOException {
+    return isUserNamespace(name) && fileSystem.exists(CommonFSUtils.getNamespaceDir(root, name));
+  }
+
+  private static boolean isUserNamespace(String name) {
+    return !name.isEmpty()
+        && !name.startsWith(".")
+        && !name.equals(NamespaceDescriptor.SYSTEM_NAMESPACE_NAME_STR);
+  }
+
+  /** Returns empty if the namespace does not exist, or its filesystem is not HDFS. */
+  public OptionalLong findDirectoryId(String namespace) throws IOException {
+    try {
+      return fileSystem.getFileStatus(CommonFSUtils.getNamespaceDir(root, namespace))
+              instanceof HdfsFileStatus status
+          ? OptionalLong.of(status.getFileId())
+          : OptionalLong.empty();
+    } catch (FileNotFoundException e) {
+      return OptionalLong.empty();
+    }
+  }
+
+  /** Returns the incarnation of the lifetime's tenant id, if one was recorded. */
+  public OptionalLong findIncarnation(String namespace, long directoryId) throws IOException {
+    String prefix = directoryId + ".";
+    return tenants.listNames(namespace).stream()
+        .filter(name -> name.startsWith(prefix))
+        .mapToLong(name -> Long.parseLong(name.substring(prefix.length())))
+        .max();
+  }
+
+  /** Records the lifetime's incarnation, and deletes the records of smaller ones. */
+  public void recordIncarnation(String namespace, long directoryId, long incarnation)
+      throws IOException {
+    tenants.createMarker(namespace + "/" + directoryId + "." + incarnation);
+    for (String name : tenants.listNames(namespace)) {
+      if (Long.parseLong(name.substring(name.indexOf('.') + 1)) < incarnation) {
+        tenants.delete(namespace + "/" + name);
+      }
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package dev.tallow.plugin.source;
+
+import java.io.IOException;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.regionserver.wal.AbstractFSWAL;
+import org.apache.hadoop.hbase.regionserver.wal.WALActionsListener;
+import org.apache.hadoop.hbase.wal.WAL;
+import org.jspecify.annotations.Nullable;
+
+/** Records the files of one WAL stream as it rolls, before a sample can name them. */
+final class WalTracker implements WALActionsListener {
+  private final AbstractFSWAL<?> wal;
+  private final WalLinks links;
+  private final RecordWriter writer;
+  private final Consumer<String> lossRecorder;
+
+  /** The link of the last roll. HBase holds its roll lock around both calls of a listener. */
+  private WalLinks.@Nullable Link lastLink;
+
+  static final class ClosedWalException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    ClosedWalException(WAL wal) {
+      super("WAL " + wal + " has no open file");
+    }
+  }
+
+  WalTracker(
+      AbstractFSWAL<?> wal, WalLinks links, RecordWriter writer, Consumer<String> lossRecorder) {
+    this.wal = wal;
+    this.links = links;
+    this.writer = writer;
+    this.lossRecorder = lossRecorder;
+  }
+
+  void startTracking() throws IOException {
+    wal.registerWALActionsListener(this);
+    recordFile(new WalLinks.Link(getSyncedOffset().file(), null));
+  }
+
+  @Override
+  public void preLogRoll(Path oldPath, Path newPath) {
+    Hook.runGuarded(
+        () -> {
+          // After a failed roll, oldPath names a file that was never in use.
+          WalFileName previous =
+              lastLink == null ? WalFileName.parse(oldPath.getName()) : lastLink.file();
+          // HBase already answers to the new name, with the length of the old writer.
+          long length = wal.getLogFileSizeIfBeingWritten(newPath).orElse(0);
+          lastLink =
+              new WalLinks.Link(
+                  WalFileName.parse(newPath.getName()), new WalOffset(previous, length));
+          recordFile(lastLink);
+        },
+        lossRecorder);
+  }
+
+  /** Adds what was synced during the roll. HBase reports that until the file is closed. */
+  @Override
+  public void postLogRoll(Path oldPath, Path newPath) {
+    Hook.runGuarded(
+        () -> {
+          WalLinks.Link link = lastLink;
+          WalOffset previous = link == null ? null : link.predecessor();
+          long length = wal.getLogFileSizeIfBeingWritten(oldPath).orElse(0);
+          if (link != null && previous != null && length > previous.offset()) {
+            var updated = new WalLinks.Link(link.file(), new WalOffset(previous.file(), length));
+            writer.write(control -> links.replaceLink(link, updated));
+          }
+        },
+        lossRecorder);
+  }
+
+  private void recordFile(WalLinks.Link link) {
+    writer.write(
+        control -> {
+          links.addLink(link);
+          control.getServer(link.file().server()).addWalFile(link.file());
+        });
+  }
+
+  /** Unlike {@link #getSyncedOffset}, does not wait for a roll, which waits for the writer. */
+  WalFileName getCurrentFile() {
+    return WalFileName.parse(wal.getCurrentFileName().getName());
+  }
+
+  WalOffset getSyncedOffset() throws IOException {
+    // The length is absent if the WAL rolled between the two calls, or is closed.
+    for (int attempt = 0; attempt < 10; attempt++) {
+      Path file = wal.getCurrentFileName();
+      OptionalLong length = wal.getLogFileSizeIfBeingWritten(file);
+      if (length.isPresent() && file.equals(wal.getCurrentFileName())) {
+        return new WalOffset(WalFileName.parse(file.getName()), length.getAsLong());
+      }
+    }
+    throw new ClosedWalException(wal);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.tallow.source.sequence;
+
+import dev.tallow.common.model.TenantId;
+import dev.tallow.source.capture.CaptureClock;
+import dev.tallow.source.capture.Shards;
+import dev.tallow.source.capture.WalSource;
+import dev.tallow.source.spool.SpoolState;
+import dev.tallow.source.spool.TenantSpool;
+import java.io.IOException;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one namespace's tenant id outside the spool, so that its backups keep their tenant if the
+ * spool is lost. Not thread-safe.
+ *
+ * <p>The queue's id may belong to a dropped namespace of the same name. So it is recorded only once
+ * capture has passed the moment at which the namespace id was read, with no drop left to seal.
+ */
+final class TenantIdentity {
+  private final String name;
+  private final WalSource source;
+  private final Shards shards;
+  private final CaptureClock captureClock;
+  private @Nullable TenantId recordedTenant;
+  private @Nullable Candidate candidate;
+
+  private record Candidate(TenantId tenant, long namespaceId, CaptureClock.Barrier barrier) {}
+
+  TenantIdentity(String name, WalSource source, Shards shards, CaptureClock captureClock) {
+    this.name = name;
+    this.source = source;
+    this.shards = shards;
+    this.captureClock = captureClock;
+  }
+
+  /** Returns the incarnation that was recorded for the namespace that exists now. */
+  OptionalLong findIncarnation() throws IOException {
+    OptionalLong namespaceId = source.findNamespaceId(name);
+    return namespaceId.isEmpty()
+        ? namespaceId
+        : source.findIncarnation(name, namespaceId.getAsLong());
+  }
+
+  /** Takes the next step of recording the id of {@code queue}, unless it is recorded. */
+  void maybeRecordId(TenantSpool queue) throws IOException {
+    TenantId tenant = queue.getState().tenant();
+    if (tenant == null || tenant.equals(recordedTenant)) {
+      return;
+    }
+    if (candidate == null || !candidate.tenant().equals(tenant)) {
+      OptionalLong namespaceId = source.findNamespaceId(name);
+      if (namespaceId.isEmpty()
+          || source.findIncarnation(name, namespaceId.getAsLong()).orElse(0)
+              == tenant.incarnation()) {
+        recordedTenant = tenant;
+      } else {
+        candidate = new Candidate(tenant, namespaceId.getAsLong(), captureClock.startBarrier(name));
+      }
+    } else if (candidate.barrier().poll().isPresent()) {
+      // The view is read first, because a drop leaves it once it is sealed.
+      Timeline timeline = new Timeline(shards.getView().listSlices(name));
+      SpoolState state = queue.refresh();
+      if (tenant.equals(state.tenant())
+          && timeline.findDropTime(state.sealedTo(), Long.MAX_VALUE).isEmpty()) {
+        source.recordTenantId(tenant, candidate.namespaceId());
+        recordedTenant = tenant;
+      }
+    }
+  }
+}

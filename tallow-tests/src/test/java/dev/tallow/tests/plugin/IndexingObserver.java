@@ -1,0 +1,32 @@
+package dev.tallow.tests.plugin;
+
+import java.util.Optional;
+import org.apache.hadoop.hbase.KeyValue;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.coprocessor.ObserverContext;
+import org.apache.hadoop.hbase.coprocessor.RegionCoprocessor;
+import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
+import org.apache.hadoop.hbase.coprocessor.RegionObserver;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.wal.WALEdit;
+import org.apache.phoenix.hbase.index.wal.IndexedKeyValue;
+
+/** Adds cells that are not data to each put's WAL edit, as Apache Phoenix does. */
+public final class IndexingObserver implements RegionCoprocessor, RegionObserver {
+  private static final byte[] NAME = Bytes.toBytes("index");
+
+  @Override
+  public Optional<RegionObserver> getRegionObserver() {
+    return Optional.of(this);
+  }
+
+  @Override
+  public void prePut(ObserverContext<RegionCoprocessorEnvironment> context, Put put, WALEdit edit) {
+    String namespace = context.getEnvironment().getRegionInfo().getTable().getNamespaceAsString();
+    if (namespace.equals("indexed")) {
+      edit.add(IndexedKeyValue.newIndexedKeyValue(NAME, new Put(NAME).addColumn(NAME, NAME, NAME)));
+    } else if (namespace.equals("annotated")) {
+      edit.add(new KeyValue(put.getRow(), WALEdit.METAFAMILY, NAME, NAME));
+    }
+  }
+}
