@@ -156,8 +156,9 @@ final class ScriptedTenant implements Closeable {
     }
   }
 
-  void advanceClock(Duration duration) {
-    time.addAndGet(duration.toMillis());
+  /** Returns the new time. */
+  long advanceClock(Duration duration) {
+    return time.addAndGet(duration.toMillis());
   }
 
   TableName getTableName() {
@@ -239,6 +240,10 @@ final class ScriptedTenant implements Closeable {
     } else {
       logCell(CellType.PUT, row, column, timestamp);
     }
+  }
+
+  void addCell(Cell cell) {
+    cells.add(cell);
   }
 
   /** Adds a cell to the last WAL entry. */

@@ -2,6 +2,7 @@ package dev.tallow.tests.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import dev.tallow.common.config.Setting;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SiteSettings;
@@ -18,6 +19,7 @@ import dev.tallow.tests.harness.ClusterFixture;
 import dev.tallow.tests.harness.SlowStorage;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -63,13 +65,70 @@ class StandbyBenchmark {
   private final Random random = new Random(1);
   private long rowCount;
 
+  private static HBaseSite loadSite() {
+    return HBaseSite.load(
+        new Settings(
+            Map.of("remote.hbase-config", FIXTURE.getCluster().getDirectory() + "/conf/remote")),
+        SiteSettings.REMOTE_HBASE_CONFIG);
+  }
+
+  /**
+   * Applies a {@link MixedLog} in steps of one segment. From the middle on, each segment has the
+   * purges of four compactions that began four segments earlier.
+   */
+  @Test
+  void measureStepsWithPurges(@TempDir Path directory) throws Exception {
+    int segmentCount = 32;
+    int purgeCount = 4;
+    try (HBaseSite site = loadSite();
+        HBaseStandby cluster = new HBaseStandby(site);
+        ScriptedTenant tenant =
+            new ScriptedTenant(
+                new TenantId("purges", 1),
+                directory,
+                cluster,
+                FIXTURE.getConnection(Site.REMOTE))) {
+      MixedLog log = new MixedLog(tenant);
+      List<Long> sequenceIds = new ArrayList<>();
+      List<Long> stepMillis = new ArrayList<>();
+      List<Long> cpuMillis = new ArrayList<>();
+      for (int index = 0; index < segmentCount; index++) {
+        log.logEdits(30_000_000);
+        sequenceIds.add(log.getSequenceId());
+        for (int count = 0; count < purgeCount && index >= segmentCount / 2; count++) {
+          log.logPurge(
+              (index * purgeCount + count) % MixedLog.REGION_COUNT, sequenceIds.get(index - 4));
+        }
+        long end = tenant.sealSegment(RunFormat.Effort.LINK);
+        tenant.slowStorage.setEnabled(true);
+        Duration cpuTime = getCpuTime();
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        tenant.runApplier();
+        stepMillis.add(stopwatch.elapsed().toMillis());
+        cpuMillis.add(getCpuTime().minus(cpuTime).toMillis());
+        tenant.slowStorage.setEnabled(false);
+        assertThat(tenant.getSyncPoint()).isEqualTo(end);
+      }
+      System.out.println("ms per step: " + stepMillis + "; CPU ms per step: " + cpuMillis);
+      System.out.println(
+          "mean with purges: "
+              + stepMillis.stream()
+                  .skip(segmentCount / 2)
+                  .mapToLong(Long::longValue)
+                  .average()
+                  .orElseThrow()
+              + " ms");
+    }
+  }
+
+  private static Duration getCpuTime() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+  }
+
   @Test
   void measureSteps(@TempDir Path directory) throws Exception {
     Connection connection = FIXTURE.getConnection(Site.REMOTE);
-    Settings settings =
-        new Settings(
-            Map.of("remote.hbase-config", FIXTURE.getCluster().getDirectory() + "/conf/remote"));
-    try (HBaseSite site = HBaseSite.load(settings, SiteSettings.REMOTE_HBASE_CONFIG);
+    try (HBaseSite site = loadSite();
         HBaseStandby cluster = new HBaseStandby(site);
         ScriptedTenant tenant =
             new ScriptedTenant(new TenantId("bench", 1), directory, cluster, connection)) {
