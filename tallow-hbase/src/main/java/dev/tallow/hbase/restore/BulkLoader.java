@@ -1,5 +1,6 @@
 package dev.tallow.hbase.restore;
 
+import com.google.common.reflect.Reflection;
 import dev.tallow.hbase.HBaseSite;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -47,8 +48,28 @@ final class BulkLoader extends BulkLoadHFilesTool {
                 name.getName().length > MAX_NAME_BYTES ? TableName.META_TABLE_NAME : name);
         RegionLocator locator = connection.getRegionLocator(name)) {
       new BulkLoader(site.getConfiguration(), target)
-          .doBulkLoad(files, admin, stagingOwner, locator, false, copy);
+          .doBulkLoad(
+              files,
+              site.getConfiguration().getBoolean(TableLoader.AVAILABILITY_CHECK_KEY, true)
+                  ? admin
+                  : skipAvailabilityCheck(admin),
+              stagingOwner,
+              locator,
+              false,
+              copy);
     }
+  }
+
+  /**
+   * HBase's tool has no entry point without that check. It needs nothing else but the connection.
+   */
+  private static Admin skipAvailabilityCheck(Admin admin) {
+    return Reflection.newProxy(
+        Admin.class,
+        (proxy, method, arguments) ->
+            method.getName().equals("isTableAvailable")
+                ? Boolean.TRUE
+                : method.invoke(admin, arguments));
   }
 
   @Override

@@ -40,6 +40,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes cells as HFiles and bulk-loads them. Thread-safe. */
 public final class TableLoader {
+  /**
+   * With {@code false}, a load waits for the regions that it writes, and does not fail at once
+   * because any region of the table splits, merges or moves.
+   */
+  public static final String AVAILABILITY_CHECK_KEY = "tallow.bulk-load.availability-check";
+
   private static final String KEPT_SUFFIX = ".kept";
   private static final String KEPT_MARKER = "marker";
 

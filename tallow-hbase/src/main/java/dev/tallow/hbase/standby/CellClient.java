@@ -5,6 +5,7 @@ import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellType;
 import dev.tallow.hbase.CellConverter;
+import dev.tallow.hbase.restore.TableLoader;
 import dev.tallow.plugin.standby.Fence;
 import dev.tallow.plugin.standby.StandbyRegionObserver;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.apache.hadoop.hbase.CallQueueTooBigException;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.NotServingRegionException;
 import org.apache.hadoop.hbase.RegionTooBusyException;
 import org.apache.hadoop.hbase.TableName;
@@ -34,6 +36,7 @@ import org.apache.hadoop.hbase.client.RegionLocator;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
 import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.exceptions.FailedSanityCheckException;
 import org.apache.hadoop.hbase.filter.MultiRowRangeFilter;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.FutureUtils;
@@ -41,11 +44,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the cells of one standby table. */
 final class CellClient {
-  /**
-   * A request holds less than twice this, and HBase's limit is 256 MB. A larger row change is not
-   * atomic.
-   */
+  /** A request holds less than twice this, and HBase's limit is 256 MB. */
   private static final int MAX_REQUEST_BYTES = 64 << 20;
+
+  /** HBase's default limit is 10 MiB, including the cell's length fields. */
+  private static final int MAX_PUT_CELL_BYTES = 10_000_000;
 
   private static final Duration REJECTION_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration PURGE_TIMEOUT = Duration.ofHours(1);
@@ -61,37 +64,58 @@ final class CellClient {
     this.table = table;
   }
 
+  /** Writes each row as one put, or as an HFile if a put cannot carry it unchanged. */
   void writeCells(List<Cell> cells) throws IOException {
+    List<Cell> fileCells = new ArrayList<>();
     List<Put> puts = new ArrayList<>();
-    Put put = null;
     long requestBytes = 0;
-    long rowBytes = 0;
-    for (Cell cell : cells) {
-      boolean startsRow = put == null || !Arrays.equals(put.getRow(), cell.row());
-      if ((startsRow ? requestBytes : rowBytes) >= MAX_REQUEST_BYTES) {
-        sendPuts(puts);
+    for (int start = 0, end = 0; start < cells.size(); start = end) {
+      byte[] row = cells.get(start).row();
+      long rowBytes = 0;
+      boolean fitsPut = row.length > 0;
+      for (; end < cells.size() && Arrays.equals(cells.get(end).row(), row); end++) {
+        rowBytes += cells.get(end).rawSize();
+        fitsPut &= fitsPut(cells.get(end));
+      }
+      if (!fitsPut || rowBytes >= MAX_REQUEST_BYTES) {
+        fileCells.addAll(cells.subList(start, end));
+        continue;
+      }
+      // A Put carries tombstones too. Unlike a Delete, the server stores its cells as they are.
+      Put put = new Put(row, true).setDurability(Durability.FSYNC_WAL);
+      for (Cell cell : cells.subList(start, end)) {
+        put.add(CellConverter.toHBase(cell));
+      }
+      puts.add(put);
+      requestBytes += rowBytes;
+      if (requestBytes >= MAX_REQUEST_BYTES) {
+        fileCells.addAll(sendPuts(puts));
         puts = new ArrayList<>();
-        put = null;
         requestBytes = 0;
       }
-      if (put == null || startsRow) {
-        rowBytes = 0;
-        // A Put carries tombstones too. Unlike a Delete, the server stores its cells as they are.
-        put = new Put(cell.row()).setDurability(Durability.FSYNC_WAL);
-        puts.add(put);
-      }
-      put.add(CellConverter.toHBase(cell));
-      requestBytes += cell.rawSize();
-      rowBytes += cell.rawSize();
     }
-    sendPuts(puts);
+    fileCells.addAll(sendPuts(puts));
+    if (!fileCells.isEmpty()) {
+      fileCells.sort(Cell.ORDER);
+      new TableLoader(session.getSite()).load(table, CellCursor.of(fileCells));
+    }
+  }
+
+  /** HBase replaces a put's timestamp {@link Long#MAX_VALUE} with the current time. */
+  private static boolean fitsPut(Cell cell) {
+    return cell.timestamp() >= 0
+        && cell.timestamp() != Long.MAX_VALUE
+        && cell.rawSize() <= MAX_PUT_CELL_BYTES;
   }
 
   /**
    * Sends each put with the client's retries off: a request that timed out may still execute, so
    * only one that the server has rejected is repeated under the same epoch.
+   *
+   * @return the cells of the puts that the server refused under a limit that bulk loads do not have
    */
-  private void sendPuts(List<Put> puts) throws IOException {
+  private List<Cell> sendPuts(List<Put> puts) throws IOException {
+    List<Cell> refusedCells = new ArrayList<>();
     AsyncTable<?> client =
         session.getAsyncConnection().getTableBuilder(table).setMaxAttempts(1).build();
     long deadline = System.nanoTime() + REJECTION_TIMEOUT.toNanos();
@@ -103,6 +127,16 @@ final class CellClient {
         try {
           FutureUtils.get(results.get(index));
         } catch (IOException e) {
+          if (exceedsPutLimit(e)) {
+            pending
+                .get(index)
+                .getFamilyCellMap()
+                .values()
+                .forEach(
+                    family ->
+                        family.forEach(cell -> refusedCells.add(CellConverter.fromHBase(cell, 0))));
+            continue;
+          }
           if (!isRejection(e) || System.nanoTime() - deadline > 0) {
             throw new IOException(
                 "writing to standby table " + table + " failed: " + Throwables.getRootCause(e), e);
@@ -115,6 +149,17 @@ final class CellClient {
         sleep(POLL_INTERVAL_MS);
       }
     }
+    return refusedCells;
+  }
+
+  /** The limit on timestamps has an exception type; the one on a cell's size has only a message. */
+  private static boolean exceedsPutLimit(IOException failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(
+            cause ->
+                cause instanceof FailedSanityCheckException
+                    || (cause instanceof DoNotRetryIOException
+                        && String.valueOf(cause.getMessage()).contains(" exceeds limit of ")));
   }
 
   private static boolean isRejection(IOException failure) {
@@ -147,7 +192,10 @@ final class CellClient {
 
   CellCursor readCells(Scan scan) throws IOException {
     scan.readAllVersions().setAllowPartialResults(true);
-    ResultScanner scanner = session.getAsyncConnection().getTable(table).getScanner(scan);
+    return toCursor(session.getAsyncConnection().getTable(table).getScanner(scan));
+  }
+
+  static CellCursor toCursor(ResultScanner scanner) {
     return new CellCursor() {
       private @Nullable Result result = Result.EMPTY_RESULT;
       private int index;

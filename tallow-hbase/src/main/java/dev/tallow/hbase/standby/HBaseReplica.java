@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.TableNotFoundException;
@@ -52,6 +53,9 @@ final class HBaseReplica implements StandbyReplica {
   private final String namespace;
   private final Fence fence;
   private final TableLoader loader;
+
+  /** Only this epoch changes them. */
+  private final Map<String, TableSchema> schemas = new ConcurrentHashMap<>();
 
   HBaseReplica(Session session, HBaseSite site, TenantId tenant, long epoch) {
     this.site = site;
@@ -173,6 +177,7 @@ final class HBaseReplica implements StandbyReplica {
 
   @Override
   public void alterTable(TableSchema schema) throws IOException {
+    schemas.remove(schema.name());
     try (Admin admin = openAdmin()) {
       if (admin.tableExists(qualify(schema.name()))) {
         admin.modifyTable(
@@ -193,11 +198,14 @@ final class HBaseReplica implements StandbyReplica {
         admin.truncateTable(qualify(table), true);
       }
     }
+    getMaskedPuts(table).removeAllEntries();
   }
 
   @Override
   public void dropTable(String table) throws IOException {
+    schemas.remove(table);
     loader.dropTable(qualify(table));
+    getMaskedPuts(table).removeAllEntries();
   }
 
   @Override
@@ -217,8 +225,14 @@ final class HBaseReplica implements StandbyReplica {
 
   @Override
   public Optional<TableSchema> findSchema(String table) throws IOException {
+    TableSchema schema = schemas.get(table);
+    if (schema != null) {
+      return Optional.of(schema);
+    }
     try (Admin admin = openAdmin()) {
-      return Optional.of(SchemaConverter.fromHBase(admin.getDescriptor(qualify(table))));
+      schema = SchemaConverter.fromHBase(admin.getDescriptor(qualify(table)));
+      schemas.put(table, schema);
+      return Optional.of(schema);
     } catch (TableNotFoundException e) {
       return Optional.empty();
     }
@@ -236,7 +250,7 @@ final class HBaseReplica implements StandbyReplica {
   public void dropAllTables() throws IOException {
     try (Admin admin = openAdmin()) {
       for (TableName table : admin.listTableNamesByNamespace(namespace)) {
-        loader.dropTable(table);
+        dropTable(table.getQualifierAsString());
       }
     }
   }
@@ -244,6 +258,12 @@ final class HBaseReplica implements StandbyReplica {
   @Override
   public void dropNamespace() throws IOException {
     loader.dropNamespace(namespace);
+    deleteRecords();
+  }
+
+  private void deleteRecords() throws IOException {
+    StandbyMarks.deleteRecords(
+        site.getConnection(), StandbyMarks.formatRecordPrefix(tenant), fence.epoch());
   }
 
   @Override
@@ -259,6 +279,11 @@ final class HBaseReplica implements StandbyReplica {
   @Override
   public CellCursor readRawCells(String table, List<byte[]> rows) throws IOException {
     return new CellClient(session, qualify(table)).readRows(rows, CellClient.createRawScan());
+  }
+
+  @Override
+  public HBaseMaskedPutIndex getMaskedPuts(String table) {
+    return HBaseMaskedPutIndex.of(site, tenant, table, fence.epoch());
   }
 
   @Override
@@ -328,6 +353,7 @@ final class HBaseReplica implements StandbyReplica {
           promoted);
       reloadFences(admin);
     }
+    deleteRecords();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.tallow.hbase.standby;
 
 import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.restore.TableLoader;
 import dev.tallow.plugin.standby.Fence;
 import java.io.IOException;
 import java.util.HashSet;
@@ -26,7 +27,9 @@ final class Session {
           "0",
           // The applier retries with a new epoch, and must not hold a thread for minutes.
           HConstants.HBASE_CLIENT_RETRIES_NUMBER,
-          "10");
+          "10",
+          TableLoader.AVAILABILITY_CHECK_KEY,
+          "false");
 
   private final String id = UUID.randomUUID().toString();
   private final Map<String, byte[]> attributes = Map.of(Fence.SESSION_ATTRIBUTE, Bytes.toBytes(id));

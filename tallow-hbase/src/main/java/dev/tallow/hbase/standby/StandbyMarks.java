@@ -1,8 +1,10 @@
 package dev.tallow.hbase.standby;
 
+import com.google.common.collect.Iterables;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.standby.StandbyCluster;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.hadoop.hbase.Cell;
@@ -15,10 +17,13 @@ import org.apache.hadoop.hbase.TableNotFoundException;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Durability;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Result;
+import org.apache.hadoop.hbase.client.ResultScanner;
+import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.util.Bytes;
@@ -32,13 +37,14 @@ public final class StandbyMarks {
   public static final TableName TABLE =
       TableName.valueOf(NamespaceDescriptor.SYSTEM_NAMESPACE_NAME_STR, "tallow_standby");
 
-  private static final byte[] FAMILY = Bytes.toBytes("m");
+  static final byte[] FAMILY = Bytes.toBytes("m");
   private static final byte[] MARK_QUALIFIER = FAMILY;
 
   /** Sorts after the mark, which release 0.1.0 reads as the row's first cell. */
   private static final byte[] TARGET_PREFIX = Bytes.toBytes("t");
 
   private static final byte[] EMPTY = new byte[0];
+  private static final int DELETE_BATCH_SIZE = 1000;
 
   private final TenantId tenant;
   private final long mark;
@@ -130,5 +136,38 @@ public final class StandbyMarks {
 
   public static byte[] formatRow(TenantId tenant) {
     return Bytes.toBytes(tenant.name() + "/" + tenant.incarnation());
+  }
+
+  /** Returns the prefix of the rows that hold the copy's other records. */
+  static String formatRecordPrefix(TenantId tenant) {
+    return Bytes.toString(formatRow(tenant)) + "/";
+  }
+
+  /**
+   * Deletes the records in the rows with {@code prefix} whose timestamp is at most {@code epoch}.
+   */
+  static void deleteRecords(Connection connection, String prefix, long epoch) throws IOException {
+    Scan scan =
+        new Scan()
+            .setStartStopRowForPrefixScan(Bytes.toBytes(prefix))
+            .setTimeRange(0, epoch + 1)
+            .setAllowPartialResults(true);
+    try (Table table = connection.getTable(TABLE);
+        ResultScanner scanner = table.getScanner(scan)) {
+      for (List<Result> results : Iterables.partition(scanner, DELETE_BATCH_SIZE)) {
+        List<Delete> deletes = new ArrayList<>();
+        for (Result result : results) {
+          Delete delete = new Delete(result.getRow());
+          result
+              .listCells()
+              .forEach(
+                  cell ->
+                      delete.addColumns(
+                          FAMILY, CellUtil.cloneQualifier(cell), cell.getTimestamp()));
+          deletes.add(delete);
+        }
+        table.delete(deletes);
+      }
+    }
   }
 }

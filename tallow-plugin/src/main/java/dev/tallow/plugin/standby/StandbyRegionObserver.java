@@ -17,6 +17,7 @@ import org.apache.hadoop.hbase.coprocessor.RegionCoprocessor;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
 import org.apache.hadoop.hbase.coprocessor.RegionObserver;
 import org.apache.hadoop.hbase.regionserver.FlushLifeCycleTracker;
+import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.InternalScanner;
 import org.apache.hadoop.hbase.regionserver.MiniBatchOperationInProgress;
 import org.apache.hadoop.hbase.regionserver.ScanOptions;
@@ -71,6 +72,21 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
   }
 
   @Override
+  public void preCommitStoreFile(
+      ObserverContext<RegionCoprocessorEnvironment> context,
+      byte[] family,
+      List<Pair<Path, Path>> files)
+      throws IOException {
+    if (Fence.findCallerSession() != null) {
+      try {
+        LoadOrder.assignSequenceIds((HRegion) context.getEnvironment().getRegion(), files);
+      } catch (RuntimeException | LinkageError e) {
+        throw new IOException("cannot assign a sequence id to the files " + files, e);
+      }
+    }
+  }
+
+  @Override
   public void postBulkLoadHFile(
       ObserverContext<RegionCoprocessorEnvironment> context,
       List<Pair<byte[], String>> stagedFiles,
@@ -85,7 +101,7 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
         loadedFiles == null
             || loadedFiles.values().stream()
                 .flatMap(List::stream)
-                .allMatch(file -> file.getName().contains("_SeqId_")));
+                .allMatch(file -> file.getName().contains(LoadOrder.SEQUENCE_ID_INFIX)));
     gate.endWrite();
   }
 

@@ -114,11 +114,13 @@ public final class LogCompactor {
     return selectTier(state, candidates, maxBytes);
   }
 
-  /** A step of the standby pins nothing, so it fails if its parts are merged and collected. */
+  /** A step of the standby pins nothing, and also reads the segment that ends at its start. */
   private static boolean isBeingApplied(CatalogState state, Segment segment) {
     StandbyState standby = state.standby();
     return standby.phase() == StandbyState.Phase.FOLLOWING
-        && Math.max(segment.from(), standby.watermark()) < Math.min(segment.to(), standby.target());
+        && standby.hasPendingStep()
+        && segment.to() >= standby.watermark()
+        && segment.from() < standby.target();
   }
 
   /**

@@ -1,8 +1,10 @@
 package dev.tallow.remote.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tallow.common.model.RefusedException;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     the watermark, the standby may hold any part of that range.
  * @param promotionRequested whether the applier makes the copy writable once it has applied the log
  * @param error why the last attempt failed, until one succeeds
+ * @param progress set while a large step or a load is pending
  */
 public record StandbyState(
     Phase phase,
@@ -23,24 +26,53 @@ public record StandbyState(
     long target,
     Replica replica,
     boolean promotionRequested,
-    @Nullable String error) {
+    @Nullable String error,
+    @Nullable Progress progress) {
   public static final StandbyState INITIAL =
-      new StandbyState(Phase.NEEDS_BASELINE, 0, 0, 0, Replica.NONE, false, null);
+      new StandbyState(Phase.NEEDS_BASELINE, 0, 0, 0, Replica.NONE, false, null, null);
 
-  /**
-   * The life cycle: NEEDS_BASELINE, BASELINING, FOLLOWING. A gap, the cap or lost data lead back to
-   * NEEDS_BASELINE, and so does leaving DISABLED. DROPPED is final, and only a failback ends
-   * PROMOTED.
-   */
+  /** The life cycle. A failback replaces the whole state, and so begins a new one. */
   public enum Phase {
+    /** There is no copy yet, or a gap, the cap, lost data or a disproved chain has stopped it. */
     NEEDS_BASELINE,
     BASELINING,
     FOLLOWING,
     /** {@code policy.standby} is false. An existing copy stays, read-only. */
     DISABLED,
     PROMOTED,
-    DROPPED
+    DROPPED;
+
+    /** The transition table. A promotion loads a disabled standby first. */
+    Set<Phase> getSuccessors() {
+      return switch (this) {
+        case NEEDS_BASELINE -> Set.of(BASELINING, DISABLED, PROMOTED, DROPPED);
+        case BASELINING -> Set.of(FOLLOWING, NEEDS_BASELINE, DISABLED, PROMOTED, DROPPED);
+        case FOLLOWING -> Set.of(NEEDS_BASELINE, DISABLED, PROMOTED, DROPPED);
+        case DISABLED -> Set.of(NEEDS_BASELINE, BASELINING, PROMOTED, DROPPED);
+        case PROMOTED, DROPPED -> Set.of();
+      };
+    }
   }
+
+  /** What a pending job does. */
+  public enum Activity {
+    /** Applies the log of {@code (watermark, target]}. */
+    STEP,
+    /** Loads the repository's image at the target. */
+    LOAD,
+    /** Replaces tables with those that were loaded beside them. */
+    SWAP
+  }
+
+  /**
+   * How far a job has come.
+   *
+   * @param jobId identifies the job's records at the standby
+   * @param time when it last advanced, by a server's clock
+   * @param completedCount the slices that are done, of {@code totalCount}
+   */
+  public record Progress(
+      Activity activity, String jobId, long time, long completedCount, long totalCount) {}
 
   /**
    * What the standby holds at the watermark.
@@ -51,6 +83,8 @@ public record StandbyState(
    * @param mark the last time passed to the standby's {@code advanceMark}
    * @param staleTables the invalidated tables, which get no log until they are loaded again. Each
    *     has every write up to its time, which is zero once its load has begun.
+   * @param indexedFrom the standby has indexed the masked puts that were committed after this time;
+   *     zero if it has no index
    */
   public record Replica(
       long fencedEpoch,
@@ -58,9 +92,10 @@ public record StandbyState(
       Tombstones tombstones,
       boolean repairing,
       long mark,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> staleTables) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> staleTables,
+      long indexedFrom) {
     public static final Replica NONE =
-        new Replica(0, Map.of(), Tombstones.NONE, false, 0, Map.of());
+        new Replica(0, Map.of(), Tombstones.NONE, false, 0, Map.of(), 0);
 
     /** A stored state may lack {@code staleTables}. */
     public Replica {
@@ -73,15 +108,15 @@ public record StandbyState(
     }
 
     public Replica withStaleTables(Map<String, Long> times) {
-      return new Replica(fencedEpoch, tables, tombstones, repairing, mark, times);
+      return new Replica(fencedEpoch, tables, tombstones, repairing, mark, times, indexedFrom);
     }
 
     public Replica withFencedEpoch(long epoch) {
-      return new Replica(epoch, tables, tombstones, repairing, mark, staleTables);
+      return new Replica(epoch, tables, tombstones, repairing, mark, staleTables, indexedFrom);
     }
 
     public Replica withRepairing() {
-      return new Replica(fencedEpoch, tables, tombstones, true, mark, staleTables);
+      return new Replica(fencedEpoch, tables, tombstones, true, mark, staleTables, indexedFrom);
     }
   }
 
@@ -93,6 +128,22 @@ public record StandbyState(
    */
   public record Tombstones(long maxTimestamp, long maxStaleTimestamp) {
     public static final Tombstones NONE = new Tombstones(-1, -1);
+
+    public Tombstones merge(Tombstones other) {
+      return new Tombstones(
+          Math.max(maxTimestamp, other.maxTimestamp),
+          Math.max(maxStaleTimestamp, other.maxStaleTimestamp));
+    }
+
+    /** Bounds every tombstone, stale or not. */
+    public long getMaxStoredTimestamp() {
+      return Math.max(maxTimestamp, maxStaleTimestamp);
+    }
+
+    /** Returns the bounds after the source may have purged any of the tombstones. */
+    public Tombstones markStale() {
+      return new Tombstones(getMaxStoredTimestamp(), getMaxStoredTimestamp());
+    }
   }
 
   /** Returns the time after which the repository keeps log for the standby. */
@@ -113,24 +164,63 @@ public record StandbyState(
     return target > watermark;
   }
 
+  /** Throws {@link RefusedException} unless the transition table has the change. */
   public StandbyState withPhase(Phase newPhase) {
-    return new StandbyState(newPhase, epoch, watermark, target, replica, promotionRequested, error);
+    if (newPhase != phase && !phase.getSuccessors().contains(newPhase)) {
+      throw new RefusedException(
+          "a standby in phase %s cannot enter phase %s".formatted(phase, newPhase));
+    }
+    return new StandbyState(
+        newPhase, epoch, watermark, target, replica, promotionRequested, error, progress);
+  }
+
+  /**
+   * Revokes the epoch and requests a baseline, which is loaded beside the copy. The sync point
+   * returns to {@code provenUntil} if it is later. A disabled standby stays disabled.
+   */
+  public StandbyState withBaselineRequired(long provenUntil) {
+    return isFinal()
+        ? this
+        : withApplierStopped(
+            phase == Phase.DISABLED ? phase : Phase.NEEDS_BASELINE,
+            Math.min(watermark, provenUntil));
+  }
+
+  /** Revokes the epoch and abandons any job. An abandoned swap leaves no usable copy. */
+  public StandbyState withApplierStopped(Phase newPhase, long newWatermark) {
+    return withPhase(newPhase)
+        .withEpoch(epoch + 1)
+        .withProgress(
+            hasJob(Activity.SWAP) ? 0 : newWatermark, Math.max(target, newWatermark), replica)
+        .withError(null);
+  }
+
+  public boolean hasJob(Activity activity) {
+    return progress != null && progress.activity() == activity;
   }
 
   public StandbyState withEpoch(long newEpoch) {
-    return new StandbyState(phase, newEpoch, watermark, target, replica, promotionRequested, error);
+    return new StandbyState(
+        phase, newEpoch, watermark, target, replica, promotionRequested, error, progress);
   }
 
+  /** Also ends the pending job. */
   public StandbyState withProgress(long newWatermark, long newTarget, Replica newReplica) {
     return new StandbyState(
-        phase, epoch, newWatermark, newTarget, newReplica, promotionRequested, error);
+        phase, epoch, newWatermark, newTarget, newReplica, promotionRequested, error, null);
+  }
+
+  public StandbyState withJob(Progress newProgress) {
+    return new StandbyState(
+        phase, epoch, watermark, target, replica, promotionRequested, error, newProgress);
   }
 
   public StandbyState withPromotionRequested() {
-    return new StandbyState(phase, epoch, watermark, target, replica, true, error);
+    return new StandbyState(phase, epoch, watermark, target, replica, true, error, progress);
   }
 
   public StandbyState withError(@Nullable String newError) {
-    return new StandbyState(phase, epoch, watermark, target, replica, promotionRequested, newError);
+    return new StandbyState(
+        phase, epoch, watermark, target, replica, promotionRequested, newError, progress);
   }
 }

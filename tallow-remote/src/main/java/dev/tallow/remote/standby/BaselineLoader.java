@@ -105,7 +105,13 @@ final class BaselineLoader {
             Math.max(before.tombstones().maxTimestamp(), maxTombstoneTimestamp.get()),
             before.tombstones().maxStaleTimestamp());
     return new StandbyState.Replica(
-        before.fencedEpoch(), tables, tombstones, false, image.getCut(), staleTables);
+        before.fencedEpoch(),
+        tables,
+        tombstones,
+        false,
+        image.getCut(),
+        staleTables,
+        image.getCut());
   }
 
   /** Queues only a few ranges at a time, so that a large table does not delay other baselines. */

@@ -53,7 +53,9 @@ record OrderedWrites(List<Cell> changes, List<Cell> rewrites) {
       if (!Collections.disjoint(visible, extraPuts)) {
         changes.add(
             TombstoneIndex.createTombstone(
-                newestExtra, Long.MAX_VALUE - 1, CellType.DELETE_COLUMN));
+                newestExtra,
+                Math.max(newestExtra.timestamp(), Long.MAX_VALUE - 1),
+                CellType.DELETE_COLUMN));
         rewrites.addAll(expected);
       }
       return;

@@ -10,6 +10,7 @@ import dev.tallow.remote.image.TenantImage;
 import dev.tallow.remote.image.TenantImages;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +30,10 @@ final class PinnedImage implements Closeable {
   }
 
   /** Opens the selected tables at {@code cut}, or all at the recovery point if that is null. */
-  PinnedImage(StandbyContext context, long epoch, @Nullable Long cut, Predicate<String> selection)
+  PinnedImage(StandbyContext context, @Nullable Long cut, Predicate<String> selection)
       throws IOException {
     TenantCatalog catalog = context.catalog();
-    this.lease = new PinLease(catalog, "standby-" + epoch, context.clock());
+    this.lease = createLease(context);
     CatalogState state = lease.acquire();
     try {
       RestorePlan plan =
@@ -52,6 +53,20 @@ final class PinnedImage implements Closeable {
 
   TenantImage getImage() {
     return image;
+  }
+
+  TenantImage.TableImage getTable(String table) throws UnavailableException {
+    return image
+        .findTable(table)
+        .orElseThrow(
+            () ->
+                new UnavailableException(
+                    new RefusedException("the repository has no table " + table + " at " + cut)));
+  }
+
+  /** Several servers and threads pin for one standby at once. */
+  static PinLease createLease(StandbyContext context) {
+    return new PinLease(context.catalog(), "standby-" + UUID.randomUUID(), context.clock());
   }
 
   long getCut() {

@@ -4,6 +4,7 @@ import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.ColumnResets;
+import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.resolve.LayeredHistory;
 import java.io.IOException;
@@ -33,6 +34,8 @@ final class RowChange {
   private final Set<byte[]> orderedFamilies = new TreeSet<>(Arrays::compareUnsigned);
   private final Map<Cell, Cell> resets = new TreeMap<>(TombstoneIndex.BY_COLUMN);
   private final List<Cell> cells;
+  private boolean hasTombstones;
+  private long rawBytes;
   private @Nullable Set<Cell> columns;
   private @Nullable TombstoneIndex tombstones;
 
@@ -41,6 +44,8 @@ final class RowChange {
     this.cells = cells;
     this.row = cells.get(0).row();
     for (Cell cell : cells) {
+      rawBytes += cell.rawSize();
+      hasTombstones |= TombstoneIndex.isTombstone(cell);
       if (cell.type() != CellType.PUT && hasNewVersionBehavior(schema, cell)) {
         orderedFamilies.add(cell.family());
       } else if (cell.type() == CellType.COLUMN_RESET) {
@@ -80,10 +85,7 @@ final class RowChange {
       return List.of();
     }
     TombstoneIndex older = new TombstoneIndex(stored);
-    return unlisted.stream()
-        .filter(
-            put -> !older.listMasking(put).isEmpty() || !getTombstones().listMasking(put).isEmpty())
-        .toList();
+    return unlisted.stream().filter(put -> older.masks(put) || getTombstones().masks(put)).toList();
   }
 
   /** Whether a reset shows that the source lost a tombstone of this change or of {@code stored}. */
@@ -96,6 +98,17 @@ final class RowChange {
             });
   }
 
+  /** Whether any reset of this change shows that the source lost {@code tombstone}. */
+  boolean isLostTombstone(Cell tombstone) {
+    return resetsColumn(tombstone)
+        && cells.stream()
+            .anyMatch(
+                cell ->
+                    cell.type() == CellType.COLUMN_RESET
+                        && TombstoneIndex.BY_COLUMN.compare(cell, tombstone) == 0
+                        && ColumnResets.isLostTombstone(cell, tombstone));
+  }
+
   private boolean isDiscarded(Cell cell) {
     Cell reset = resets.get(cell);
     return reset != null && cell.type() == CellType.PUT && Cell.compareCommitOrder(cell, reset) < 0;
@@ -106,7 +119,7 @@ final class RowChange {
   }
 
   long getRawBytes() {
-    return cells.stream().mapToLong(Cell::rawSize).sum();
+    return rawBytes;
   }
 
   /** Returns the cells, with distinct keys, that can be written in any order. */
@@ -132,6 +145,10 @@ final class RowChange {
     return orderedFamilies.stream()
         .anyMatch(
             family -> schema.findFamily(family).filter(LayeredHistory::hasLayers).isPresent());
+  }
+
+  boolean hasTombstones() {
+    return hasTombstones;
   }
 
   boolean hasResets() {
@@ -172,6 +189,9 @@ final class RowChange {
       Cell cell = cursor.next();
       for (RowChange change : changes) {
         List<Cell> rowCells = new ArrayList<>();
+        while (cell != null && Arrays.compareUnsigned(cell.row(), change.row) < 0) {
+          cell = cursor.next();
+        }
         for (; cell != null && Arrays.equals(cell.row(), change.row); cell = cursor.next()) {
           if (change.concerns(cell)) {
             rowCells.add(cell);
@@ -181,5 +201,11 @@ final class RowChange {
       }
     }
     return stored;
+  }
+
+  /** Returns the rows from the first to the last of the sorted changes. */
+  static KeyRange getSpan(List<RowChange> changes) {
+    byte[] lastRow = changes.get(changes.size() - 1).row;
+    return new KeyRange(changes.get(0).row, Arrays.copyOf(lastRow, lastRow.length + 1));
   }
 }

@@ -1,20 +1,16 @@
 package dev.tallow.remote.standby;
 
 import dev.tallow.common.model.Cell;
-import dev.tallow.common.model.CellCursors;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.remote.image.TenantImage;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
@@ -22,6 +18,9 @@ import java.util.function.Predicate;
  * standby's own content cannot decide, and is idempotent.
  */
 final class RowRepair {
+  /** Each row costs a block of every run of the log, so more rows share one merge of those runs. */
+  private static final int MAX_SEPARATE_ROW_COUNT = 4;
+
   private RowRepair() {}
 
   /** Reads each of the sorted rows from {@code image} separately. */
@@ -29,7 +28,9 @@ final class RowRepair {
       throws IOException {
     Map<RowChange, List<Cell>> expected = new HashMap<>();
     for (RowChange change : changes) {
-      expected.putAll(readExpectedCells(image, List.of(change)));
+      List<RowChange> row = List.of(change);
+      KeyRange span = RowChange.getSpan(changes.size() > MAX_SEPARATE_ROW_COUNT ? changes : row);
+      expected.putAll(readExpectedCells(image, row, span));
     }
     writeExpectedCells(writer, changes, expected);
   }
@@ -37,16 +38,12 @@ final class RowRepair {
   /** As {@link #repairRows}, with one pass from the first row to the last. */
   static void repairRange(TableWriter writer, TenantImage.TableImage image, List<RowChange> changes)
       throws IOException {
-    writeExpectedCells(writer, changes, readExpectedCells(image, changes));
+    writeExpectedCells(writer, changes, readExpectedCells(image, changes, KeyRange.ALL));
   }
 
   private static Map<RowChange, List<Cell>> readExpectedCells(
-      TenantImage.TableImage image, List<RowChange> changes) throws IOException {
-    NavigableSet<byte[]> rows = new TreeSet<>(Arrays::compareUnsigned);
-    changes.forEach(change -> rows.add(change.getRow()));
-    KeyRange range = new KeyRange(rows.first(), Arrays.copyOf(rows.last(), rows.last().length + 1));
-    return RowChange.collectCells(
-        changes, CellCursors.filter(image.read(range, 0), cell -> rows.contains(cell.row())));
+      TenantImage.TableImage image, List<RowChange> changes, KeyRange span) throws IOException {
+    return RowChange.collectCells(changes, image.read(RowChange.getSpan(changes), span, 0));
   }
 
   private static void writeExpectedCells(
@@ -103,7 +100,7 @@ final class RowRepair {
                     && !RowChange.hasNewVersionBehavior(writer.getSchema(), cell)
                     && (writer.getSchema().keepsDeletedCells(cell.family())
                         ? !live.hasVersionTombstone(cell)
-                        : live.listMasking(cell).isEmpty())) {
+                        : !live.masks(cell))) {
                   tombstones.listMasking(cell).stream()
                       .filter(tombstone -> !expectedKeys.contains(tombstone))
                       .forEach(stale::add);

@@ -50,6 +50,7 @@ public final class StandbyApplier implements Closeable {
   private final TenantId tenant;
   private @Nullable StandbyReplica replica;
   private @Nullable PartialTable partialTable;
+  private @Nullable UnindexedPuts unindexedPuts;
   private long epoch;
   private long claimTime;
   private long committedTarget;
@@ -205,7 +206,7 @@ public final class StandbyApplier implements Closeable {
       staleTables.put(table, 0L);
       before = before.withStaleTables(staleTables);
     }
-    try (PinnedImage image = new PinnedImage(context, epoch, cut, table::equals)) {
+    try (PinnedImage image = new PinnedImage(context, cut, table::equals)) {
       commitProgress(Phase.FOLLOWING, cut, cut, before);
       BaselineLoader.Batch batch =
           new BaselineLoader(context, claimCopy(), image).loadBatch(before, table, firstRow);
@@ -242,11 +243,21 @@ public final class StandbyApplier implements Closeable {
     if (partialTable != null && !partialTable.survives(step)) {
       partialTable = null;
     }
-    StepApplier.RepairListener listener =
+    TableStep.RepairListener listener =
         () -> commitProgress(Phase.FOLLOWING, step.from(), step.to(), before.withRepairing());
-    try (StepApplier applier =
-        new StepApplier(context, claimCopy(), epoch, state, step, partialTable, listener)) {
-      commitProgress(Phase.FOLLOWING, step.to(), step.to(), applier.applyStep());
+    Attempt attempt =
+        before.repairing()
+            ? Attempt.REPLAY_AFTER_REPAIR
+            : state.standby().hasPendingStep() ? Attempt.REPLAY : Attempt.FIRST;
+    long indexedFrom = before.indexedFrom() == 0 ? step.from() : before.indexedFrom();
+    if (unindexedPuts == null || unindexedPuts.getIndexedFrom() != indexedFrom) {
+      unindexedPuts = new UnindexedPuts(context, indexedFrom);
+    }
+    // Compaction may have replaced segments of the planning state before the target's commit.
+    try (StepInput input = new StepInput(context, catalog.getState(), step)) {
+      StepApplier applier =
+          new StepApplier(context, claimCopy(), input, before, attempt, partialTable, listener);
+      commitProgress(Phase.FOLLOWING, step.to(), step.to(), applier.applyStep(unindexedPuts));
     } catch (PinnedImage.UnavailableException e) {
       requireBaseline(catalog.refresh(), String.valueOf(e.getMessage()));
     }
@@ -254,7 +265,7 @@ public final class StandbyApplier implements Closeable {
 
   private void loadBaseline() throws IOException, InterruptedException {
     StandbyReplica claimed = claimCopy();
-    try (PinnedImage image = new PinnedImage(context, epoch, null, table -> true)) {
+    try (PinnedImage image = new PinnedImage(context, null, table -> true)) {
       long cut = image.getCut();
       commitProgress(Phase.BASELINING, 0, cut, StandbyState.Replica.NONE);
       commitProgress(
@@ -273,7 +284,7 @@ public final class StandbyApplier implements Closeable {
       return;
     }
     NamespaceSettings settings = null;
-    try (PinnedImage image = new PinnedImage(context, epoch, cut, table -> false)) {
+    try (PinnedImage image = new PinnedImage(context, cut, table -> false)) {
       settings = image.getImage().getSettings();
     } catch (PinnedImage.UnavailableException e) {
       LOG.warn("tenant {} is promoted without its quotas: {}", tenant, e.getMessage());

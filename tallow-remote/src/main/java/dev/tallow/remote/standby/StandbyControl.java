@@ -97,12 +97,7 @@ public final class StandbyControl {
               || current.phase() != state.standby().phase()) {
             return current;
           }
-          long watermark = Math.max(current.watermark(), appliedTime);
-          return current
-              .withPhase(phase)
-              .withEpoch(current.epoch() + 1)
-              .withProgress(watermark, Math.max(current.target(), watermark), current.replica())
-              .withError(null);
+          return current.withApplierStopped(phase, Math.max(current.watermark(), appliedTime));
         });
   }
 }

@@ -51,6 +51,9 @@ public interface StandbyReplica extends Closeable {
   /** Reads the stored puts and tombstones of the sorted {@code rows}, masked puts included. */
   CellCursor readRawCells(String table, List<byte[]> rows) throws IOException;
 
+  /** Returns the table's index, which is emptied when the table is dropped or truncated. */
+  MaskedPutIndex getMaskedPuts(String table);
+
   /** As {@link #readRawCells}, for one family in {@code range}. */
   CellCursor scanRawCells(String table, byte[] family, KeyRange range) throws IOException;
 

@@ -1,10 +1,12 @@
 package dev.tallow.remote.standby;
 
+import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TimedOperation;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.StandbyState;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -28,9 +30,44 @@ record Step(long from, long to, List<Operation> operations) {
     if (to <= from) {
       return Optional.empty();
     }
-    return Optional.of(
-        new Step(
-            from, to, listOperations(state, from, to).map(TimedOperation::operation).toList()));
+    return Optional.of(of(state, from, to));
+  }
+
+  static Step of(CatalogState state, long from, long to) {
+    return new Step(
+        from, to, listOperations(state, from, to).map(TimedOperation::operation).toList());
+  }
+
+  /**
+   * Returns the log just before this step, within one segment and after the last operation that
+   * changes a table. It may be empty.
+   */
+  Step findPreceding(CatalogState state) {
+    long segmentStart =
+        state.listSegments(from - 1, from).stream().mapToLong(Segment::from).findAny().orElse(from);
+    long start =
+        listOperations(state, segmentStart, to)
+            .filter(timed -> !changesOneStore(timed.operation()))
+            .mapToLong(TimedOperation::commitTime)
+            .max()
+            .orElse(segmentStart);
+    return of(state, Math.min(start, from), from);
+  }
+
+  /** Whether an operation may have removed the logged {@code tombstone} at the source. */
+  boolean mayDrop(String table, Cell tombstone) {
+    for (Operation operation : operations) {
+      if ((operation instanceof Operation.PurgeTombstones purge
+              && purge.table().equals(table)
+              && Arrays.equals(purge.family(), tombstone.family())
+              && purge.drops(tombstone))
+          || (operation instanceof Operation.UncoverCells store
+              && store.table().equals(table)
+              && store.contains(tombstone))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static long findEnd(CatalogState state, long from, long reach) {

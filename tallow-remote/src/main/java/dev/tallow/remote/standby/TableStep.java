@@ -3,45 +3,54 @@ package dev.tallow.remote.standby;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.resolve.CellResolver;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.image.TenantImage;
 import java.io.IOException;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Turns one table's log of a step into writes that give the standby the source's visible content.
+ * Turns the log of one key range in a step into writes that give the standby the source's visible
+ * content.
  *
- * <p>The standby keeps every tombstone, so a put that the source masks is masked there too. The
- * converse can fail only for a put at or below the newest stale tombstone. Only rows with a put at
- * or below the newest tombstone, a column reset or an ordered tombstone are read from the standby,
- * and only those that remain undecided are read from the repository.
+ * <p>Only rows with a put at or below the newest stored tombstone, a column reset or an ordered
+ * tombstone are read from the standby, and only those that remain undecided are read from the
+ * repository.
  */
 final class TableStep {
-
   /** A repair may cost a major compaction, so its rows are collected across batches. */
   private static final int REPAIR_BYTES = 16 << 20;
 
+  private static final int INDEX_BATCH_SIZE = 4000;
+
+  private final StandbyReplica replica;
+  private final StepInput input;
+  private final TableRange range;
+  private final Attempt attempt;
+  private final RepairListener repairListener;
   private final TableWriter writer;
   private final TableSchema schema;
-  private final RowBatches batches;
-  private final Options options;
   private final long maxStaleTimestamp;
 
   /** Bounds the tombstones that the standby had before this step. */
   private final long maxStoredTimestamp;
 
-  /** Bounds the tombstones that an interrupted repair may have removed; negative if none. */
-  private final long maxRemovedTimestamp;
-
   private final List<RowChange> undecided = new ArrayList<>();
+  private final List<Cell> indexEntries = new ArrayList<>();
   private long undecidedBytes;
+  private byte @Nullable [] lastUndecidedRow;
+  private boolean repairing;
 
   /** Opens the table's image at the end of the step. */
   @FunctionalInterface
@@ -49,75 +58,137 @@ final class TableStep {
     TenantImage.TableImage open() throws IOException;
   }
 
-  /**
-   * The circumstances of a step.
-   *
-   * @param replay whether an earlier attempt may have applied part of it
-   * @param repairing whether that attempt may have removed tombstones
-   * @param purge whether the source purged tombstones of this table during it
-   */
-  record Options(boolean replay, boolean repairing, boolean purge, ImageSource image) {}
-
-  TableStep(TableWriter writer, CellCursor log, Options options) throws IOException {
-    this.writer = writer;
-    this.schema = writer.getSchema();
-    this.batches = new RowBatches(log, schema);
-    this.options = options;
-    this.maxStaleTimestamp =
-        options.purge() ? Long.MAX_VALUE : writer.getTombstones().maxStaleTimestamp();
-    StandbyState.Tombstones stored = writer.getTombstones();
-    this.maxStoredTimestamp = Math.max(stored.maxTimestamp(), stored.maxStaleTimestamp());
-    this.maxRemovedTimestamp = options.repairing() ? maxStoredTimestamp : -1;
+  /** Durably records that rows of the range are about to be repaired. */
+  @FunctionalInterface
+  interface RepairListener {
+    void recordRepair() throws IOException;
   }
 
-  /** Applies the step as mutations. */
-  void writeMutations(StandbyReplica replica) throws IOException {
-    while (batches.hasNext()) {
-      replica.writeCells(schema.name(), prepareBatch());
+  TableStep(
+      StandbyReplica replica,
+      StepInput input,
+      TableRange range,
+      StandbyState.Tombstones tombstones,
+      Attempt attempt,
+      RepairListener repairListener)
+      throws IOException {
+    this.replica = replica;
+    this.input = input;
+    this.range = range;
+    this.attempt = attempt;
+    this.repairListener = repairListener;
+    this.schema =
+        replica
+            .findSchema(range.destination())
+            .orElseThrow(() -> new IOException("the standby lacks table " + range.destination()));
+    this.writer = new TableWriter(replica, schema, tombstones);
+    this.maxStaleTimestamp =
+        input.getStep().purgesTombstones(range.table())
+            ? Long.MAX_VALUE
+            : tombstones.maxStaleTimestamp();
+    this.maxStoredTimestamp = tombstones.getMaxStoredTimestamp();
+    this.repairing = attempt == Attempt.REPLAY_AFTER_REPAIR;
+  }
+
+  /** Applies the cells and then the purges, and returns the bounds of the range's tombstones. */
+  StandbyState.Tombstones applyRange(UnindexedPuts unindexedPuts) throws IOException {
+    try (CellCursor cells = input.getLog().read(range.table(), range.rows())) {
+      writeBatches(new RowBatches(cells, schema));
     }
     repairUndecidedRows();
+    writeIndexEntries();
+    Step step = input.getStep();
+    UnmaskedPuts unmasked = new UnmaskedPuts(writer, this::openImage, () -> repairing);
+    for (var purge : step.listOperations(Operation.PurgeTombstones.class, range.table())) {
+      if (purge.range().overlaps(range.rows()) && writer.getTombstones().maxTimestamp() >= 0) {
+        KeyRange rows = purge.range().intersect(range.rows());
+        unindexedPuts.repairRows(unmasked, step, purge, rows);
+        unmasked.repairIndexedRows(step, purge, rows);
+      }
+    }
+    return step.purgesTombstones(range.table())
+        ? writer.getTombstones().markStale()
+        : writer.getTombstones();
   }
 
-  /** Applies the step as HFiles. */
-  void loadFiles(StandbyReplica replica) throws IOException {
-    Deque<Cell> batch = new ArrayDeque<>();
-    replica.loadCells(
-        schema.name(),
-        () -> {
-          while (batch.isEmpty() && batches.hasNext()) {
-            batch.addAll(prepareBatch());
-          }
-          return batch.poll();
-        });
-    repairUndecidedRows();
+  /** Reconciles the stores whose limits the step raises, once every range has its cells. */
+  StandbyState.Tombstones reconcileStores(InstantSource clock) throws IOException {
+    new StoreReconciler(writer, this::openImage, clock)
+        .reconcileRange(
+            input.getStep().listOperations(Operation.UncoverCells.class, range.table()),
+            range.rows());
+    return writer.getTombstones().markStale();
+  }
+
+  private TenantImage.TableImage openImage() throws IOException {
+    if (!repairing) {
+      repairListener.recordRepair();
+      repairing = true;
+    }
+    return input.openImage(range.table());
+  }
+
+  private void writeBatches(RowBatches batches) throws IOException {
+    if (range.method() == TableRange.WriteMethod.MUTATIONS) {
+      while (batches.hasNext()) {
+        replica.writeCells(schema.name(), prepareBatch(batches));
+      }
+    } else if (batches.hasNext()) {
+      Deque<Cell> batch = new ArrayDeque<>();
+      replica.loadCells(
+          schema.name(),
+          () -> {
+            while (batch.isEmpty() && batches.hasNext()) {
+              batch.addAll(prepareBatch(batches));
+            }
+            return batch.poll();
+          });
+    }
   }
 
   /** Returns the sorted cells that complete the next rows, after writing what must precede them. */
-  private List<Cell> prepareBatch() throws IOException {
+  private List<Cell> prepareBatch(RowBatches batches) throws IOException {
     if (undecidedBytes >= REPAIR_BYTES) {
       repairUndecidedRows();
     }
-    List<RowChange> changes = batches.readBatch();
+    if (indexEntries.size() >= INDEX_BATCH_SIZE) {
+      writeIndexEntries();
+    }
+    List<Cell> batch = decideRows(batches.readBatch());
+    if (!batches.isFragment()) {
+      return batch;
+    }
+    // The next fragment repeats tombstones, and may remove them with the puts that they mask.
+    writer.writeCells(batch);
+    repairUndecidedRows();
+    return List.of();
+  }
+
+  private List<Cell> decideRows(List<RowChange> changes) throws IOException {
     Map<RowChange, List<Cell>> raw =
         writer.readRawCells(changes.stream().filter(this::needsRawCells).toList());
     Map<RowChange, List<Cell>> visible =
         writer.readVisibleCells(
             changes.stream().filter(change -> !change.getOrderedCells().isEmpty()).toList());
+    MaskedRows masked = new MaskedRows(input, range.table(), schema, maxStaleTimestamp);
+    changes.forEach(change -> masked.addRow(change, raw.getOrDefault(change, List.of())));
+    masked.searchPrecedingLog();
+    indexEntries.addAll(masked.getIndexEntries());
+
     List<Cell> firstWrites = new ArrayList<>();
     List<Cell> batch = new ArrayList<>();
     for (RowChange change : changes) {
       List<Cell> stored = raw.get(change);
       List<Cell> visibleCells = visible.get(change);
-      // Resolving ordered tombstones twice could push a version over the limit.
-      if ((visibleCells != null && (options.replay() || change.changesLayers(schema)))
-          || (stored != null && (change.hasLostTombstone(stored) || isUndecided(change, stored)))) {
+      if (masked.isUndecided(change) || needsRepair(change, stored)) {
         undecided.add(change);
         undecidedBytes += change.getRawBytes();
+        lastUndecidedRow = change.getRow();
         continue;
       }
       writer.trackTombstones(change.getUnorderedCells());
       if (stored == null) {
-        batch.addAll(change.getUnorderedCells());
+        batch.addAll(omitSupersededCells(change.getUnorderedCells()));
         continue;
       }
       List<Cell> row = listUnorderedWrites(change, stored);
@@ -131,10 +202,79 @@ final class TableStep {
           row = ordered.rewrites();
         }
       }
-      batch.addAll(TableWriter.toKeySet(row));
+      batch.addAll(omitSupersededCells(List.copyOf(TableWriter.toKeySet(row))));
     }
     writer.writeCells(firstWrites);
     return batch;
+  }
+
+  private boolean needsRawCells(RowChange change) {
+    return change.hasResets()
+        || !change.getOrderedCells().isEmpty()
+        || hasPutUpTo(change, maxStoredTimestamp);
+  }
+
+  private boolean hasPutUpTo(RowChange change, long maxTimestamp) {
+    for (Cell cell : change.getUnorderedCells()) {
+      if (cell.timestamp() <= maxTimestamp && isUnorderedPut(cell)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean needsRepair(RowChange change, @Nullable List<Cell> stored) {
+    if (Arrays.equals(change.getRow(), lastUndecidedRow)) {
+      return true;
+    }
+    // Resolving ordered tombstones twice could push a version over the limit.
+    if (!change.getOrderedCells().isEmpty()
+        && (attempt != Attempt.FIRST || change.changesLayers(schema))) {
+      return true;
+    }
+    return stored != null
+        && (change.hasLostTombstone(stored)
+            || (attempt == Attempt.REPLAY_AFTER_REPAIR
+                && hasPutUpTo(change, Math.min(maxStaleTimestamp, maxStoredTimestamp))));
+  }
+
+  /**
+   * Omits from one row's sorted cells those that a baseline would omit: masked puts, covered
+   * tombstones and versions over the limit. A hot row thus costs the standby a few cells per step.
+   */
+  private List<Cell> omitSupersededCells(List<Cell> row) throws IOException {
+    boolean reducible = false;
+    for (int index = 1; index < row.size() && !reducible; index++) {
+      Cell previous = row.get(index - 1);
+      reducible =
+          previous.type().isFamilyTombstone()
+              || Arrays.equals(previous.qualifier(), row.get(index).qualifier());
+    }
+    if (!reducible || !followsDefaultRules(row)) {
+      return row;
+    }
+    List<Cell> canonical = new ArrayList<>();
+    try (CellCursor cells = CellResolver.resolve(CellCursor.of(row), schema, 0)) {
+      for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
+        canonical.add(cell);
+      }
+    }
+    return canonical;
+  }
+
+  /** A tag can hide a version, later or from some readers, and so uncover an older one. */
+  private boolean followsDefaultRules(List<Cell> row) {
+    byte[] family = Cell.EMPTY;
+    for (Cell cell : row) {
+      if (cell.tags().length > 0
+          || (!Arrays.equals(family, cell.family())
+              && (schema.keepsDeletedCells(cell.family())
+                  || RowChange.hasNewVersionBehavior(schema, cell)))) {
+        return false;
+      }
+      family = cell.family();
+    }
+    return true;
   }
 
   /**
@@ -152,49 +292,8 @@ final class TableStep {
     return writes;
   }
 
-  private boolean needsRawCells(RowChange change) {
-    return change.hasResets()
-        || !change.getOrderedCells().isEmpty()
-        || change.getUnorderedCells().stream().anyMatch(cell -> mayBeMasked(change, cell));
-  }
-
-  /** A purge makes every tombstone stale, but a put that none can mask needs no read. */
-  private boolean mayBeMasked(RowChange change, Cell cell) {
-    return cell.timestamp() <= maxStoredTimestamp
-        ? isUnorderedPut(cell)
-        : isBackdatedPut(cell) && !change.getTombstones().listMasking(cell).isEmpty();
-  }
-
-  private boolean isBackdatedPut(Cell cell) {
-    return cell.timestamp() <= maxStaleTimestamp && isUnorderedPut(cell);
-  }
-
   private boolean isUnorderedPut(Cell cell) {
     return cell.type() == CellType.PUT && !RowChange.hasNewVersionBehavior(schema, cell);
-  }
-
-  /** Whether a put would be masked, and only by tombstones that the source may not have. */
-  private boolean isUndecided(RowChange change, List<Cell> stored) {
-    TombstoneIndex storedTombstones = new TombstoneIndex(stored);
-    for (Cell put : change.getUnorderedCells()) {
-      if (!isBackdatedPut(put)) {
-        continue;
-      }
-      if (put.timestamp() <= maxRemovedTimestamp) {
-        return true;
-      }
-      List<Cell> logged = change.getTombstones().listMasking(put);
-      List<Cell> older = storedTombstones.listMasking(put);
-      boolean maskedAtSource =
-          logged.stream()
-                  .anyMatch(
-                      tombstone -> !options.purge() || Cell.compareCommitOrder(tombstone, put) >= 0)
-              || older.stream().anyMatch(tombstone -> tombstone.timestamp() > maxStaleTimestamp);
-      if (!maskedAtSource && !(logged.isEmpty() && older.isEmpty())) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private List<Cell> resolveOrderedCells(RowChange change, List<Cell> visibleCells)
@@ -211,9 +310,16 @@ final class TableStep {
 
   private void repairUndecidedRows() throws IOException {
     if (!undecided.isEmpty()) {
-      RowRepair.repairRows(writer, options.image().open(), undecided);
+      RowRepair.repairRows(writer, openImage(), undecided);
       undecided.clear();
       undecidedBytes = 0;
+    }
+  }
+
+  private void writeIndexEntries() throws IOException {
+    if (!indexEntries.isEmpty()) {
+      writer.getMaskedPuts().addEntries(List.copyOf(indexEntries));
+      indexEntries.clear();
     }
   }
 }

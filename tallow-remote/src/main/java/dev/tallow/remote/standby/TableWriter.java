@@ -74,7 +74,7 @@ final class TableWriter {
           cell.type() == CellType.PUT
               && (listedIfDeleted.test(cell)
                   ? !tombstones.hasVersionTombstone(cell)
-                  : tombstones.listMasking(cell).isEmpty());
+                  : !tombstones.masks(cell));
       if (extra) {
         deletes.add(
             TombstoneIndex.createTombstone(cell, cell.timestamp(), CellType.DELETE_VERSION));
@@ -96,6 +96,10 @@ final class TableWriter {
     return changes.isEmpty()
         ? Map.of()
         : RowChange.collectCells(changes, replica.readRawCells(schema.name(), listRows(changes)));
+  }
+
+  MaskedPutIndex getMaskedPuts() {
+    return replica.getMaskedPuts(schema.name());
   }
 
   CellCursor scanRawCells(byte[] family, KeyRange range) throws IOException {

@@ -190,6 +190,7 @@ class RetentionTest {
     applierCatalog.updateStandby(
         state ->
             state
+                .withPhase(StandbyState.Phase.BASELINING)
                 .withPhase(StandbyState.Phase.FOLLOWING)
                 .withProgress(watermark, plan.cut(), state.replica()));
 

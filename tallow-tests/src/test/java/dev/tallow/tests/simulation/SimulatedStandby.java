@@ -6,6 +6,7 @@ import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.standby.MaskedPutIndex;
 import dev.tallow.remote.standby.StandbyCluster;
 import dev.tallow.remote.standby.StandbyReplica;
 import java.io.IOException;
@@ -23,6 +24,10 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
   /** One namespace. As in HBase, the later of two puts with equal keys wins. */
   static final class Copy {
     final NavigableMap<Cell, Cell> cells = new TreeMap<>(Cell::compareKeys);
+
+    /** The index of masked puts, with the epoch that added each entry. */
+    final Map<Cell, Long> maskedPuts = new TreeMap<>(Cell.ORDER);
+
     long incarnation;
     long epoch;
     long mark;
@@ -60,7 +65,7 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
   }
 
   private record Replica(SimulatedStandby standby, TenantId tenant, long epoch, Copy copy)
-      implements StandbyReplica {
+      implements StandbyReplica, MaskedPutIndex {
 
     private boolean holdsFence() {
       return standby.copies.get(tenant.name()) == copy
@@ -93,6 +98,7 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
       apply(
           () -> {
             copy.cells.clear();
+            copy.maskedPuts.clear();
             copy.hasTable = exists;
           });
     }
@@ -171,6 +177,33 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
           copy.cells.values().stream()
               .filter(cell -> rows.stream().anyMatch(row -> row[0] == cell.row()[0]))
               .toList());
+    }
+
+    @Override
+    public MaskedPutIndex getMaskedPuts(String table) {
+      return this;
+    }
+
+    @Override
+    public void addEntries(List<Cell> entries) throws IOException {
+      standby.process.injectFault();
+      entries.forEach(entry -> copy.maskedPuts.merge(entry, epoch, Math::max));
+    }
+
+    @Override
+    public CellCursor scanEntries(byte[] family, KeyRange range) throws IOException {
+      standby.process.injectFault();
+      return CellCursor.of(
+          copy.maskedPuts.keySet().stream().filter(entry -> range.contains(entry.row())).toList());
+    }
+
+    @Override
+    public void removeEntries(List<Cell> entries) throws IOException {
+      standby.process.injectFault();
+      entries.forEach(
+          entry ->
+              copy.maskedPuts.computeIfPresent(
+                  entry, (key, added) -> added > epoch ? added : null));
     }
 
     @Override

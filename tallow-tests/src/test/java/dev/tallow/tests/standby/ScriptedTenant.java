@@ -80,6 +80,7 @@ final class ScriptedTenant implements Closeable {
   private final List<Cell> cells = new ArrayList<>();
   private final List<TimedOperation> operations = new ArrayList<>();
   private long sequenceId;
+  private long purgedSequenceId;
 
   ScriptedTenant(TenantId id, Path directory, StandbyCluster cluster, Connection connection)
       throws IOException {
@@ -195,8 +196,13 @@ final class ScriptedTenant implements Closeable {
   }
 
   void logPurge() {
+    logPurge(sequenceId);
+  }
+
+  void logPurge(long maxSequenceId) {
+    purgedSequenceId = Math.max(purgedSequenceId, maxSequenceId);
     logOperation(
-        new Operation.PurgeTombstones(TABLE, KeyRange.ALL, Bytes.toBytes("d"), sequenceId));
+        new Operation.PurgeTombstones(TABLE, KeyRange.ALL, Bytes.toBytes("d"), purgedSequenceId));
   }
 
   /** Logs one WAL entry; {@code column} is {@code family:qualifier}. */
@@ -206,21 +212,31 @@ final class ScriptedTenant implements Closeable {
     return addCell(type, row, column, timestamp);
   }
 
+  /** Logs one WAL entry with a put of {@code value}. */
+  Cell logValue(String row, String column, long timestamp, byte[] value) {
+    return replaceLastValue(logCell(CellType.PUT, row, column, timestamp), value);
+  }
+
+  private Cell replaceLastValue(Cell last, byte[] value) {
+    Cell cell =
+        new Cell(
+            last.row(),
+            last.family(),
+            last.qualifier(),
+            last.timestamp(),
+            last.type(),
+            value,
+            Cell.EMPTY,
+            last.commitTime(),
+            last.sequenceId());
+    cells.set(cells.size() - 1, cell);
+    return cell;
+  }
+
   /** Logs the delete of a column's newest version, as the plugin does. */
   void logVersionDelete(String row, String column, long... survivors) {
     Cell reset = logCell(CellType.COLUMN_RESET, row, column, Long.MAX_VALUE);
-    cells.set(
-        cells.size() - 1,
-        new Cell(
-            reset.row(),
-            reset.family(),
-            reset.qualifier(),
-            reset.timestamp(),
-            reset.type(),
-            ColumnResets.encodeSurvivors(survivors),
-            Cell.EMPTY,
-            reset.commitTime(),
-            reset.sequenceId()));
+    replaceLastValue(reset, ColumnResets.encodeSurvivors(survivors));
     LongStream.of(survivors).forEach(timestamp -> addCell(CellType.PUT, row, column, timestamp));
     addCell(CellType.DELETE_VERSION, row, column, survivors[0]);
   }
@@ -405,7 +421,9 @@ final class ScriptedTenant implements Closeable {
             Bytes.toString(cell.family()),
             Bytes.toString(cell.qualifier()),
             cell.timestamp(),
-            Bytes.toString(cell.value()));
+            cell.value().length < 100
+                ? Bytes.toString(cell.value())
+                : Arrays.hashCode(cell.value()));
   }
 
   @Override

@@ -16,7 +16,9 @@ import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Role;
@@ -152,6 +154,92 @@ abstract class StandbyRowCases {
     }
     tenant.applyAndCompare();
     assertThat(tenant.scanStandby()).containsExactly(formatCell(first), formatCell(second));
+  }
+
+  @Test
+  void purgeUnmasksAPutThatPrecedesTheBaseline() throws Exception {
+    ScriptedTenant tenant = openTenant("unindexed", 1);
+    tenant.logCreateTable(tenant.describeTable());
+    long limit = tenant.logCell(DELETE_FAMILY, "r1", "d:", 100).sequenceId();
+    Cell put = tenant.logCell(PUT, "r1", "d:a", 50);
+    tenant.applyAndCompare();
+    tenant.logPurge(limit);
+    tenant.applyAndCompare();
+    assertThat(tenant.scanStandby()).containsExactly(formatCell(put));
+  }
+
+  @Test
+  void purgeThatUnmasksNothingReadsNoEarlierLog() throws Exception {
+    ScriptedTenant tenant = createTenant("proportional");
+    long limit = tenant.logCell(DELETE_FAMILY, "r1", "d:", 10).sequenceId();
+    tenant.logPurge();
+    tenant.applyAndCompare();
+    tenant.logCell(PUT, "r3", "d:a", 20);
+    tenant.logCell(DELETE_FAMILY, "r1", "d:", 20);
+    tenant.logCell(PUT, "r1", "d:masked", 20);
+    tenant.applyAndCompare();
+    List<Segment> earlierLog = tenant.catalog.refresh().log();
+    tenant.logCell(DELETE_FAMILY, "r1", "d:", 30);
+    tenant.applyAndCompare();
+    List<String> expected = tenant.scanStandby();
+    for (Segment segment : earlierLog) {
+      for (ObjectRef part : segment.parts()) {
+        tenant.storage.objects().delete(tenant.catalog.getDirectory() + "/" + part.name());
+      }
+    }
+
+    tenant.logCell(PUT, "r1", "d:masked", 30);
+    tenant.logPurge(limit + 1);
+    long end = tenant.sealSegment();
+    tenant.runApplier();
+
+    assertThat(tenant.getSyncPoint()).isEqualTo(end);
+    assertThat(tenant.scanStandby()).isEqualTo(expected);
+  }
+
+  @Test
+  void greatestTimestampIsKept() throws Exception {
+    ScriptedTenant tenant = createTenant("latest");
+    Cell loaded = tenant.logCell(PUT, "r3", "s:a", Long.MAX_VALUE);
+    tenant.logCell(DELETE_COLUMN, "r1", "d:base", Long.MAX_VALUE);
+    tenant.applyAndCompare();
+    tenant.logCell(PUT, "r3", "s:a", Long.MAX_VALUE - 1);
+    tenant.logCell(PUT, "r1", "d:base", Long.MAX_VALUE - 1);
+    tenant.applyAndCompare();
+    assertThat(tenant.scanStandby()).containsExactly(formatCell(loaded));
+  }
+
+  @Test
+  void cellsBeyondTheLimitsOfAPutArrive() throws Exception {
+    ScriptedTenant tenant = createTenant("limits");
+    tenant.logValue("r1", "d:base", 1, new byte[11 << 20]);
+    tenant.applyAndCompare();
+
+    TableDescriptor limited =
+        tenant
+            .describeTable()
+            .setValue("hbase.server.keyvalue.maxsize", "1000")
+            .setValue("hbase.hregion.keyvalue.timestamp.slop.millisecs", "1000")
+            .build();
+    tenant.logOperation(new Operation.AlterTable(SchemaConverter.fromHBase(limited)));
+    tenant.logValue("r1", "d:base", 1, new byte[2000]);
+    tenant.logCell(PUT, "r3", "d:future", Long.MAX_VALUE - 1);
+    tenant.logCell(DELETE_FAMILY, "r".repeat(30_000), "d:", 5);
+    tenant.logCell(PUT, "r".repeat(30_000), "d:masked", 5);
+    tenant.applyAndCompare();
+    assertThat(tenant.scanStandby()).hasSize(2);
+  }
+
+  /** HBase gives such a store's loads no sequence id, as it does during a concurrent flush. */
+  @Test
+  void loadedCellOverridesAnEqualKeyUnderTheFileTracker() throws Exception {
+    ScriptedTenant tenant = openTenant("tracker", 1);
+    tenant.logCreateTable(tenant.describeTable().setValue("hbase.store.file-tracker.impl", "FILE"));
+    for (String threshold : List.of("1GB", "1GB", "1B", "1B", "1GB")) {
+      tenant.settings.put("standby.bulk-load-threshold", threshold);
+      tenant.logCell(PUT, "r1", "d:a", 1);
+      tenant.applyAndCompare();
+    }
   }
 
   @Test

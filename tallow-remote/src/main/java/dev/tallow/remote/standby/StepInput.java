@@ -1,0 +1,77 @@
+package dev.tallow.remote.standby;
+
+import com.google.common.io.Closer;
+import dev.tallow.common.model.Cell;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.image.LogRange;
+import dev.tallow.remote.image.TenantImage;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What one server reads from the repository for a step. Its key ranges share it. Thread-safe. */
+final class StepInput implements Closeable {
+  private final StandbyContext context;
+  private final Step step;
+  private final Step precedingStep;
+  private final Closer resources = Closer.create();
+  private final LogRange log;
+  private final LogRange precedingLog;
+  private final Map<String, PinnedImage> images = new HashMap<>();
+
+  /** {@code state} has the step's target, which keeps compaction away from its segments. */
+  StepInput(StandbyContext context, CatalogState state, Step step) {
+    this.context = context;
+    this.step = step;
+    this.precedingStep = step.findPreceding(state);
+    this.log = openLog(state, step);
+    this.precedingLog = openLog(state, precedingStep);
+  }
+
+  private LogRange openLog(CatalogState state, Step range) {
+    return resources.register(
+        new LogRange(context.storage(), context.catalog(), state, range.from(), range.to()));
+  }
+
+  Step getStep() {
+    return step;
+  }
+
+  LogRange getLog() {
+    return log;
+  }
+
+  /** Reads the cells of {@link Step#findPreceding} that concern the sorted changes. */
+  Map<RowChange, List<Cell>> readPrecedingCells(String table, List<RowChange> changes)
+      throws IOException {
+    return changes.isEmpty() || precedingStep.from() == precedingStep.to()
+        ? Map.of()
+        : RowChange.collectCells(changes, precedingLog.read(table, RowChange.getSpan(changes)));
+  }
+
+  /** Whether the source has a tombstone of this or the preceding log at the end of the step. */
+  boolean isLive(String table, @Nullable Cell tombstone) {
+    return tombstone != null
+        && !step.mayDrop(table, tombstone)
+        && !precedingStep.mayDrop(table, tombstone);
+  }
+
+  /** Opens the table's image at the end of the step. */
+  synchronized TenantImage.TableImage openImage(String table) throws IOException {
+    PinnedImage image = images.get(table);
+    if (image == null) {
+      image = resources.register(new PinnedImage(context, step.to(), table::equals));
+      images.put(table, image);
+    }
+    image.renewPin();
+    return image.getTable(table);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    resources.close();
+  }
+}
