@@ -11,6 +11,7 @@ import dev.tallow.rpc.full.FullMethods;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 
 /** Reaches the servers' side of fulls over the link. */
 final class LinkFullRemote implements FullRemote {
@@ -59,7 +60,10 @@ final class LinkFullRemote implements FullRemote {
         request.step() == ChunkRequest.Step.COMMIT ? TrafficClass.CONTROL : fullClass;
     // Verifying and storing a large full is spread over all servers.
     boolean anyServer = request.step() == ChunkRequest.Step.UPLOAD;
-    String routingKey = anyServer ? request.runs().get(0).name() : tenant;
+    String routingKey =
+        anyServer
+            ? request.runs().get(0).name()
+            : Objects.requireNonNullElse(request.routingKey(), tenant);
     int failureCount = 0;
     while (true) {
       try {

@@ -9,7 +9,7 @@ public final class FullSettings {
           "full.concurrency", 8, "snapshots being taken at once; at least one per agent");
   public static final Setting<Integer> WORKERS =
       Setting.ofCount(
-          "full.workers", 4, "key ranges that one agent reads and sends at once; read at start");
+          "full.workers", 8, "key ranges that one agent reads and sends at once; read at start");
   public static final Setting<Long> SEND_BUFFER =
       Setting.ofSize(
           "full.send-buffer", "128MiB", "memory of an agent for encoded chunks on their way out");
@@ -17,9 +17,14 @@ public final class FullSettings {
       Setting.ofCount("full.comparisons", 8, "chunks that one server compares at once");
   public static final Setting<Long> CHUNK_SIZE =
       Setting.ofSize("full.chunk-size", "16MiB", "raw size of a full's chunks");
+  public static final Setting<Long> PACK_SIZE =
+      Setting.ofSize(
+          "full.pack-size",
+          "160MiB",
+          "stored size of the objects that hold a full's chunks; a server needs twice this much memory to write one");
   public static final Setting<Long> READ_RATE =
       Setting.ofSize(
-          "full.read-rate", "200MB", "raw bytes per second that one agent reads from snapshots");
+          "full.read-rate", "300MB", "raw bytes per second that one agent reads from snapshots");
   public static final Setting<Long> ADMISSION_SIZE =
       Setting.ofSize(
           "full.admission-size",

@@ -59,12 +59,13 @@ public final class ColumnarRunFormat implements RunFormat {
   }
 
   @Override
-  public Reader open(ObjectStore store, String directory, ObjectRef object) throws IOException {
+  public Reader open(ObjectStore store, String directory, ObjectRef object, long runOffset)
+      throws IOException {
     String name = directory.isEmpty() ? object.name() : directory + "/" + object.name();
     RunReader.Source source =
         (offset, length) -> {
           try {
-            return store.read(name, offset, length);
+            return store.read(name, runOffset + offset, length);
           } catch (EOFException e) {
             throw new CorruptObjectException(name, "it is shorter than size=" + object.size());
           }

@@ -4,6 +4,7 @@ import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.ObjectRef;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One step in the transfer of a chunk.
@@ -11,6 +12,7 @@ import java.util.regex.Pattern;
  * @param digest of the chunk's cells; for {@code RUN} and {@code LAST_RUN}, of the payload's
  * @param symbolIndex the index of the payload's first symbol
  * @param runs the chunk's runs so far. If the payload is a run, it is the last one.
+ * @param routingKey that of the range's task
  */
 public record ChunkRequest(
     FullRemote.RangeId range,
@@ -19,7 +21,8 @@ public record ChunkRequest(
     byte[] digest,
     int symbolIndex,
     List<ObjectRef> runs,
-    boolean baseline) {
+    boolean baseline,
+    @Nullable String routingKey) {
   private static final Pattern RUN_NAME = Pattern.compile("(?:\\w/)?\\w[\\w.-]{0,99}");
 
   public ChunkRequest {

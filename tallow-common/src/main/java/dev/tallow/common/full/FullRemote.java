@@ -65,8 +65,10 @@ public interface FullRemote {
    * The rows of one range that have yet to be stored.
    *
    * @param compare whether the server may have most of them
-   * @param remainingBytes of the whole full, rounded up to a power of two
+   * @param remainingBytes of the whole full, rounded up by at most an eighth
    * @param started when the full was started
+   * @param priority the tenant's {@code policy.priority} for a baseline, and otherwise zero
+   * @param routingKey selects the server that receives the range; null for the tenant's owner
    */
   record RangeTask(
       RangeId id,
@@ -76,7 +78,9 @@ public interface FullRemote {
       boolean compare,
       boolean baseline,
       long remainingBytes,
-      long started) {}
+      long started,
+      int priority,
+      @Nullable String routingKey) {}
 
   /** The size of a queued full's tenant. */
   record SizeReport(FullId full, long sourceBytes) {}

@@ -2,6 +2,7 @@ package dev.tallow.common.full;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hasher;
 import dev.tallow.common.model.Cell;
@@ -71,6 +72,11 @@ public final class Rows {
 
   /** Reads and closes {@code cursor}, stopping at the first cell beyond {@code maxRawBytes}. */
   public static Rows read(CellCursor cursor, long maxRawBytes) throws IOException {
+    return new Rows(readCells(cursor, maxRawBytes));
+  }
+
+  /** As {@link #read}, without hashes. */
+  public static List<Cell> readCells(CellCursor cursor, long maxRawBytes) throws IOException {
     try (cursor) {
       List<Cell> cells = new ArrayList<>();
       long rawBytes = 0;
@@ -81,14 +87,14 @@ public final class Rows {
           break;
         }
       }
-      return new Rows(cells);
+      return cells;
     }
   }
 
   public static RunFormat.Encoded encode(RunFormat format, String table, List<Cell> cells) {
     RunFormat.Writer writer = format.newWriter(RunFormat.Effort.LINK);
     for (Cell cell : cells) {
-      writer.append(table, MaskedCells.isMarked(cell) ? cell : CellResolver.clearPosition(cell));
+      writer.append(table, toStoredCell(cell));
     }
     RunFormat.Encoded run = writer.finish();
     ObjectRef object = run.object();
@@ -96,6 +102,16 @@ public final class Rows {
     String name = object.name().charAt(0) + "/" + object.name().substring(1);
     return new RunFormat.Encoded(
         new ObjectRef(name, object.size(), object.checksum(), object.rawBytes()), run.content());
+  }
+
+  private static Cell toStoredCell(Cell cell) {
+    return MaskedCells.isMarked(cell) ? cell : CellResolver.clearPosition(cell);
+  }
+
+  /** Whether a run of these rows would decode to exactly {@code storedCells}. */
+  public boolean isStoredAs(List<Cell> storedCells) {
+    return cells.size() == storedCells.size()
+        && storedCells.equals(Lists.transform(cells, Rows::toStoredCell));
   }
 
   public List<Cell> getCells() {

@@ -18,6 +18,20 @@ public record TableSnapshot(
     List<byte[]> splitKeys,
     List<FullManifest.Cutoff> cutoffs,
     List<Range> ranges) {
-  /** Part of one region, with its estimated share of the snapshot's store files. */
-  public record Range(KeyRange keys, long sourceBytes) {}
+  /**
+   * Part of one region.
+   *
+   * @param sourceBytes its estimated share of the snapshot's store files
+   * @param rawBytes the estimated size of the cells in that share, which compression makes larger
+   */
+  public record Range(KeyRange keys, long sourceBytes, long rawBytes) {
+    /** A plan before format version 3 lacks {@code rawBytes}. */
+    public Range {
+      rawBytes = rawBytes == 0 ? sourceBytes : rawBytes;
+    }
+
+    public Range(KeyRange keys, long sourceBytes) {
+      this(keys, sourceBytes, sourceBytes);
+    }
+  }
 }

@@ -77,6 +77,10 @@ public sealed interface Operation {
       this(table, range, family, maxSequenceId, null, null);
     }
 
+    public PurgeTombstones withRange(KeyRange rows) {
+      return new PurgeTombstones(table, rows, family, maxSequenceId, retained, uncoveredAgeMillis);
+    }
+
     /** Whether the compaction dropped {@code tombstone}, which belongs to its family. */
     public boolean drops(Cell tombstone) {
       return tombstone.sequenceId() <= maxSequenceId

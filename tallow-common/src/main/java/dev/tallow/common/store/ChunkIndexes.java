@@ -18,7 +18,10 @@ public record ChunkIndexes(Storage storage, String directory) {
    * them.
    */
   public Chunk writeIndex(List<Chunk> chunks) throws IOException {
-    byte[] content = storage.documents().encode(new ChunkIndex(chunks));
+    byte[] content =
+        storage
+            .documents()
+            .encode(new ChunkIndex(chunks.stream().filter(chunk -> !chunk.isEmpty()).toList()));
     String name = "indexes/" + UUID.randomUUID();
     storage.objects().create(directory + "/" + name, content);
     return new Chunk(
@@ -28,7 +31,8 @@ public record ChunkIndexes(Storage storage, String directory) {
             name,
             Checksums.compute(content),
             content.length + chunks.stream().mapToLong(Chunk::getStoredBytes).sum(),
-            chunks.stream().mapToLong(Chunk::getRawBytes).sum()));
+            chunks.stream().mapToLong(Chunk::getRawBytes).sum()),
+        null);
   }
 
   public String getPath(ChunkIndex.Reference index) {

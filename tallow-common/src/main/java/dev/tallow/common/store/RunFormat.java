@@ -16,7 +16,13 @@ public interface RunFormat {
   Writer newWriter(Effort effort);
 
   /** Opens a stored run. Memory use is the index plus one block per open cursor. */
-  Reader open(ObjectStore store, String directory, ObjectRef object) throws IOException;
+  default Reader open(ObjectStore store, String directory, ObjectRef object) throws IOException {
+    return open(store, directory, object, 0);
+  }
+
+  /** Opens a stored run that starts at {@code runOffset} in its object. */
+  Reader open(ObjectStore store, String directory, ObjectRef object, long runOffset)
+      throws IOException;
 
   /** Opens a run that is already in memory; {@code name} appears in error messages. */
   Reader open(String name, byte[] content) throws IOException;

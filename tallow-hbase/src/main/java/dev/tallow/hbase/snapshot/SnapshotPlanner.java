@@ -1,11 +1,14 @@
 package dev.tallow.hbase.snapshot;
 
+import com.google.common.primitives.Longs;
 import dev.tallow.common.full.TableSnapshot;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.KeyRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -13,6 +16,8 @@ import java.util.TreeMap;
 import org.apache.commons.lang3.reflect.MethodUtils;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.io.hfile.HFile;
+import org.apache.hadoop.hbase.io.hfile.HFileInfo;
 import org.apache.hadoop.hbase.regionserver.HStoreFile;
 import org.apache.hadoop.hbase.util.Bytes;
 
@@ -21,18 +26,29 @@ final class SnapshotPlanner {
   /** A table has about this many ranges, so that several agents and workers share it. */
   private static final int TARGET_RANGE_COUNT = 32;
 
+  /** A large table has this many, so that every worker of a large site gets several. */
+  private static final int LARGE_RANGE_COUNT = 256;
+
+  /** Ranges are made smaller only down to this many chunks, because each ends with a commit. */
+  private static final int LARGE_RANGE_CHUNK_COUNT = 4;
+
   private static final long MAX_RANGE_BYTES = 1L << 30;
 
   private final SnapshotFiles files;
   private final long rangeBytes;
   private final long mobBytesPerRegion;
+  private final double mobExpansion;
   private final List<FullManifest.Cutoff> cutoffs = new ArrayList<>();
   private final List<TableSnapshot.Range> ranges = new ArrayList<>();
 
-  private SnapshotPlanner(SnapshotFiles files, long chunkBytes) {
+  private SnapshotPlanner(SnapshotFiles files, long chunkBytes) throws IOException {
     this.files = files;
+    mobExpansion = measureMobExpansion(files);
     long tableBytes = files.getRegions().stream().mapToLong(region -> sum(region.files())).sum();
-    rangeBytes = Math.max(chunkBytes, Math.min(MAX_RANGE_BYTES, tableBytes / TARGET_RANGE_COUNT));
+    long smallBytes =
+        Math.min(LARGE_RANGE_CHUNK_COUNT * chunkBytes, tableBytes / TARGET_RANGE_COUNT);
+    long largeBytes = Math.min(MAX_RANGE_BYTES, tableBytes / LARGE_RANGE_COUNT);
+    rangeBytes = Longs.max(chunkBytes, smallBytes, largeBytes);
     mobBytesPerRegion = sum(files.getMobFiles()) / files.getRegions().size();
   }
 
@@ -56,6 +72,7 @@ final class SnapshotPlanner {
     Map<byte[], Long> maxSequenceIds = new TreeMap<>(Arrays::compareUnsigned);
     NavigableMap<byte[], Long> blockSizes = new TreeMap<>(Arrays::compareUnsigned);
     long regionBytes = sum(region.files()) + mobBytesPerRegion;
+    double rawBytes = mobBytesPerRegion * mobExpansion;
     for (SnapshotFiles.StoreFile storeFile : region.files()) {
       HStoreFile file = files.openFile(storeFile.link());
       try {
@@ -64,6 +81,7 @@ final class SnapshotPlanner {
         if (sequenceId != null && !file.isBulkLoadResult()) {
           maxSequenceIds.merge(storeFile.family(), Bytes.toLong(sequenceId), Math::max);
         }
+        rawBytes += storeFile.size() * getExpansion(file);
         if (regionBytes > rangeBytes) {
           addBlockSizes(file, storeFile.keys(), blockSizes);
         }
@@ -73,7 +91,32 @@ final class SnapshotPlanner {
     }
     maxSequenceIds.forEach(
         (family, id) -> cutoffs.add(new FullManifest.Cutoff(region.keys(), family, id)));
-    addRanges(region.keys(), regionBytes, blockSizes);
+    addRanges(region.keys(), regionBytes, rawBytes / Math.max(1, regionBytes), blockSizes);
+  }
+
+  /** Returns the raw size of a file's cells for each byte of the file. */
+  private static double getExpansion(HStoreFile file) {
+    HFile.Reader reader = file.getReader().getHFileReader();
+    HFileInfo info = reader.getHFileInfo();
+    double cellBytes = 2.0 * Integer.BYTES + info.getAvgKeyLen() + info.getAvgValueLen();
+    return reader.getEntries() * cellBytes / reader.length();
+  }
+
+  /** Measures the largest MOB file, because a table may have very many. */
+  private static double measureMobExpansion(SnapshotFiles files) throws IOException {
+    if (files.getMobFiles().isEmpty()) {
+      return 1;
+    }
+    HStoreFile file =
+        files.openFile(
+            Collections.max(
+                    files.getMobFiles(), Comparator.comparingLong(SnapshotFiles.StoreFile::size))
+                .link());
+    try {
+      return getExpansion(file);
+    } finally {
+      file.closeStoreFile(false);
+    }
   }
 
   private static void addBlockSizes(HStoreFile file, KeyRange keys, Map<byte[], Long> blockSizes) {
@@ -99,20 +142,31 @@ final class SnapshotPlanner {
     return rows;
   }
 
-  private void addRanges(KeyRange keys, long regionBytes, Map<byte[], Long> blockSizes) {
+  /**
+   * Divides {@code regionBytes}, which include a share of the MOB files, as the blocks divide the
+   * rows.
+   */
+  private void addRanges(
+      KeyRange keys, long regionBytes, double expansion, Map<byte[], Long> blockSizes) {
+    double scale =
+        (double) regionBytes
+            / Math.max(1, blockSizes.values().stream().mapToLong(Long::longValue).sum());
     byte[] start = keys.start();
     long bytes = 0;
     long remainingBytes = regionBytes;
     for (Map.Entry<byte[], Long> block : blockSizes.entrySet()) {
       if (bytes >= rangeBytes) {
-        ranges.add(new TableSnapshot.Range(new KeyRange(start, block.getKey()), bytes));
+        ranges.add(
+            new TableSnapshot.Range(
+                new KeyRange(start, block.getKey()), bytes, (long) (bytes * expansion)));
         start = block.getKey();
         remainingBytes -= bytes;
         bytes = 0;
       }
-      bytes += block.getValue();
+      bytes += (long) (block.getValue() * scale);
     }
     ranges.add(
-        new TableSnapshot.Range(new KeyRange(start, keys.end()), Math.max(bytes, remainingBytes)));
+        new TableSnapshot.Range(
+            new KeyRange(start, keys.end()), remainingBytes, (long) (remainingBytes * expansion)));
   }
 }

@@ -66,7 +66,17 @@ public record Backup(
    * @param manifest the name of a {@link FullManifest} document in the full's directory
    * @param tables the tables that a table full replaces, whether they exist or not; null for all
    */
-  public record Stored(String manifest, long logFrom, long cut, @Nullable Set<String> tables) {
+  public record Stored(
+      String manifest, long logFrom, long cut, @Nullable Set<String> tables, Sharing sharing) {
+    /** A record before format version 3 lacks {@code sharing}. */
+    public Stored {
+      sharing = Objects.requireNonNullElse(sharing, Sharing.NONE);
+    }
+
+    public Stored(String manifest, long logFrom, long cut, @Nullable Set<String> tables) {
+      this(manifest, logFrom, cut, tables, Sharing.NONE);
+    }
+
     public Stored(String manifest, long logFrom, long cut) {
       this(manifest, logFrom, cut, null);
     }

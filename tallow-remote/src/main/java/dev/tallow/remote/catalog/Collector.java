@@ -32,6 +32,7 @@ public final class Collector {
   private final Repository repository;
   private final Supplier<Settings> settings;
   private final InstantSource clock;
+  private final SharedObjectCollector sharedObjects = new SharedObjectCollector();
   private final LongAccumulator newestLogEnd = new LongAccumulator(Math::max, 0);
   private final Map<TenantId, Long> orphanScanTimes = new ConcurrentHashMap<>();
 
@@ -76,7 +77,8 @@ public final class Collector {
                       });
             });
     if (state.controls().hold() == null) {
-      deleteCondemned(catalog, state.garbage());
+      sharedObjects.condemnUnusedObjects(catalog);
+      deleteCondemned(catalog, catalog.getState().garbage());
     }
   }
 
@@ -149,9 +151,8 @@ public final class Collector {
           orphans.removeAll(CatalogUpdate.listPartNames(state.log()));
           orphans.removeAll(CatalogUpdate.listPartNames(state.getQuarantine().segments()));
           orphans.removeAll(state.garbage().condemned().keySet());
-          state.backups().stream()
-              .filter(backup -> backup.full() != null && !backup.full().collected())
-              .forEach(backup -> orphans.remove(RepositoryLayout.FULLS + "/" + backup.id()));
+          orphans.removeAll(SharedObjects.listOwnedDirectories(state));
+          orphans.removeAll(SharedObjects.listDependents(state).keySet());
           if (!orphans.isEmpty()) {
             update.add(new CatalogChange.RaiseOrphanFloor(floor));
             update.condemn(orphans);

@@ -19,17 +19,24 @@ final class Damage {
   private Damage() {}
 
   /**
-   * Turns a damaged segment into a gap, or marks a damaged full. An object that the catalog no
-   * longer refers to was collected, and changes nothing.
+   * Turns a damaged segment into a gap, or marks every full that uses the object. An object that
+   * the catalog no longer refers to was collected, and changes nothing.
    *
    * @param name relative to the tenant's directory
+   * @param unaffectedIds fulls that use other objects in the directory of {@code name}, and not
+   *     that one
    */
   static void record(
-      CatalogUpdate update, TenantRepository repository, String name, String problem) {
+      CatalogUpdate update,
+      TenantRepository repository,
+      String name,
+      String problem,
+      Set<String> unaffectedIds) {
     update.appendIdleRange();
     String message = "object %s is damaged: %s".formatted(name, problem);
 
-    boolean recorded = recordInLog(update, name, message) || recordInFull(update, name, message);
+    boolean recorded =
+        recordInLog(update, name, message) || recordInFull(update, name, message, unaffectedIds);
     if (!recorded) {
       return;
     }
@@ -109,22 +116,27 @@ final class Damage {
     return false;
   }
 
-  private static boolean recordInFull(CatalogUpdate update, String name, String message) {
+  private static boolean recordInFull(
+      CatalogUpdate update, String name, String message, Set<String> unaffectedIds) {
+    boolean recorded = false;
     for (Backup backup : update.getState().backups()) {
       Backup.Full full = backup.full();
       if (full != null
           && !full.damaged()
           && !full.collected()
-          && name.startsWith(RepositoryLayout.FULLS + "/" + backup.id() + "/")) {
+          && (name.startsWith(RepositoryLayout.FULLS + "/" + backup.id() + "/")
+              || (SharedObjects.mayUse(backup, name) && !unaffectedIds.contains(backup.id())))) {
         Backup damaged = withDamage(backup, true);
         update.put(damaged);
-        update.addEvent(Event.Type.CORRUPTION, message);
+        if (!recorded) {
+          update.addEvent(Event.Type.CORRUPTION, message);
+        }
         if (backup.state() == Backup.State.RUNNING) {
           update.abort(damaged, Backup.State.FAILED, message);
         }
-        return true;
+        recorded = true;
       }
     }
-    return false;
+    return recorded;
   }
 }

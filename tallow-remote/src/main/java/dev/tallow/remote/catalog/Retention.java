@@ -124,7 +124,7 @@ final class Retention {
                 full ->
                     new Backup.Full(
                         full.reason(), full.resend(), full.stored(), full.damaged(), true)));
-        update.condemn(List.of(RepositoryLayout.FULLS + "/" + backup.id()));
+        update.condemn(SharedObjects.listReleasedDirectories(update.getState(), backup));
       }
     }
     // A running full starts later than every completed one, so the chains' log covers its log.

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -253,6 +254,11 @@ public final class TenantRepository implements TenantCatalog {
       return;
     }
     Backup running = requireRunning(update, backupId);
+    if (!stored.sharing().hasIntactBases(update.getState())) {
+      throw new RefusedException(
+          "full %s shares chunks with the fulls %s, of which one is damaged or collected"
+              .formatted(backupId, stored.sharing().bases()));
+    }
     update.put(
         new Backup(
                 backupId,
@@ -310,7 +316,8 @@ public final class TenantRepository implements TenantCatalog {
     String prefix = getDirectory() + "/";
     String name =
         objectPath.startsWith(prefix) ? objectPath.substring(prefix.length()) : objectPath;
-    commit(update -> Damage.record(update, this, name, message));
+    Set<String> unaffectedIds = SharedObjects.listUnaffectedFulls(this, name);
+    commit(update -> Damage.record(update, this, name, message, unaffectedIds));
   }
 
   @Override

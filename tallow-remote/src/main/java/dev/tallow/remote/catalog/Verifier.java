@@ -16,6 +16,7 @@ import dev.tallow.common.store.Storage;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the objects that a tenant's catalog refers to. Damage is recorded in the catalog, which
@@ -36,6 +38,9 @@ public final class Verifier {
 
   /** Bounds the objects that all of a process's verifications hold in memory. */
   private static final int MAX_BUFFERED_BYTES = 128 << 20;
+
+  /** Bounds the memory of one verification; further shared runs are read once for each full. */
+  private static final int MAX_REMEMBERED_RUN_COUNT = 1_000_000;
 
   private static final Semaphore BUFFERED_BYTES = new Semaphore(MAX_BUFFERED_BYTES, true);
 
@@ -136,6 +141,8 @@ public final class Verifier {
     private final Depth depth;
     private final boolean recordsDamage;
     private final List<String> problems = new ArrayList<>();
+    private final Set<Long> intactRunIds = new HashSet<>();
+    private final Set<String> damagedPaths = new HashSet<>();
     private long objectCount;
     private long byteCount;
 
@@ -194,7 +201,9 @@ public final class Verifier {
     private void checkChunks(String directory, List<FullManifest.Chunk> chunks) throws IOException {
       ChunkIndexes indexes = new ChunkIndexes(storage, directory);
       for (FullManifest.Chunk chunk : chunks) {
-        checkRuns(directory, chunk.runs());
+        for (ObjectRef run : chunk.runs()) {
+          checkRun(chunk.resolveDirectory(directory), run, chunk.extent());
+        }
         if (chunk.index() != null) {
           List<FullManifest.Chunk> listed = List.of();
           try {
@@ -210,24 +219,42 @@ public final class Verifier {
 
     void checkSegments(List<Segment> segments) throws IOException {
       for (Segment segment : segments) {
-        checkRuns(catalog.getDirectory(), segment.parts());
+        for (ObjectRef part : segment.parts()) {
+          checkRun(catalog.getDirectory(), part, null);
+        }
       }
     }
 
-    private void checkRuns(String directory, List<ObjectRef> runs) throws IOException {
-      for (ObjectRef run : runs) {
-        String path = directory + "/" + run.name();
-        objectCount++;
-        byteCount += run.size();
-        int permitCount = (int) Math.min(MAX_BUFFERED_BYTES, Math.max(0, run.size()));
-        BUFFERED_BYTES.acquireUninterruptibly(permitCount);
-        try {
-          checkContent(path, run, storage.objects().read(path));
-        } catch (FileNotFoundException | EOFException | CorruptObjectException e) {
-          report(path, e);
-        } finally {
-          BUFFERED_BYTES.release(permitCount);
+    /** Reads an intact run once, however many chunks use it. */
+    private void checkRun(String directory, ObjectRef run, FullManifest.@Nullable Extent extent)
+        throws IOException {
+      String path = directory + "/" + run.name();
+      long offset = extent == null ? 0 : extent.offset();
+      long runId = Checksums.compute((path + "@" + offset).getBytes(StandardCharsets.UTF_8));
+      if (intactRunIds.contains(runId) || damagedPaths.contains(path)) {
+        return;
+      }
+      objectCount++;
+      byteCount += run.size();
+      int permitCount = (int) Math.min(MAX_BUFFERED_BYTES, Math.max(0, run.size()));
+      BUFFERED_BYTES.acquireUninterruptibly(permitCount);
+      try {
+        checkContent(
+            path,
+            run,
+            extent == null
+                ? storage.objects().read(path)
+                : storage.objects().read(path, offset, Math.toIntExact(run.size())));
+        if (intactRunIds.size() < MAX_REMEMBERED_RUN_COUNT) {
+          intactRunIds.add(runId);
         }
+      } catch (FileNotFoundException | EOFException | CorruptObjectException e) {
+        report(path, e);
+        if (recordsDamage) {
+          damagedPaths.add(path);
+        }
+      } finally {
+        BUFFERED_BYTES.release(permitCount);
       }
     }
 

@@ -1,36 +1,36 @@
 package dev.tallow.remote.full;
 
+import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.full.Candidate;
+import dev.tallow.common.full.FullRemote;
 import dev.tallow.common.full.Rows;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.FullManifest.Chunk;
 import dev.tallow.common.model.KeyRange;
-import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.KeyRanges;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
-import dev.tallow.common.store.ChunkIndexes;
+import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.CorruptObjectException;
-import dev.tallow.common.store.RunFormat;
 import dev.tallow.common.store.Storage;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.PinLease;
 import dev.tallow.remote.catalog.RestorePlan;
+import dev.tallow.remote.catalog.Sharing;
 import dev.tallow.remote.catalog.TableGap;
 import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.image.TableChunks;
 import dev.tallow.remote.image.TenantImage;
 import dev.tallow.remote.image.TenantImages;
 import java.io.Closeable;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,25 +47,53 @@ final class CandidateSource implements Closeable {
   private static final Duration PIN_LEASE = Duration.ofMinutes(15);
   private static final int MAX_GAP_COUNT = 8;
 
+  /**
+   * An agent's chunk is at most twice the chunk size; a larger candidate is not worth repairing.
+   */
+  private static final int MAX_CANDIDATE_CHUNKS = 3;
+
   private final Storage storage;
   private final TenantCatalog catalog;
   private final String backupId;
+  private final FullContext context;
   private final PinLease lease;
   private final Map<String, Basis> bases = new HashMap<>();
 
-  /** What one snapshot is compared with: a chain, and chunks of an earlier attempt. */
+  /**
+   * What one snapshot is compared with.
+   *
+   * @param image the chain; null if the tenant has no stored full
+   * @param attempt the chunks of an earlier attempt
+   */
   private record Basis(
-      @Nullable TenantImage image,
-      boolean exact,
-      List<Long> gapTimes,
-      String attemptId,
-      List<Chunk> attemptChunks) {}
+      @Nullable TenantImage image, boolean exact, List<Long> gapTimes, TableChunks attempt) {}
 
-  CandidateSource(Storage storage, TenantCatalog catalog, String backupId, InstantSource clock) {
-    this.storage = storage;
-    this.catalog = catalog;
-    this.backupId = backupId;
-    this.lease = new PinLease(catalog, backupId, PIN_LEASE, clock);
+  /**
+   * A candidate, and the stored chunks that it was built from.
+   *
+   * @param sharer null if the new full must not refer to those chunks
+   * @param storedCells what those chunks hold
+   */
+  record Offer(Candidate candidate, @Nullable ChunkSharer sharer, List<Cell> storedCells) {
+    /** Returns references to the stored chunks, if they hold exactly {@code rows}. */
+    Optional<ChunkBatch> shareChunks(KeyRange keys, Rows rows) throws IOException {
+      try {
+        return sharer != null && rows.isStoredAs(storedCells)
+            ? sharer.shareChunks(keys, storedCells)
+            : Optional.empty();
+      } catch (CorruptObjectException e) {
+        LOG.warn("rows {} are stored again: {}", keys, e.toString());
+        return Optional.empty();
+      }
+    }
+  }
+
+  CandidateSource(FullContext context) {
+    this.context = context;
+    storage = context.storage();
+    catalog = context.catalog();
+    backupId = context.backup().id();
+    lease = new PinLease(catalog, backupId, PIN_LEASE, context.clock());
   }
 
   /** Returns the newest stored full that is still in the repository, damaged or not. */
@@ -89,95 +117,84 @@ final class CandidateSource implements Closeable {
     return backup.full() != null && !backup.full().collected();
   }
 
-  Candidate build(FullState state, FullState.Table table, KeyRange keys, long maxRawBytes)
-      throws IOException {
+  Offer buildOffer(FullState state, FullRemote.RangeId range, KeyRange keys) throws IOException {
+    TableProgress table = state.requireTable(range);
+    long maxRawBytes = getMaxRawBytes();
     try {
       Basis basis = getBasis(state, table);
+      List<Chunk> attemptEntries = basis.attempt().listEntries(keys);
       TenantImage.TableImage image =
-          basis.image() == null ? null : basis.image().findTable(table.getName()).orElse(null);
-      List<Chunk> chunks =
-          basis.attemptChunks().stream().filter(chunk -> chunk.range().overlaps(keys)).toList();
-      boolean usesChain = image != null && (basis.exact() || !covers(chunks, keys));
+          findTable(basis, table)
+              .filter(found -> basis.exact() || !covers(attemptEntries, keys))
+              .orElse(null);
+      TableChunks chunks = image == null ? basis.attempt() : image.getChunks();
+      List<Cell> storedCells = Rows.readCells(chunks.read(keys), maxRawBytes);
+      boolean complete = storedCells.stream().mapToLong(Cell::rawSize).sum() <= maxRawBytes;
       Rows rows =
-          Rows.read(
-              image != null && usesChain
-                  ? image.readAsOf(table.toBaseline(List.of()), keys, table.logFrom())
-                  : readChunks(basis.attemptId(), chunks, table.getName(), keys),
-              maxRawBytes);
-      return new Candidate(
-          rows, rows.getRawBytes() > maxRawBytes, usesChain && basis.exact(), basis.gapTimes());
+          image == null
+              ? new Rows(storedCells)
+              : Rows.read(
+                  image.readAsOf(
+                      table.describeSnapshot(keys),
+                      complete ? CellCursor.of(storedCells) : chunks.read(keys),
+                      keys,
+                      getSpanKeys(table, range)),
+                  maxRawBytes);
+      Candidate candidate =
+          new Candidate(
+              rows,
+              rows.getRawBytes() > maxRawBytes,
+              image != null && basis.exact(),
+              basis.gapTimes());
+      ChunkSharer.Listing listing =
+          image == null ? ChunkSharer.Listing.PROGRESS : ChunkSharer.Listing.MANIFEST;
+      return complete
+          ? new Offer(candidate, createSharer(chunks, listing), storedCells)
+          : new Offer(candidate, null, List.of());
     } catch (CorruptObjectException | FileNotFoundException e) {
       LOG.warn("full {} sends rows {} whole: {}", backupId, keys, e.toString());
-      return new Candidate(new Rows(List.of()), false, false, List.of());
+      return new Offer(
+          new Candidate(new Rows(List.of()), false, false, List.of()), null, List.of());
     }
   }
 
-  /** Returns what the chain restores at the cut of {@code table}'s snapshot. */
-  Rows readAtCut(FullState state, FullState.Table table, KeyRange keys, long maxRawBytes)
+  private @Nullable ChunkSharer createSharer(TableChunks chunks, ChunkSharer.Listing listing)
       throws IOException {
-    TenantImage image = getBasis(state, table).image();
-    Optional<TenantImage.TableImage> found =
-        image == null ? Optional.empty() : image.findTable(table.getName());
-    return found.isEmpty()
+    String baseId = chunks.getDirectory().substring(chunks.getDirectory().lastIndexOf('/') + 1);
+    return Sharing.isIntact(catalog.getState(), baseId)
+        ? new ChunkSharer(
+            chunks, listing, baseId, backupId, context.settings().get().get(FullSettings.PACK_SIZE))
+        : null;
+  }
+
+  /** Returns what the chain restores at the cut of the range's snapshot. */
+  Rows readAtCut(FullState state, FullRemote.RangeId range, KeyRange keys) throws IOException {
+    TableProgress table = state.requireTable(range);
+    Optional<TenantImage.TableImage> image = findTable(getBasis(state, table), table);
+    return image.isEmpty()
         ? new Rows(List.of())
-        : Rows.read(found.get().read(keys, table.cut()), maxRawBytes);
+        : Rows.read(
+            image.get().read(keys, getSpanKeys(table, range), table.cut()), getMaxRawBytes());
+  }
+
+  private long getMaxRawBytes() {
+    return MAX_CANDIDATE_CHUNKS * context.settings().get().get(FullSettings.CHUNK_SIZE);
+  }
+
+  private KeyRange getSpanKeys(TableProgress table, FullRemote.RangeId range) {
+    return new RangeSpans(table.snapshot(), context.ownership().getMembers().size())
+        .getSpanKeys(range.index());
+  }
+
+  private static Optional<TenantImage.TableImage> findTable(Basis basis, TableProgress table) {
+    return Optional.ofNullable(basis.image()).flatMap(image -> image.findTable(table.getName()));
   }
 
   private static boolean covers(List<Chunk> chunks, KeyRange keys) {
-    byte[] position = keys.start();
-    for (Chunk chunk : chunks) {
-      if (!chunk.range().contains(position)) {
-        return false;
-      }
-      if (chunk
-          .range()
-          .intersect(new KeyRange(position, keys.end()))
-          .equals(new KeyRange(position, keys.end()))) {
-        return true;
-      }
-      position = chunk.range().end();
-    }
-    return false;
+    return KeyRanges.subtractRanges(keys, chunks.stream().map(Chunk::range).toList()).isEmpty();
   }
 
-  private CellCursor readChunks(String attemptId, List<Chunk> chunks, String table, KeyRange keys)
-      throws IOException {
-    RunFormat format = storage.getRunFormat(catalog.getTenant());
-    String directory = catalog.getFullDirectory(attemptId);
-    List<Chunk> expanded = new ArrayList<>();
-    for (Chunk chunk : chunks) {
-      expanded.addAll(
-          chunk.index() == null
-              ? List.of(chunk)
-              : new ChunkIndexes(storage, directory).readChunks(chunk.index()));
-    }
-    Iterator<ObjectRef> runs =
-        expanded.stream()
-            .filter(chunk -> chunk.range().overlaps(keys))
-            .flatMap(chunk -> chunk.runs().stream())
-            .iterator();
-    return new CellCursor() {
-      private CellCursor run = () -> null;
-
-      @Override
-      public @Nullable Cell next() throws IOException {
-        Cell cell = run.next();
-        while (cell == null && runs.hasNext()) {
-          run.close();
-          run = format.open(storage.objects(), directory, runs.next()).read(table, keys);
-          cell = run.next();
-        }
-        return cell;
-      }
-
-      @Override
-      public void close() throws IOException {
-        run.close();
-      }
-    };
-  }
-
-  private synchronized Basis getBasis(FullState state, FullState.Table table) throws IOException {
+  private synchronized Basis getBasis(FullState state, TableProgress table) throws IOException {
     if (lease.mayHaveExpired()) {
       closeBases();
     }
@@ -190,7 +207,7 @@ final class CandidateSource implements Closeable {
     return basis;
   }
 
-  private Basis openBasis(CatalogState pinned, FullState state, FullState.Table table)
+  private Basis openBasis(CatalogState pinned, FullState state, TableProgress table)
       throws IOException {
     String attemptId = backupId;
     List<Chunk> chunks = state.earlierChunks().getOrDefault(table.getName(), List.of());
@@ -205,9 +222,16 @@ final class CandidateSource implements Closeable {
         chunks = attemptChunks;
       }
     }
+    TableChunks attempt =
+        TableChunks.openUnreferenced(
+            storage,
+            catalog.getTenant(),
+            catalog.getFullDirectory(attemptId),
+            table.getName(),
+            chunks);
     Backup anchor = findAnchor(pinned).orElse(null);
     if (anchor == null) {
-      return new Basis(null, false, List.of(), attemptId, chunks);
+      return new Basis(null, false, List.of(), attempt);
     }
     long logFrom = anchor.findStored().orElseThrow().logFrom();
     RestorePlan plan = RestorePlan.of(catalog.getTenant(), pinned, anchor, table.cut());
@@ -227,16 +251,25 @@ final class CandidateSource implements Closeable {
             .limit(MAX_GAP_COUNT)
             .toList();
 
-    return new Basis(
-        TenantImages.openBestEffort(storage, catalog, plan), exact, gapTimes, attemptId, chunks);
+    return new Basis(TenantImages.openBestEffort(storage, catalog, plan), exact, gapTimes, attempt);
   }
 
   private static long sumRawBytes(List<Chunk> chunks) {
     return chunks.stream().mapToLong(Chunk::getRawBytes).sum();
   }
 
-  /** Frees what was built for a snapshot whose chunks are all stored. */
-  synchronized void release(String snapshotName) throws IOException {
+  /** Frees what was built for the snapshots that the full has stored or replaced. */
+  synchronized void releaseUnused(CommitLog<FullState, FullChange> log) throws IOException {
+    // A state that is read under the lock is as new as that of any open basis.
+    FullState state = log.getCached().state();
+    for (String snapshotName : List.copyOf(bases.keySet())) {
+      if (state.findTable(snapshotName).filter(table -> !table.isStored()).isEmpty()) {
+        release(snapshotName);
+      }
+    }
+  }
+
+  private void release(String snapshotName) throws IOException {
     Basis basis = bases.remove(snapshotName);
     if (basis != null && basis.image() != null) {
       basis.image().close();

@@ -27,6 +27,7 @@ import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,11 +38,6 @@ import org.jspecify.annotations.Nullable;
 final class ChunkReceiver {
   /** A comparison whose agent is silent for this long gives up its memory when another needs it. */
   private static final Duration SESSION_TIMEOUT = Duration.ofMinutes(2);
-
-  /**
-   * An agent's chunk is at most twice the chunk size; a larger candidate is not worth repairing.
-   */
-  private static final int MAX_CANDIDATE_CHUNKS = 3;
 
   private static final int SMALL_SESSION_COUNT = 8;
 
@@ -59,6 +55,7 @@ final class ChunkReceiver {
     final KeyRange keys;
     final AtomicLong linkBytes = new AtomicLong();
     volatile @Nullable Comparison comparison;
+    volatile CandidateSource.@Nullable Offer offer;
     volatile long usedAt;
 
     Session(KeyRange keys, long now) {
@@ -78,11 +75,12 @@ final class ChunkReceiver {
     if (request.step() == Step.COMMIT) {
       return commitUpload(full, request);
     }
-    FullState state = full.refresh();
-    if (full.hasChunk(state, request.range(), request.keys()) && request.step() != Step.RUN) {
+    if (full.getChunkCommitter().hasChunk(request.range(), request.keys())
+        && request.step() != Step.RUN) {
       sessions.remove(request.range());
       return ChunkReply.of(Outcome.STORED);
     }
+    FullState state = full.getState();
     Session session = findSession(request, state);
     if (session == null) {
       return ChunkReply.of(Outcome.BUSY);
@@ -94,7 +92,7 @@ final class ChunkReceiver {
       session.linkBytes.addAndGet(storage.documents().encode(reply).length);
       return reply;
     } catch (IOException | RuntimeException e) {
-      if (request.step() == Step.COMPARE) {
+      if (session.comparison == null) {
         sessions.remove(request.range(), session);
       }
       throw e;
@@ -121,6 +119,10 @@ final class ChunkReceiver {
   }
 
   private ChunkReply commitUpload(FullCoordinator full, ChunkRequest request) throws IOException {
+    ChunkReply reply = ChunkReply.of(Outcome.STORED);
+    if (full.getChunkCommitter().hasChunk(request.range(), request.keys())) {
+      return reply;
+    }
     ObjectRef run = getPayloadRef(request);
     try {
       storage.objects().read(full.getDirectory() + "/" + run.name(), run.size() - 1, 1);
@@ -129,14 +131,11 @@ final class ChunkReceiver {
           "the repository lacks run %s of rows %s; upload it again"
               .formatted(run.name(), request.keys()));
     }
-    ChunkReply reply = ChunkReply.of(Outcome.STORED);
     long exchangeBytes =
         storage.documents().encode(request).length + storage.documents().encode(reply).length;
-    full.addChunk(
-        request.range(),
-        new FullManifest.Chunk(request.keys(), List.of(run)),
-        run.size() + 2 * exchangeBytes,
-        false);
+    ChunkBatch batch = ChunkBatch.of(new FullManifest.Chunk(request.keys(), List.of(run)));
+    full.getChunkCommitter()
+        .commitChunks(request.range(), batch.withLinkBytes(run.size() + 2 * exchangeBytes));
     return reply;
   }
 
@@ -168,9 +167,12 @@ final class ChunkReceiver {
     long now = clock.millis();
     if (request.step() != Step.COMPARE) {
       Session session = sessions.get(request.range());
-      return session != null && session.keys.equals(request.keys())
-          ? session
-          : new Session(request.keys(), now);
+      if (session != null && session.keys.equals(request.keys())) {
+        return session;
+      }
+      if (request.step() == Step.RUN || request.step() == Step.LAST_RUN) {
+        return new Session(request.keys(), now);
+      }
     }
     sessions.remove(request.range());
     // Small fulls have slots of their own, so they never wait for a large chunk on a slow link.
@@ -191,7 +193,7 @@ final class ChunkReceiver {
   private final class Exchange {
     private final FullCoordinator full;
     private final FullState state;
-    private final FullState.Table table;
+    private final TableProgress table;
     private final ChunkRequest request;
     private final byte[] payload;
     private final Session session;
@@ -208,7 +210,7 @@ final class ChunkReceiver {
       this.request = request;
       this.payload = payload;
       this.session = session;
-      table = full.requireTable(state, request.range());
+      table = state.requireTable(request.range());
       format = storage.getRunFormat(full.getId().tenant());
     }
 
@@ -216,19 +218,16 @@ final class ChunkReceiver {
       if (request.step() == Step.RUN || request.step() == Step.LAST_RUN) {
         return storeRun();
       }
-      if (request.step() == Step.COMPARE) {
-        long maxRawBytes = MAX_CANDIDATE_CHUNKS * settings.get().get(FullSettings.CHUNK_SIZE);
-        CandidateSource source = full.getCandidates();
-        KeyRange keys = request.keys();
-        session.comparison =
-            new Comparison(
-                source.build(state, table, keys, maxRawBytes),
-                () -> source.readAtCut(state, table, keys, maxRawBytes));
-      }
       Comparison comparison = session.comparison;
+      // A later step starts a comparison that was lost with its server: only the digest decides.
       if (comparison == null) {
-        throw new RefusedException(
-            "this server has no comparison of rows " + request.keys() + "; start the chunk again");
+        CandidateSource source = full.getCandidates();
+        CandidateSource.Offer offer = source.buildOffer(state, request.range(), request.keys());
+        comparison =
+            new Comparison(
+                offer.candidate(), () -> source.readAtCut(state, request.range(), request.keys()));
+        session.offer = offer;
+        session.comparison = comparison;
       }
       ChunkReply reply =
           switch (request.step()) {
@@ -247,18 +246,24 @@ final class ChunkReceiver {
         return reply;
       }
       if (rows.getRowCount() == 0) {
-        return commitChunk(List.of(), rows);
+        return addRuns(List.of(), rows);
+      }
+      CandidateSource.Offer offer = session.offer;
+      Optional<ChunkBatch> shared =
+          offer == null ? Optional.empty() : offer.shareChunks(request.keys(), rows);
+      if (shared.isPresent()) {
+        return addChunks(shared.get(), rows);
       }
       RunFormat.Encoded run = Rows.encode(format, table.getName(), rows.getCells());
       storeObject(run.object(), run.content());
-      return commitChunk(List.of(run.object()), rows);
+      return addRuns(List.of(run.object()), rows);
     }
 
     private ChunkReply storeRun() throws IOException {
       Rows rows = decodePayload();
       requireDigest(request, rows);
       if (rows.getRowCount() == 0) {
-        return commitChunk(List.of(), rows);
+        return addRuns(List.of(), rows);
       }
       storeObject(getPayloadRef(request), payload);
       if (request.step() == Step.RUN) {
@@ -268,7 +273,7 @@ final class ChunkReceiver {
           .runs()
           .subList(0, request.runs().size() - 1)
           .forEach(run -> session.linkBytes.addAndGet(run.size()));
-      return commitChunk(request.runs(), rows);
+      return addRuns(request.runs(), rows);
     }
 
     private Rows decodePayload() throws IOException {
@@ -281,16 +286,26 @@ final class ChunkReceiver {
       storage.objects().create(full.getDirectory() + "/" + run.name(), content);
     }
 
-    private ChunkReply commitChunk(List<ObjectRef> runs, Rows rows) throws IOException {
+    private ChunkReply addRuns(List<ObjectRef> runs, Rows rows) throws IOException {
+      return addChunks(ChunkBatch.of(new FullManifest.Chunk(request.keys(), runs)), rows);
+    }
+
+    private ChunkReply addChunks(ChunkBatch chunks, Rows rows) throws IOException {
       ChunkReply reply = ChunkReply.of(Outcome.STORED);
+      ChunkBatch batch =
+          chunks.withLinkBytes(session.linkBytes.get() + storage.documents().encode(reply).length);
       Comparison comparison = session.comparison;
-      full.addChunk(
-          request.range(),
-          new FullManifest.Chunk(request.keys(), runs),
-          session.linkBytes.get() + storage.documents().encode(reply).length,
-          comparison != null
-              && comparison.contradictsChain(rows, table.snapshot().schema(), table.cut()));
+      if (comparison != null
+          && comparison.contradictsChain(rows, table.snapshot().schema(), table.cut())) {
+        batch = batch.withMismatch();
+      }
+      if (request.step() == Step.LAST_RUN) {
+        full.getChunkCommitter().commitChunks(request.range(), batch);
+      } else {
+        full.getChunkCommitter().addChunks(request.range(), batch);
+      }
       sessions.remove(request.range(), session);
+      full.releaseUnusedCandidates();
       return reply;
     }
   }

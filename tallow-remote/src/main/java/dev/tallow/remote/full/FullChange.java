@@ -15,7 +15,14 @@ sealed interface FullChange {
   /** Adds the snapshots that were missing. */
   record AddSnapshots(FullRemote.Snapshots snapshots, long time) implements FullChange {}
 
-  /** Appends a durable chunk to a range. */
+  /** Appends chunks to a range at a server's {@code time}. */
+  record AddChunks(String snapshot, int rangeIndex, ChunkBatch batch, long time)
+      implements FullChange {}
+
+  /** Requests a new snapshot for the rows of {@code table} that are not stored. */
+  record RenewSnapshot(String table, long notBefore) implements FullChange {}
+
+  /** {@link AddChunks} before format version 3; it is only read. */
   record AddChunk(
       String snapshot, int rangeIndex, FullManifest.Chunk chunk, long linkBytes, boolean mismatch)
       implements FullChange {}

@@ -3,57 +3,56 @@ package dev.tallow.remote.full;
 import dev.tallow.common.config.Units;
 import dev.tallow.common.full.FullRemote;
 import dev.tallow.common.full.FullRemote.FullId;
-import dev.tallow.common.full.FullRemote.RangeId;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.FullManifest.Chunk;
-import dev.tallow.common.model.KeyRange;
-import dev.tallow.common.model.RefusedException;
-import dev.tallow.common.store.ChunkIndexes;
 import dev.tallow.common.store.CommitLog;
-import dev.tallow.common.store.GroupCommitter;
 import dev.tallow.common.store.Storage;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Sharing;
 import dev.tallow.remote.catalog.TenantCatalog;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.stream.Collectors;
 
 /**
  * The server's side of one running full. It is queued until {@link #addSnapshots}, transfers until
  * every range has its chunks, and is stored by {@link #advance}. A break in the log before its cut
- * queues it again, and a missing file discards one table's snapshot. Any number of servers may
+ * queues it again, and a missing file renews one table's snapshot. Any number of servers may
  * coordinate one full, because every step is a conditional commit.
  */
 final class FullCoordinator {
   /** A range has up to 1 GiB of store files, and the plan and the manifest hold every range. */
   private static final long MAX_SOURCE_BYTES = 100_000_000_000_000L;
 
-  /** A stored range of fewer chunks is not worth an index. */
-  private static final int MIN_INDEXED_COUNT = 4;
+  /** The server that stored a range's last chunk has this long to index it. */
+  private static final Duration INDEX_TIMEOUT = Duration.ofSeconds(30);
 
   private final Storage storage;
   private final TenantCatalog catalog;
   private final Backup backup;
   private final InstantSource clock;
   private final CommitLog<FullState, FullChange> log;
-  private final GroupCommitter<FullState, FullChange> chunkCommitter;
+  private final ChunkCommitter chunkCommitter;
   private final CandidateSource candidates;
+  private final LongAccumulator indexDeadline = new LongAccumulator(Math::min, Long.MAX_VALUE);
 
-  FullCoordinator(Storage storage, TenantCatalog catalog, Backup backup, InstantSource clock) {
-    this.storage = storage;
-    this.catalog = catalog;
-    this.backup = backup;
-    this.clock = clock;
+  FullCoordinator(FullContext context) {
+    storage = context.storage();
+    catalog = context.catalog();
+    backup = context.backup();
+    clock = context.clock();
     log = FullMachine.openLog(storage, catalog, backup.id());
-    chunkCommitter = new GroupCommitter<>(log, FullMachine.INSTANCE);
-    candidates = new CandidateSource(storage, catalog, backup.id(), clock);
+    chunkCommitter = new ChunkCommitter(context, log);
+    candidates = new CandidateSource(context);
   }
 
   /** Returns the running full, unless its chunks are stored or a server takes it locally. */
@@ -73,6 +72,14 @@ final class FullCoordinator {
 
   CandidateSource getCandidates() {
     return candidates;
+  }
+
+  ChunkCommitter getChunkCommitter() {
+    return chunkCommitter;
+  }
+
+  void releaseUnusedCandidates() throws IOException {
+    candidates.releaseUnused(log);
   }
 
   FullState getState() throws IOException {
@@ -113,99 +120,18 @@ final class FullCoordinator {
                 : List.of());
   }
 
+  /** Requests a new snapshot for the unstored rows of the range's table. */
   void reportMissingFile(FullRemote.MissingFile missing) throws IOException {
-    FullState state = refresh();
-    FullState.Table table = requireTable(state, missing.range());
-    if (table.findRemainingKeys(missing.range().index()).isPresent()) {
-      discardSnapshots(
-          state,
-          Set.of(table.getName()),
-          table.cut(),
-          "the snapshot of table " + table.getName() + " lacks a file: " + missing.message());
+    FullState seen = refresh();
+    TableProgress table = seen.requireTable(missing.range());
+    if (table.findRemainingKeys(missing.range().index()).isPresent()
+        && !seen.missingTables().contains(table.getName())) {
+      restartSnapshots(
+          seen,
+          new FullChange.RenewSnapshot(table.getName(), table.cut()),
+          "the snapshot of table %s lacks a file, so its unsent rows are read from a new one: %s"
+              .formatted(table.getName(), missing.message()));
     }
-  }
-
-  FullState.Table requireTable(FullState state, RangeId range) {
-    return state
-        .findTable(range.snapshot())
-        .orElseThrow(
-            () ->
-                new RefusedException(
-                    "full " + backup.id() + " no longer uses snapshot " + range.snapshot()));
-  }
-
-  /** Whether the range has stored {@code keys}; refuses if it cannot get a chunk of them. */
-  boolean hasChunk(FullState state, RangeId range, KeyRange keys) {
-    FullState.Table table = requireTable(state, range);
-    if (table.chunks().get(range.index()).stream().anyMatch(chunk -> holdsKeys(chunk, keys))) {
-      return true;
-    }
-    if (!isNextChunk(state, range, keys)) {
-      throw new RefusedException(
-          "chunk %s of full %s does not start its range's remaining rows %s"
-              .formatted(keys, backup.id(), table.findRemainingKeys(range.index()).orElse(null)));
-    }
-    return false;
-  }
-
-  private static boolean holdsKeys(Chunk chunk, KeyRange keys) {
-    return chunk.index() == null
-        ? chunk.range().equals(keys)
-        : chunk.range().overlaps(keys) && chunk.range().intersect(keys).equals(keys);
-  }
-
-  private static boolean isNextChunk(FullState state, RangeId range, KeyRange keys) {
-    return state
-        .findTable(range.snapshot())
-        .filter(table -> range.index() >= 0 && range.index() < table.chunks().size())
-        .flatMap(table -> table.findRemainingKeys(range.index()))
-        .filter(remaining -> Arrays.equals(remaining.start(), keys.start()))
-        .filter(remaining -> remaining.intersect(keys).equals(keys))
-        .isPresent();
-  }
-
-  /** Commits a chunk whose runs are durable. */
-  void addChunk(RangeId range, Chunk chunk, long linkBytes, boolean mismatch) throws IOException {
-    FullChange change =
-        new FullChange.AddChunk(range.snapshot(), range.index(), chunk, linkBytes, mismatch);
-    FullState committed =
-        chunkCommitter.commit(
-            state -> isNextChunk(state, range, chunk.range()) ? List.of(change) : List.of());
-    if (!hasChunk(committed, range, chunk.range())) {
-      throw new RefusedException(
-          "chunk %s of full %s arrived before its predecessor"
-              .formatted(chunk.range(), backup.id()));
-    }
-    FullState.Table table = requireTable(committed, range);
-    if (table.isStored()) {
-      candidates.release(range.snapshot());
-    }
-    maybeIndexChunks(table, range);
-  }
-
-  /** Chunks that a crash leaves without an index stay in the manifest, which is as valid. */
-  private void maybeIndexChunks(FullState.Table table, RangeId range) throws IOException {
-    List<Chunk> chunks = table.listUnindexedChunks(range.index());
-    int minCount =
-        table.findRemainingKeys(range.index()).isEmpty()
-            ? MIN_INDEXED_COUNT
-            : ChunkIndexes.CHUNK_COUNT;
-    if (chunks.size() < minCount) {
-      return;
-    }
-    FullChange change =
-        new FullChange.IndexChunks(
-            range.snapshot(),
-            range.index(),
-            new ChunkIndexes(storage, getDirectory()).writeIndex(chunks));
-    chunkCommitter.commit(
-        state ->
-            state
-                    .findTable(range.snapshot())
-                    .filter(current -> current.chunks().get(range.index()).contains(chunks.get(0)))
-                    .isPresent()
-                ? List.of(change)
-                : List.of());
   }
 
   /** Checks the plan against the log, and stores the full once nothing is missing. */
@@ -217,26 +143,54 @@ final class FullCoordinator {
     CatalogState catalogState = catalog.getState();
     if (SnapshotWindows.isBroken(plan, catalogState)) {
       long lastBreak = SnapshotWindows.findLastBreak(catalogState);
-      discardSnapshots(state, null, lastBreak, "its log breaks before its cut");
+      restartSnapshots(
+          state, new FullChange.DiscardSnapshots(null, lastBreak), "its log breaks before its cut");
     } else if (catalogState.logEnd() >= plan.cut() && !state.needsSnapshots()) {
       Set<String> uncovered =
           SnapshotWindows.listUncoveredTables(backup, state, plan, catalogState);
+      Set<String> baseless =
+          state.tables().stream()
+              .filter(table -> !table.sharing().hasIntactBases(catalogState))
+              .map(TableProgress::getName)
+              .collect(Collectors.toCollection(TreeSet::new));
       if (!uncovered.isEmpty()) {
-        discardSnapshots(state, uncovered, plan.cut(), "DDL hid the tables " + uncovered);
-      } else if (state.tables().stream().allMatch(FullState.Table::isStored)) {
-        store(state, plan);
+        restartSnapshots(
+            state,
+            new FullChange.DiscardSnapshots(uncovered, plan.cut()),
+            "DDL hid the tables " + uncovered);
+      } else if (!baseless.isEmpty()) {
+        restartSnapshots(
+            state,
+            new FullChange.DiscardSnapshots(baseless, plan.cut()),
+            "the tables " + baseless + " share chunks with a damaged or deleted full");
+      } else if (state.tables().stream().allMatch(TableProgress::isStored)) {
+        indexOrStore(state, plan);
       }
     }
   }
 
-  private void discardSnapshots(
-      FullState seen, @Nullable Set<String> tables, long notBefore, String cause)
+  /** Stores the full, unless a range lacks its index, which a failed server may never write. */
+  private void indexOrStore(FullState state, FullState.Plan plan) throws IOException {
+    indexDeadline.accumulate(clock.millis() + INDEX_TIMEOUT.toMillis());
+    boolean indexed = true;
+    for (TableProgress table : state.tables()) {
+      for (int index = 0; index < table.chunks().size(); index++) {
+        if (table.needsIndex(index)) {
+          indexed = false;
+          if (clock.millis() >= indexDeadline.get()) {
+            chunkCommitter.indexChunks(table, index);
+          }
+        }
+      }
+    }
+    if (indexed) {
+      store(state, plan);
+    }
+  }
+
+  private void restartSnapshots(FullState seen, FullChange change, String cause)
       throws IOException {
-    log.commit(
-        state ->
-            state.generation() == seen.generation()
-                ? List.of(new FullChange.DiscardSnapshots(tables, notBefore))
-                : List.of());
+    log.commit(state -> state.generation() == seen.generation() ? List.of(change) : List.of());
     recordEvent(
         Event.Type.SNAPSHOT_RESTART,
         "full %s takes new snapshots: %s".formatted(backup.id(), cause));
@@ -245,10 +199,11 @@ final class FullCoordinator {
   private void store(FullState state, FullState.Plan plan) throws IOException {
     List<FullManifest.TableBaseline> tables = new ArrayList<>();
     long storedBytes = 0;
-    for (FullState.Table table : state.tables()) {
-      List<Chunk> chunks = table.listChunks().stream().filter(chunk -> !chunk.isEmpty()).toList();
-      tables.add(table.toBaseline(chunks));
-      storedBytes += chunks.stream().mapToLong(Chunk::getStoredBytes).sum();
+    Sharing sharing = Sharing.NONE;
+    for (TableProgress table : state.tables()) {
+      tables.add(table.toBaseline());
+      storedBytes += table.listChunks().stream().mapToLong(Chunk::getStoredBytes).sum();
+      sharing = sharing.addAll(table.sharing());
     }
     byte[] manifest =
         storage
@@ -265,7 +220,7 @@ final class FullCoordinator {
     }
     catalog.storeFull(
         backup.id(),
-        new Backup.Stored(name, plan.logFrom(), plan.cut(), plan.tables()),
+        new Backup.Stored(name, plan.logFrom(), plan.cut(), plan.tables(), sharing),
         storedBytes + manifest.length,
         state.linkBytes());
   }

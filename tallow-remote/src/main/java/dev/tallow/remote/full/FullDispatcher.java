@@ -1,5 +1,7 @@
 package dev.tallow.remote.full;
 
+import dev.tallow.common.config.FullSettings;
+import dev.tallow.common.config.Settings;
 import dev.tallow.common.full.FullRemote;
 import dev.tallow.common.full.FullRemote.Assignments;
 import dev.tallow.common.full.FullRemote.FullId;
@@ -8,20 +10,31 @@ import dev.tallow.common.full.FullRemote.SnapshotRequest;
 import dev.tallow.common.work.Ownership;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Chooses one agent's work. The answer has a bounded size, however many fulls are queued. */
 final class FullDispatcher {
   private static final int MAX_FULL_COUNT = 32;
-  private static final int MAX_RANGE_COUNT = 32;
-  private static final int MAX_RANGES_PER_FULL = 16;
+  private static final int MAX_RANGE_COUNT = 64;
+  private static final int MAX_RANGES_PER_FULL = 32;
+
+  private static final int MAX_LOCAL_CHUNK_COUNT = 4;
 
   private final FullRemote.Poll poll;
+  private final Map<String, String> routingKeys = new HashMap<>();
   private final List<FullId> unmeasured = new ArrayList<>();
   private final List<SnapshotRequest> snapshots = new ArrayList<>();
   private final List<RangeTask> ranges = new ArrayList<>();
 
-  private FullDispatcher(FullRemote.Poll poll) {
+  private final Settings settings;
+  private final List<String> servers;
+
+  private FullDispatcher(FullRemote.Poll poll, Settings settings, List<String> servers) {
+    this.settings = settings;
+    this.servers = servers;
     this.poll = poll;
   }
 
@@ -29,15 +42,17 @@ final class FullDispatcher {
    * Assigns work in priority order. A full gets snapshots only when it will soon be read, because
    * snapshots pin files. The oldest full is exempt from every limit, so no full starves.
    */
-  static Assignments assign(List<QueuedFull> fulls, FullRemote.Poll poll, long admissionBytes) {
+  static Assignments assign(
+      List<QueuedFull> fulls, FullRemote.Poll poll, Settings settings, List<String> servers) {
+    long admissionBytes = settings.get(FullSettings.ADMISSION_SIZE);
     List<QueuedFull> queue =
         fulls.stream()
             .filter(full -> !poll.heldTenants().contains(full.id().tenant().name()))
-            .sorted(QueuedFull.PRIORITY)
+            .sorted(QueuedFull.createOrder(settings))
             .toList();
     QueuedFull oldest =
         queue.stream().min(Comparator.comparingLong(full -> full.backup().started())).orElse(null);
-    FullDispatcher dispatcher = new FullDispatcher(poll);
+    FullDispatcher dispatcher = new FullDispatcher(poll, settings, servers);
     long bytesAhead = 0;
     for (QueuedFull full : queue) {
       boolean admitted =
@@ -82,34 +97,76 @@ final class FullDispatcher {
                 && !(full.state().earlierChunks().isEmpty()
                     && CandidateSource.listAttempts(full.catalog()).isEmpty());
     // Rounding keeps the assignments, and so their checksum, stable between polls.
-    long remainingBytes = Long.highestOneBit(full.remainingBytes()) << 1;
-    // Ranges are dealt in turn: with hashing, the agent with most of them would finish alone.
-    List<String> agents = poll.agents().stream().sorted().toList();
-    int agentIndex = agents.indexOf(poll.agent());
+    long remainingBytes =
+        full.remainingBytes() | Math.max(0, Long.highestOneBit(full.remainingBytes()) / 8 - 1);
     int limit = ranges.size() + MAX_RANGES_PER_FULL;
-    for (FullState.Table table : full.state().tables()) {
+    boolean distributed = isDistributed(full.state(), settings);
+    for (TableProgress table : full.state().listReadableTables()) {
       // A chain's candidate needs the log up to the snapshot's cut.
       if (hasChain && full.catalog().logEnd() < table.cut()) {
         continue;
       }
-      String snapshot = table.snapshot().name();
-      table
-          .listRemainingRanges()
-          .filter(index -> Math.floorMod(snapshot.hashCode() + index, agents.size()) == agentIndex)
-          .limit(limit - ranges.size())
-          .forEach(
-              index ->
-                  ranges.add(
-                      new RangeTask(
-                          new FullRemote.RangeId(full.id(), snapshot, index),
-                          table.getName(),
-                          table.findRemainingKeys(index).orElseThrow(),
-                          table.logFrom(),
-                          compare,
-                          full.isBaseline(),
-                          remainingBytes,
-                          full.backup().started())));
+      RangeSpans spans = new RangeSpans(table.snapshot(), servers.size());
+      for (int index : listAgentRanges(table, spans, limit - ranges.size())) {
+        ranges.add(
+            new RangeTask(
+                new FullRemote.RangeId(full.id(), table.snapshot().name(), index),
+                table.getName(),
+                table.findRemainingKeys(index).orElseThrow(),
+                table.logFrom(),
+                compare,
+                full.isBaseline(),
+                remainingBytes,
+                full.backup().started(),
+                full.getPriority(settings),
+                distributed
+                    ? routingKeys.computeIfAbsent(
+                        servers.get(spans.getServerIndex(index)), this::findRoutingKey)
+                    : null));
+      }
     }
+  }
+
+  /** Whether all servers receive the full's ranges; a small full stays on its tenant's owner. */
+  static boolean isDistributed(FullState state, Settings settings) {
+    return state.plan() != null
+        && state.getTotalBytes() > MAX_LOCAL_CHUNK_COUNT * settings.get(FullSettings.CHUNK_SIZE);
+  }
+
+  /**
+   * Lists the agent's next ranges. Ranges are dealt in turn: with hashing, the agent with most of
+   * them would finish alone. Each agent cycles through the spans, starting at a different one, so
+   * that all servers are busy.
+   */
+  private List<Integer> listAgentRanges(TableProgress table, RangeSpans spans, int maxCount) {
+    List<String> agents = poll.agents().stream().sorted().toList();
+    int agentIndex = agents.indexOf(poll.agent());
+    int firstSpan = agentIndex * spans.getSpanCount() / agents.size();
+    long offset = table.snapshot().name().hashCode();
+    return table
+        .listRemainingRanges()
+        .filter(index -> Math.floorMod(offset + index, agents.size()) == agentIndex)
+        .boxed()
+        .sorted(
+            Comparator.comparingInt(
+                    (Integer index) ->
+                        (index - spans.getFirstRange(spans.getSpanIndex(index))) / agents.size())
+                .thenComparingInt(
+                    index ->
+                        Math.floorMod(spans.getSpanIndex(index) - firstSpan, spans.getSpanCount())))
+        .limit(maxCount)
+        .toList();
+  }
+
+  /**
+   * Returns a key that the link routes to {@code server}, and to another while that is unreachable.
+   */
+  private String findRoutingKey(String server) {
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> "#" + index)
+        .filter(key -> Ownership.selectOwner(servers, key).equals(server))
+        .findFirst()
+        .orElseThrow();
   }
 
   private boolean owns(String key) {

@@ -6,11 +6,14 @@ import dev.tallow.common.full.TableSnapshot;
 import dev.tallow.common.model.FullManifest.Chunk;
 import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.Storage;
+import dev.tallow.remote.catalog.Sharing;
 import dev.tallow.remote.catalog.TenantCatalog;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** Folds a full's changes. */
 final class FullMachine implements CommitLog.StateMachine<FullState, FullChange> {
   private static final int MAX_MISMATCH_COUNT = 5;
+  private static final int MAX_SAMPLE_COUNT = 8;
+  private static final long SAMPLE_INTERVAL_MILLIS = 10_000;
 
   static final FullMachine INSTANCE = new FullMachine();
 
@@ -52,8 +57,16 @@ final class FullMachine implements CommitLog.StateMachine<FullState, FullChange>
       builder.estimatedBytes = estimate.sourceBytes();
     } else if (change instanceof FullChange.AddSnapshots add) {
       builder.addSnapshots(add.snapshots(), add.time());
+      builder.maybeAddSample(add.time());
     } else if (change instanceof FullChange.AddChunk add) {
-      builder.addChunk(add);
+      ChunkBatch batch = ChunkBatch.of(add.chunk()).withLinkBytes(add.linkBytes());
+      builder.addChunks(
+          add.snapshot(), add.rangeIndex(), add.mismatch() ? batch.withMismatch() : batch);
+    } else if (change instanceof FullChange.AddChunks add) {
+      builder.addChunks(add.snapshot(), add.rangeIndex(), add.batch());
+      builder.maybeAddSample(add.time());
+    } else if (change instanceof FullChange.RenewSnapshot renew) {
+      builder.requestSnapshots(Set.of(renew.table()), renew.notBefore());
     } else if (change instanceof FullChange.IndexChunks indexed) {
       builder.indexChunks(indexed);
     } else if (change instanceof FullChange.DiscardSnapshots discard) {
@@ -64,10 +77,11 @@ final class FullMachine implements CommitLog.StateMachine<FullState, FullChange>
 
   private static final class Builder {
     private final FullState old;
-    private final List<FullState.Table> tables;
+    private final List<TableProgress> tables;
     private final Set<String> missingTables;
     private final Map<String, List<Chunk>> earlierChunks;
     private final List<String> mismatches;
+    private final List<FullState.Sample> samples;
     private @Nullable Long estimatedBytes;
     private FullState.@Nullable Plan plan;
     private int generation;
@@ -80,6 +94,7 @@ final class FullMachine implements CommitLog.StateMachine<FullState, FullChange>
       missingTables = new TreeSet<>(state.missingTables());
       earlierChunks = new TreeMap<>(state.earlierChunks());
       mismatches = new ArrayList<>(state.mismatches());
+      samples = new ArrayList<>(state.samples());
       estimatedBytes = state.estimatedBytes();
       plan = state.plan();
       generation = state.generation();
@@ -100,60 +115,84 @@ final class FullMachine implements CommitLog.StateMachine<FullState, FullChange>
                   plan.tables() == null || requested == null
                       ? null
                       : new TreeSet<>(Sets.union(plan.tables(), requested)));
-      for (TableSnapshot snapshot : added.tables()) {
-        List<List<Chunk>> chunks = Collections.nCopies(snapshot.ranges().size(), List.of());
-        tables.add(new FullState.Table(snapshot, added.logFrom(), added.cut(), chunks));
+      Map<String, TableSnapshot> snapshots = new LinkedHashMap<>();
+      added.tables().forEach(snapshot -> snapshots.put(snapshot.schema().name(), snapshot));
+      for (TableProgress table : old.tables()) {
+        TableSnapshot next = snapshots.get(table.getName());
+        if (!missingTables.contains(table.getName()) || table.isStored()) {
+          snapshots.remove(table.getName());
+        } else if (next != null
+            && Arrays.equals(next.schema().descriptor(), table.snapshot().schema().descriptor())) {
+          snapshots.remove(table.getName());
+          replaceTable(table.renewSnapshot(next, added.logFrom(), added.cut()));
+        } else {
+          removeTables(table.getName()::equals);
+        }
       }
+      snapshots
+          .values()
+          .forEach(
+              snapshot -> tables.add(TableProgress.of(snapshot, added.logFrom(), added.cut())));
       missingTables.clear();
+      samples.clear();
       generation++;
     }
 
-    void addChunk(FullChange.AddChunk add) {
-      FullState.Table table = old.findTable(add.snapshot()).orElseThrow();
-      List<Chunk> rangeChunks = new ArrayList<>(table.chunks().get(add.rangeIndex()));
-      rangeChunks.add(add.chunk());
-      setChunks(table, add.rangeIndex(), rangeChunks);
-      linkBytes += add.linkBytes();
-      if (add.mismatch() && mismatches.size() < MAX_MISMATCH_COUNT) {
-        mismatches.add("table " + table.getName() + " in rows " + add.chunk().range());
+    void addChunks(String snapshot, int rangeIndex, ChunkBatch batch) {
+      TableProgress table = old.findTable(snapshot).orElseThrow();
+      List<Chunk> chunks = ChunkBatch.concatChunks(table.chunks().get(rangeIndex), batch.chunks());
+      replaceTable(table.withChunks(rangeIndex, chunks, batch.sharing()));
+      linkBytes += batch.linkBytes();
+      batch.mismatches().stream()
+          .limit(MAX_MISMATCH_COUNT - mismatches.size())
+          .forEach(keys -> mismatches.add("table " + table.getName() + " in rows " + keys));
+    }
+
+    void maybeAddSample(long time) {
+      if (samples.isEmpty()
+          || time - samples.get(samples.size() - 1).time() >= SAMPLE_INTERVAL_MILLIS) {
+        FullState state = build();
+        samples.add(new FullState.Sample(time, state.getTotalBytes() - state.getRemainingBytes()));
+        samples.subList(0, Math.max(0, samples.size() - MAX_SAMPLE_COUNT)).clear();
       }
     }
 
     void indexChunks(FullChange.IndexChunks change) {
-      FullState.Table table = old.findTable(change.snapshot()).orElseThrow();
+      TableProgress table = old.findTable(change.snapshot()).orElseThrow();
       Chunk index = change.index();
-      setChunks(
-          table,
-          change.rangeIndex(),
+      List<Chunk> chunks =
           table.chunks().get(change.rangeIndex()).stream()
               .map(chunk -> chunk.range().overlaps(index.range()) ? index : chunk)
               .distinct()
-              .toList());
+              .toList();
+      replaceTable(table.withChunks(change.rangeIndex(), chunks, Sharing.NONE));
     }
 
-    private void setChunks(FullState.Table table, int rangeIndex, List<Chunk> rangeChunks) {
-      List<List<Chunk>> chunks = new ArrayList<>(table.chunks());
-      chunks.set(rangeIndex, rangeChunks);
-      FullState.Table updated =
-          new FullState.Table(table.snapshot(), table.logFrom(), table.cut(), chunks);
-      tables.replaceAll(other -> other == table ? updated : other);
+    private void replaceTable(TableProgress updated) {
+      tables.replaceAll(table -> table.getName().equals(updated.getName()) ? updated : table);
+    }
+
+    private void removeTables(Predicate<String> selection) {
+      tables.stream()
+          .map(TableProgress::getName)
+          .filter(selection)
+          .forEach(name -> earlierChunks.put(name, old.listNewestChunks(name)));
+      tables.removeIf(table -> selection.test(table.getName()));
     }
 
     void discardSnapshots(@Nullable Set<String> names, long newNotBefore) {
-      Predicate<FullState.Table> discarded =
-          table -> names == null || names.contains(table.getName());
-      tables.stream()
-          .filter(discarded)
-          .map(FullState.Table::getName)
-          .forEach(name -> earlierChunks.put(name, old.listNewestChunks(name)));
-      tables.removeIf(discarded);
+      removeTables(name -> names == null || names.contains(name));
+      samples.clear();
       if (names == null) {
         estimatedBytes = old.getTotalBytes();
         plan = null;
         missingTables.clear();
-      } else {
-        missingTables.addAll(names);
       }
+      requestSnapshots(Objects.requireNonNullElse(names, Set.of()), newNotBefore);
+    }
+
+    void requestSnapshots(Set<String> names, long newNotBefore) {
+      missingTables.addAll(names);
       notBefore = Math.max(notBefore, newNotBefore);
       generation++;
     }
@@ -168,7 +207,8 @@ final class FullMachine implements CommitLog.StateMachine<FullState, FullChange>
           notBefore,
           earlierChunks,
           linkBytes,
-          mismatches);
+          mismatches,
+          samples);
     }
   }
 }

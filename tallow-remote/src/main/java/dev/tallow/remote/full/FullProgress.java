@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param totalBytes null until an agent has measured the tenant
  * @param linkBytes what the stored chunks cost, in both directions
- * @param bytesPerSecond the average since the snapshots were taken
- * @param etaSeconds null until some full has made progress
+ * @param bytesPerSecond the average of about the last minute
+ * @param etaSeconds null until some full has made progress, and while the full waits for log
  */
 public record FullProgress(
     String backupId,

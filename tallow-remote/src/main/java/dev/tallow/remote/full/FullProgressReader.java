@@ -1,5 +1,6 @@
 package dev.tallow.remote.full;
 
+import dev.tallow.common.config.Settings;
 import dev.tallow.common.full.FullRemote;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.CachedValue;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,13 +27,18 @@ import org.slf4j.LoggerFactory;
 public final class FullProgressReader {
   private static final Logger LOG = LoggerFactory.getLogger(FullProgressReader.class);
 
+  private static final long RATE_WINDOW_MILLIS = 60_000;
+
   private final Storage storage;
   private final Catalog catalog;
+  private final Supplier<Settings> settings;
   private final InstantSource clock;
   private final CachedValue<Map<String, FullProgress>> progress;
   private final Map<String, CommitLog<FullState, FullChange>> logs = new ConcurrentHashMap<>();
 
-  public FullProgressReader(Storage storage, Catalog catalog, InstantSource clock) {
+  public FullProgressReader(
+      Storage storage, Catalog catalog, Supplier<Settings> settings, InstantSource clock) {
+    this.settings = settings;
     this.storage = storage;
     this.catalog = catalog;
     this.clock = clock;
@@ -56,14 +63,24 @@ public final class FullProgressReader {
         LOG.warn("the progress of tenant {}'s full is unknown: {}", tenant, e.toString());
       }
     }
-    fulls.sort(QueuedFull.PRIORITY);
+    fulls.sort(QueuedFull.createOrder(settings.get()));
     long now = clock.millis();
     long totalRate = fulls.stream().mapToLong(full -> getRate(full, now)).sum();
     Map<String, FullProgress> result = new LinkedHashMap<>();
     long bytesUntilDone = 0;
+    long rateUntilDone = 0;
     for (QueuedFull full : fulls) {
       FullState state = full.state();
+      long rate = getRate(full, now);
       bytesUntilDone += full.remainingBytes();
+      rateUntilDone += rate;
+      // A full gets the rate of those ahead of it once they end, and that of later ones only while
+      // they have it all.
+      long queueRate = rateUntilDone > 0 ? rateUntilDone : totalRate;
+      long etaSeconds =
+          Math.min(
+              bytesUntilDone / Math.max(1, queueRate),
+              rate > 0 ? full.remainingBytes() / rate : Long.MAX_VALUE);
       boolean measured = state.plan() != null || state.estimatedBytes() != null;
       result.put(
           full.backup().id(),
@@ -74,8 +91,8 @@ public final class FullProgressReader {
               measured ? Long.valueOf(state.getTotalBytes()) : null,
               state.getTotalBytes() - full.remainingBytes(),
               state.linkBytes(),
-              getRate(full, now),
-              measured && totalRate > 0 ? Long.valueOf(bytesUntilDone / totalRate) : null));
+              rate,
+              full.remainingBytes() > 0 && queueRate > 0 ? Long.valueOf(etaSeconds) : null));
     }
     logs.keySet().retainAll(result.keySet());
     return result;
@@ -102,9 +119,16 @@ public final class FullProgressReader {
     return state.needsSnapshots() ? FullProgress.Phase.QUEUED : FullProgress.Phase.AWAITING_LOG;
   }
 
+  /**
+   * Returns the rate of the last minute, or since the sample before the last progress if that is
+   * older.
+   */
   private static long getRate(QueuedFull full, long now) {
-    FullState.Plan plan = full.state().plan();
     long doneBytes = full.state().getTotalBytes() - full.remainingBytes();
-    return plan == null ? 0 : doneBytes * 1000 / Math.max(1000, now - plan.addedAt());
+    return full.state().samples().stream()
+        .filter(sample -> sample.doneBytes() < doneBytes)
+        .reduce((older, newer) -> newer.time() <= now - RATE_WINDOW_MILLIS ? newer : older)
+        .map(start -> (doneBytes - start.doneBytes()) * 1000 / Math.max(1000, now - start.time()))
+        .orElse(0L);
   }
 }

@@ -1,7 +1,6 @@
 package dev.tallow.remote.full;
 
 import dev.tallow.common.config.CaptureSettings;
-import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.full.ChunkReply;
 import dev.tallow.common.full.ChunkRequest;
@@ -36,6 +35,9 @@ public final class FullServer implements FullRemote {
   /** How soon a full's owner sees the commits of other servers. */
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
 
+  /** The same for a full whose ranges all servers commit. */
+  private static final Duration DISTRIBUTED_REFRESH_INTERVAL = Duration.ofSeconds(1);
+
   private final Storage storage;
   private final Catalog catalog;
   private final Ownership ownership;
@@ -44,7 +46,10 @@ public final class FullServer implements FullRemote {
   private final ChunkReceiver receiver;
   private final Map<TenantId, Running> running = new ConcurrentHashMap<>();
 
-  private record Running(FullCoordinator coordinator, CachedValue<FullState> refresher) {}
+  private record Running(
+      FullCoordinator coordinator,
+      CachedValue<FullState> refresher,
+      CachedValue<FullState> distributedRefresher) {}
 
   public FullServer(
       Storage storage,
@@ -82,7 +87,9 @@ public final class FullServer implements FullRemote {
     }
     if (backup != null && owned) {
       Running full = open(tenantCatalog, backup);
-      full.refresher().get();
+      boolean distributed =
+          FullDispatcher.isDistributed(full.coordinator().getState(), settings.get());
+      (distributed ? full.distributedRefresher() : full.refresher()).get();
       full.coordinator().advance(full.coordinator().getState());
     }
   }
@@ -102,7 +109,7 @@ public final class FullServer implements FullRemote {
     long cut = backup.findStored().map(Backup.Stored::cut).orElse(0L);
     Running full = running.get(tenant);
     if (full != null) {
-      for (FullState.Table table : full.coordinator().getState().tables()) {
+      for (TableProgress table : full.coordinator().getState().tables()) {
         cut = Math.max(cut, table.cut());
       }
     }
@@ -124,7 +131,7 @@ public final class FullServer implements FullRemote {
       }
     }
     Assignments assignments =
-        FullDispatcher.assign(fulls, poll, settings.get().get(FullSettings.ADMISSION_SIZE));
+        FullDispatcher.assign(fulls, poll, settings.get(), ownership.getMembers());
     long checksum = Checksums.compute(storage.documents().encode(assignments));
     return List.of(
         new Work(checksum, poll.knownChecksums().contains(checksum) ? null : assignments));
@@ -148,13 +155,18 @@ public final class FullServer implements FullRemote {
   @Override
   public SnapshotNames listNeededSnapshots(String tenant) throws IOException {
     Set<String> names = new TreeSet<>();
-    TenantId id = catalog.findTenant(tenant).orElse(null);
-    if (id != null) {
+    // A promoted copy and the source's tenant have the same name.
+    Set<TenantId> ids = new TreeSet<>();
+    catalog.findTenant(tenant).ifPresent(ids::add);
+    catalog.listTenants().stream().filter(id -> id.name().equals(tenant)).forEach(ids::add);
+    for (TenantId id : ids) {
       TenantCatalog tenantCatalog = catalog.open(id);
       Backup backup = FullCoordinator.findUnstoredFull(tenantCatalog.refresh()).orElse(null);
       if (backup != null) {
-        open(tenantCatalog, backup).coordinator().refresh().tables().stream()
-            .filter(table -> !table.isStored())
+        open(tenantCatalog, backup)
+            .coordinator()
+            .refresh()
+            .listReadableTables()
             .forEach(table -> names.add(table.snapshot().name()));
       }
     }
@@ -169,7 +181,13 @@ public final class FullServer implements FullRemote {
       requireBackup(tenantCatalog, id);
       return receiver.storeUpload(tenantCatalog.getFullDirectory(id.backupId()), request, payload);
     }
-    return receiver.receive(requireRunning(id), request, payload);
+    // Only the catalog's commit stores a full, so chunks of one that has just ended do no harm.
+    Running known = running.get(id.tenant());
+    FullCoordinator full =
+        known != null && known.coordinator().getId().equals(id)
+            ? known.coordinator()
+            : requireRunning(id);
+    return receiver.receive(full, request, payload);
   }
 
   private FullCoordinator requireRunning(FullId id) throws IOException {
@@ -189,9 +207,14 @@ public final class FullServer implements FullRemote {
           running.computeIfAbsent(
               tenantCatalog.getTenant(),
               tenant -> {
-                var coordinator = new FullCoordinator(storage, tenantCatalog, backup, clock);
+                var coordinator =
+                    new FullCoordinator(
+                        new FullContext(
+                            storage, tenantCatalog, backup, ownership, settings, clock));
                 return new Running(
-                    coordinator, new CachedValue<>(clock, REFRESH_INTERVAL, coordinator::refresh));
+                    coordinator,
+                    new CachedValue<>(clock, REFRESH_INTERVAL, coordinator::refresh),
+                    new CachedValue<>(clock, DISTRIBUTED_REFRESH_INTERVAL, coordinator::refresh));
               });
       if (full.coordinator().getId().backupId().equals(backup.id())) {
         return full;

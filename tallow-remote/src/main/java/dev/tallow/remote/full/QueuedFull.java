@@ -1,5 +1,7 @@
 package dev.tallow.remote.full;
 
+import dev.tallow.common.config.PolicySettings;
+import dev.tallow.common.config.Settings;
 import dev.tallow.common.full.FullRemote;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.CatalogState;
@@ -15,14 +17,24 @@ record QueuedFull(
     FullState state,
     CatalogState catalog,
     long remainingBytes) {
-  /** Baselines first, then the least remaining work, so that small tenants never wait for large. */
-  static final Comparator<QueuedFull> PRIORITY =
-      Comparator.comparing((QueuedFull full) -> !full.isBaseline())
-          .thenComparingLong(QueuedFull::remainingBytes)
-          .thenComparingLong(full -> full.backup().started());
-
   QueuedFull(FullRemote.FullId id, Backup backup, FullState state, CatalogState catalog) {
     this(id, backup, state, catalog, state.getRemainingBytes());
+  }
+
+  /**
+   * Baselines first, by priority; then the least remaining work, so that small tenants never wait
+   * for large.
+   */
+  static Comparator<QueuedFull> createOrder(Settings settings) {
+    return Comparator.comparing((QueuedFull full) -> !full.isBaseline())
+        .thenComparing(full -> full.getPriority(settings), Comparator.reverseOrder())
+        .thenComparingLong(QueuedFull::remainingBytes)
+        .thenComparingLong(full -> full.backup().started());
+  }
+
+  /** Returns the tenant's {@code policy.priority} for a baseline, and otherwise zero. */
+  int getPriority(Settings settings) {
+    return isBaseline() ? settings.get(PolicySettings.PRIORITY, id.tenant().name()) : 0;
   }
 
   /** Whether the tenant's recovery point waits for this full, whatever started it. */

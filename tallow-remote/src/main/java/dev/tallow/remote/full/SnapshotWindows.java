@@ -66,7 +66,10 @@ final class SnapshotWindows {
       }
     }
     changed.removeAll(covered);
-    for (FullState.Table table : state.tables()) {
+    for (TableProgress table : state.tables()) {
+      if (!table.parts().isEmpty() && hasDdl(log, table)) {
+        changed.add(table.getName());
+      }
       for (Operation operation : listOperations(log, table.logFrom(), table.cut())) {
         // A restore would apply the earlier rules to a snapshot that may follow the change.
         if (operation instanceof Operation.UncoverCells uncover
@@ -80,6 +83,13 @@ final class SnapshotWindows {
       changed.addAll(Sets.difference(listInvalidTables(backup, log, plan.cut()), plan.tables()));
     }
     return changed;
+  }
+
+  /** Whether the table's snapshots may lie on different sides of an operation on all its rows. */
+  private static boolean hasDdl(CatalogState log, TableProgress table) {
+    return listOperations(log, table.getFirstLogFrom(), table.cut()).stream()
+        .filter(operation -> operation.findTable().filter(table.getName()::equals).isPresent())
+        .anyMatch(operation -> !(operation instanceof Operation.PurgeTombstones));
   }
 
   /** Lists the tables that a table full must hold to make {@code cut} restorable. */

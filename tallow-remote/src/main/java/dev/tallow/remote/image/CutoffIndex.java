@@ -13,8 +13,12 @@ final class CutoffIndex {
   private final Map<byte[], TreeMap<byte[], FullManifest.Cutoff>> cutoffs =
       new TreeMap<>(Arrays::compareUnsigned);
 
+  private final TreeMap<byte[], FullManifest.Renewal> renewals =
+      new TreeMap<>(Arrays::compareUnsigned);
+
   CutoffIndex(FullManifest.TableBaseline snapshot) {
     this.snapshot = snapshot;
+    snapshot.renewals().forEach(renewal -> renewals.put(renewal.range().start(), renewal));
     for (FullManifest.Cutoff cutoff : snapshot.cutoffs()) {
       cutoffs
           .computeIfAbsent(cutoff.family(), family -> new TreeMap<>(Arrays::compareUnsigned))
@@ -33,10 +37,17 @@ final class CutoffIndex {
   }
 
   boolean covers(Cell cell) {
-    if (cell.commitTime() <= snapshot.logFrom()) {
+    var renewal = renewals.floorEntry(cell.row());
+    return renewal != null && renewal.getValue().range().contains(cell.row())
+        ? covers(cell, renewal.getValue().logFrom(), renewal.getValue().cut())
+        : covers(cell, snapshot.logFrom(), snapshot.cut());
+  }
+
+  private boolean covers(Cell cell, long logFrom, long cut) {
+    if (cell.commitTime() <= logFrom) {
       return true;
     }
-    if (cell.commitTime() > snapshot.cut()) {
+    if (cell.commitTime() > cut) {
       return false;
     }
     var stores = cutoffs.get(cell.family());

@@ -5,7 +5,6 @@ import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellCursors;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.KeyRange;
-import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TableSchema;
@@ -13,7 +12,6 @@ import dev.tallow.common.resolve.MaskedCells;
 import dev.tallow.common.store.LogPart;
 import dev.tallow.common.store.SortedRun;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -28,8 +26,7 @@ final class MergedTableImage implements TenantImage.TableImage {
 
   private final TableHistory history;
   private final Inputs inputs;
-  private final List<FullManifest.Chunk> baselineChunks;
-  private final SortedRun chunks;
+  private final TableChunks chunks;
   private final @Nullable CutoffIndex cutoffs;
   private final Map<KeyRange, TableLog> logsBySpan = new HashMap<>();
 
@@ -45,37 +42,17 @@ final class MergedTableImage implements TenantImage.TableImage {
     this.inputs = inputs;
     FullManifest.TableBaseline baseline = history.getBaseline();
     this.cutoffs = baseline == null ? null : new CutoffIndex(baseline);
-    this.baselineChunks = baseline == null ? List.of() : baseline.chunks();
-    this.chunks = openChunks(baselineChunks);
+    this.chunks =
+        new TableChunks(
+            inputs.opener(),
+            history.getFullDirectory(),
+            history.getSchema().name(),
+            baseline == null ? List.of() : baseline.chunks());
   }
 
-  private SortedRun openChunks(List<FullManifest.Chunk> listed) {
-    List<SortedRun.Piece> pieces = new ArrayList<>();
-    for (FullManifest.Chunk chunk : listed) {
-      if (chunk.index() != null) {
-        pieces.add(
-            new SortedRun.Piece(
-                chunk.range(),
-                chunk.getRawBytes(),
-                range -> openChunks(expandChunk(chunk)).read(range)));
-      }
-      for (ObjectRef run : chunk.runs()) {
-        SortedRun.Source source =
-            range ->
-                inputs
-                    .opener()
-                    .open(history.getFullDirectory(), run)
-                    .read(getSchema().name(), range.intersect(chunk.range()));
-        pieces.add(new SortedRun.Piece(chunk.range(), run.rawBytes(), source));
-      }
-    }
-    return new SortedRun(pieces);
-  }
-
-  private List<FullManifest.Chunk> expandChunk(FullManifest.Chunk chunk) throws IOException {
-    return chunk.index() == null
-        ? List.of(chunk)
-        : inputs.opener().readIndex(history.getFullDirectory(), chunk.index());
+  @Override
+  public TableChunks getChunks() {
+    return chunks;
   }
 
   @Override
@@ -113,11 +90,11 @@ final class MergedTableImage implements TenantImage.TableImage {
   private TreeMap<byte[], Long> sumChunks(KeyRange rows, long rangeBytes, long maxCount)
       throws IOException {
     TreeMap<byte[], Long> sizes = new TreeMap<>(Arrays::compareUnsigned);
-    for (FullManifest.Chunk listed : baselineChunks) {
-      if (!listed.range().overlaps(rows) || sizes.size() / GROUPS_PER_RANGE > maxCount) {
-        continue;
+    for (FullManifest.Chunk listed : chunks.listEntries(rows)) {
+      if (sizes.size() / GROUPS_PER_RANGE > maxCount) {
+        break;
       }
-      for (FullManifest.Chunk chunk : expandChunk(listed)) {
+      for (FullManifest.Chunk chunk : chunks.expandEntry(listed)) {
         if (chunk.range().overlaps(rows)) {
           Map.Entry<byte[], Long> last = sizes.lastEntry();
           byte[] start =
@@ -133,14 +110,17 @@ final class MergedTableImage implements TenantImage.TableImage {
 
   @Override
   public CellCursor read(KeyRange range, KeyRange span, long ttlTime) throws IOException {
-    return history.resolve(readRaw(range, span, cell -> true), getSchema(), range, ttlTime);
+    return history.resolve(
+        readRaw(chunks.read(range), range, span, cell -> true), getSchema(), range, ttlTime);
   }
 
   @Override
-  public CellCursor readAsOf(FullManifest.TableBaseline snapshot, KeyRange range, long ttlTime)
+  public CellCursor readAsOf(
+      FullManifest.TableBaseline snapshot, CellCursor chunkCells, KeyRange range, KeyRange span)
       throws IOException {
-    CellCursor raw = readRaw(range, KeyRange.ALL, new CutoffIndex(snapshot)::covers);
-    return history.resolve(raw, snapshot.schema(), range, ttlTime);
+    CutoffIndex snapshotCutoffs = new CutoffIndex(snapshot);
+    CellCursor raw = readRaw(chunkCells, range, span, snapshotCutoffs::covers);
+    return history.resolve(raw, snapshot.schema(), range, snapshot.logFrom());
   }
 
   @Override
@@ -151,11 +131,12 @@ final class MergedTableImage implements TenantImage.TableImage {
         : () -> null;
   }
 
-  private CellCursor readRaw(KeyRange range, KeyRange span, Predicate<Cell> logFilter)
+  private CellCursor readRaw(
+      CellCursor chunkCells, KeyRange range, KeyRange span, Predicate<Cell> logFilter)
       throws IOException {
     return CellCursors.merge(
         List.of(
-            CellCursors.filter(chunks.read(range), cell -> history.getFamilyStartTime(cell) == 0),
+            CellCursors.filter(chunkCells, cell -> history.getFamilyStartTime(cell) == 0),
             CellCursors.filter(
                 getLog(span).read(range), cell -> followsBaseline(cell) && logFilter.test(cell))));
   }

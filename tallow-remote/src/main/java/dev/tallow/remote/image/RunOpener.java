@@ -6,6 +6,7 @@ import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.ChunkIndexes;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.RunFormat;
@@ -20,7 +21,13 @@ import org.jspecify.annotations.Nullable;
 /** Reads a tenant's objects, and reports a missing or corrupt one to the catalog by its path. */
 final class RunOpener {
   private final Storage storage;
-  private final TenantCatalog catalog;
+  private final TenantId tenant;
+  private final DamageReporter reporter;
+
+  @FunctionalInterface
+  interface DamageReporter {
+    void reportDamage(String path, String message) throws IOException;
+  }
 
   @FunctionalInterface
   private interface Read<T extends @Nullable Object> {
@@ -28,12 +35,17 @@ final class RunOpener {
   }
 
   RunOpener(Storage storage, TenantCatalog catalog) {
+    this(storage, catalog.getTenant(), catalog::reportDamage);
+  }
+
+  RunOpener(Storage storage, TenantId tenant, DamageReporter reporter) {
     this.storage = storage;
-    this.catalog = catalog;
+    this.tenant = tenant;
+    this.reporter = reporter;
   }
 
   RunFormat getFormat() {
-    return storage.getRunFormat(catalog.getTenant());
+    return storage.getRunFormat(tenant);
   }
 
   FullManifest readManifest(String path) throws IOException {
@@ -47,9 +59,13 @@ final class RunOpener {
   }
 
   RunFormat.Reader open(String directory, ObjectRef object) throws IOException {
+    return open(directory, object, 0);
+  }
+
+  RunFormat.Reader open(String directory, ObjectRef object, long runOffset) throws IOException {
     String path = directory + "/" + object.name();
     RunFormat.Reader reader =
-        guard(path, () -> getFormat().open(storage.objects(), directory, object));
+        guard(path, () -> getFormat().open(storage.objects(), directory, object, runOffset));
     return new RunFormat.Reader() {
       @Override
       public List<RunFormat.Block> getBlocks() {
@@ -99,7 +115,7 @@ final class RunOpener {
       return failure;
     }
     try {
-      catalog.reportDamage(path, String.valueOf(damage.getMessage()));
+      reporter.reportDamage(path, String.valueOf(damage.getMessage()));
     } catch (IOException | RefusedException e) {
       damage.addSuppressed(e);
     }

@@ -4,6 +4,7 @@ import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.KeyRanges;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.resolve.CellResolver;
@@ -93,8 +94,18 @@ final class TableHistory {
     invalidation = cause;
   }
 
+  /** Omits the rows whose snapshot follows the purge, and thus reflects it. */
   void addPurge(Purge purge) {
-    purges.add(purge);
+    List<KeyRange> reflected =
+        baseline == null
+            ? List.of()
+            : baseline.renewals().stream()
+                .filter(renewal -> purge.commitTime() <= renewal.logFrom())
+                .map(FullManifest.Renewal::range)
+                .toList();
+    for (KeyRange range : KeyRanges.subtractRanges(purge.operation().range(), reflected)) {
+      purges.add(new Purge(purge.commitTime(), purge.operation().withRange(range)));
+    }
   }
 
   void alter(long time, TableSchema newSchema) {

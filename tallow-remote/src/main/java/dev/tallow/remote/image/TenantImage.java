@@ -63,10 +63,16 @@ public interface TenantImage extends Closeable {
 
     /**
      * As {@link #read}, but as the snapshot {@code snapshot} saw the table: of the log after its
-     * {@code logFrom}, only what its cutoffs cover.
+     * {@code logFrom}, only what its cutoffs cover, with TTLs evaluated at that time.
+     *
+     * @param chunkCells the cells of {@link #getChunks} in {@code range}
      */
-    CellCursor readAsOf(FullManifest.TableBaseline snapshot, KeyRange range, long ttlTime)
+    CellCursor readAsOf(
+        FullManifest.TableBaseline snapshot, CellCursor chunkCells, KeyRange range, KeyRange span)
         throws IOException;
+
+    /** Returns the table's chunks in the full; none if the log holds the whole table. */
+    TableChunks getChunks();
 
     /** Returns the full's {@link MaskedCells}; none if {@code purge} covers its whole snapshot. */
     CellCursor readMaskedCells(Operation.PurgeTombstones purge, KeyRange range) throws IOException;

@@ -45,7 +45,8 @@ public final class ServerApi {
         new BackupRoutes(
                 repository,
                 context.storage(),
-                new FullProgressReader(context.storage(), repository, context.clock()),
+                new FullProgressReader(
+                    context.storage(), repository, context.settings(), context.clock()),
                 seals,
                 settings,
                 context.clock())

@@ -164,13 +164,22 @@ final class ChunkSender {
     ChunkRequest buildRunRequest(Step step, RunFormat.Encoded run) {
       List<ObjectRef> runs = new ArrayList<>(earlierRuns);
       runs.add(run.object());
-      return new ChunkRequest(task.id(), keys, step, digest, 0, runs, task.baseline());
+      return new ChunkRequest(
+          task.id(), keys, step, digest, 0, runs, task.baseline(), task.routingKey());
     }
 
     private ChunkReply call(Step step, int symbolIndex, byte[] payload)
         throws IOException, InterruptedException {
       return remote.sendChunk(
-          new ChunkRequest(task.id(), keys, step, digest, symbolIndex, List.of(), task.baseline()),
+          new ChunkRequest(
+              task.id(),
+              keys,
+              step,
+              digest,
+              symbolIndex,
+              List.of(),
+              task.baseline(),
+              task.routingKey()),
           payload);
     }
 

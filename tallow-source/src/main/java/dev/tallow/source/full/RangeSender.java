@@ -144,6 +144,7 @@ public final class RangeSender {
         lane == Lane.OLDEST
             ? Comparator.comparingLong(RangeTask::started)
             : Comparator.comparing((RangeTask task) -> !task.baseline())
+                .thenComparing(RangeTask::priority, Comparator.reverseOrder())
                 .thenComparingLong(RangeTask::remainingBytes);
     RangeTask claimed =
         poller.listRangeTasks().stream()

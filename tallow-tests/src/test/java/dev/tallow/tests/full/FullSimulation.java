@@ -9,6 +9,7 @@ import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
@@ -16,6 +17,7 @@ import dev.tallow.common.model.TimedOperation;
 import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.DocumentFormat;
+import dev.tallow.common.store.RunFormat;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.remote.catalog.Backup;
@@ -46,14 +48,23 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
- * One agent and one server on real repositories, joined by a link that loses requests and replies
- * and restarts either side. The simulation writes the log itself.
+ * One agent and three servers on real repositories, joined by a link that loses requests and
+ * replies and restarts either side. The simulation writes the log itself.
  */
 final class FullSimulation implements CaptureClock {
+  static final List<String> SERVERS = List.of("server-1", "server-2", "server-3");
+
+  /** The servers that have compared a chunk. */
+  final Set<String> comparingServers = new TreeSet<>();
+
   final SimulatedSource source = new SimulatedSource();
   final Storage repositoryStorage;
   final Repository repository;
@@ -69,10 +80,10 @@ final class FullSimulation implements CaptureClock {
 
   long now = 1_700_000_000_000L;
 
-  private final Settings settings;
+  final Settings settings;
   private final InstantSource clock = () -> Instant.ofEpochMilli(now);
   private final Ownership ownership = FixedOwnership.ofSingleMember("node");
-  private FullServer server;
+  private final Map<String, FullServer> servers = new TreeMap<>();
   private WorkPoller poller;
   private SnapshotCollector collector;
   private RangeSender sender;
@@ -88,7 +99,7 @@ final class FullSimulation implements CaptureClock {
     repository = new Repository(repositoryStorage, clock);
     Storage spoolStorage = Storages.open(new FileObjectStore(directory.resolve("spool")));
     spool = new CappedSpool(spoolStorage, () -> settings, clock);
-    restartServer();
+    SERVERS.forEach(this::restartServer);
     restartAgent();
   }
 
@@ -115,6 +126,18 @@ final class FullSimulation implements CaptureClock {
     }
   }
 
+  /** Appends a segment with {@code cells}, which are ordered. */
+  void appendCells(TenantCatalog catalog, String table, List<Cell> cells) throws IOException {
+    now++;
+    RunFormat.Writer writer =
+        repositoryStorage.getRunFormat(catalog.getTenant()).newWriter(RunFormat.Effort.LINK);
+    cells.forEach(cell -> writer.append(table, cell.withPosition(now, cell.sequenceId())));
+    RunFormat.Encoded run = writer.finish();
+    List<ObjectRef> parts = List.of(catalog.storePart(run.object(), run.content()));
+    catalog.appendSegments(
+        List.of(new Segment(catalog.getState().logEnd(), now, parts, List.of(), null)), 0);
+  }
+
   Backup runFull(TenantCatalog catalog) throws IOException, InterruptedException {
     return runToEnd(catalog, catalog.startFull(Backup.Reason.OPERATOR, false));
   }
@@ -138,7 +161,7 @@ final class FullSimulation implements CaptureClock {
   }
 
   boolean needsEarlySeal(TenantCatalog catalog) throws IOException {
-    return server.needsEarlySeal(catalog.getTenant());
+    return servers.get(SERVERS.get(0)).needsEarlySeal(catalog.getTenant());
   }
 
   /** Runs every task once. */
@@ -147,7 +170,9 @@ final class FullSimulation implements CaptureClock {
     for (TenantId tenant : repository.listTenants()) {
       TenantCatalog catalog = repository.open(tenant);
       catalog.appendSegments(List.of(Segment.ofIdle(catalog.getState().logEnd(), now)), 0);
-      server.runOnce(tenant);
+      for (FullServer server : servers.values()) {
+        server.runOnce(tenant);
+      }
     }
     try {
       poller.runOnce();
@@ -191,8 +216,11 @@ final class FullSimulation implements CaptureClock {
     return () -> now > time ? OptionalLong.of(time) : OptionalLong.empty();
   }
 
-  private void restartServer() {
-    server = new FullServer(repositoryStorage, repository, ownership, () -> settings, clock);
+  private void restartServer(String name) {
+    servers.put(
+        name,
+        new FullServer(
+            repositoryStorage, repository, new ServerOwnership(name), () -> settings, clock));
   }
 
   private void restartAgent() {
@@ -222,7 +250,7 @@ final class FullSimulation implements CaptureClock {
       throw new LinkFailure();
     }
     if (drawFault()) {
-      restartServer();
+      restartServer(SERVERS.get(random.nextInt(SERVERS.size())));
     }
     if (arguments[0] instanceof ChunkRequest request
         && request.step() == ChunkRequest.Step.UPLOAD
@@ -231,6 +259,10 @@ final class FullSimulation implements CaptureClock {
       return new ChunkReply(ChunkReply.Outcome.STORED, 0, List.of(), Cell.EMPTY);
     }
     arguments[0] = copyOverLink(arguments[0]);
+    if (arguments[0] instanceof FullRemote.Poll poll) {
+      return servers.values().stream().flatMap(server -> server.poll(poll).stream()).toList();
+    }
+    FullServer server = servers.get(routeRequest(arguments[0]));
     try {
       if (drawFault()) {
         method.invoke(server, arguments);
@@ -243,6 +275,20 @@ final class FullSimulation implements CaptureClock {
     } catch (InvocationTargetException e) {
       throw e.getCause();
     }
+  }
+
+  private String routeRequest(Object request) {
+    if (request instanceof ChunkRequest chunk) {
+      String server =
+          Ownership.selectOwner(
+              SERVERS,
+              Objects.requireNonNullElse(chunk.routingKey(), chunk.range().full().tenant().name()));
+      if (chunk.step() == ChunkRequest.Step.COMPARE) {
+        comparingServers.add(server);
+      }
+      return server;
+    }
+    return SERVERS.get(0);
   }
 
   private Object copyOverLink(Object request) throws IOException {
@@ -258,5 +304,23 @@ final class FullSimulation implements CaptureClock {
 
   private static final class LinkFailure extends IOException {
     private static final long serialVersionUID = 1L;
+  }
+
+  /** The first server owns every tenant, so all fulls are in one queue. */
+  private record ServerOwnership(String name) implements Ownership {
+    @Override
+    public String getSelf() {
+      return name;
+    }
+
+    @Override
+    public List<String> getMembers() {
+      return SERVERS;
+    }
+
+    @Override
+    public boolean owns(String key) {
+      return name.equals(SERVERS.get(0));
+    }
   }
 }

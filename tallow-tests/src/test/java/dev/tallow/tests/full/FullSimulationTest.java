@@ -7,42 +7,24 @@ import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TableSchema;
-import dev.tallow.common.resolve.CellResolver;
-import dev.tallow.common.store.RunFormat;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.full.FullProgress;
-import dev.tallow.remote.full.FullProgressReader;
 import dev.tallow.source.spool.SpoolState;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class FullSimulationTest {
-  private static final String TABLE = "t";
-  private static final long HOUR = 3_600_000;
-
-  @TempDir Path directory;
-  private FullSimulation simulation;
-  private TenantCatalog catalog;
-  private TreeSet<Cell> table;
-  private long sequenceId;
-
+class FullSimulationTest extends FullSimulationTestBase {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void everyFullRestoresExactlyDespiteFaults(long seed) throws Exception {
@@ -62,11 +44,12 @@ class FullSimulationTest {
   }
 
   @Test
-  void noDirectoryHoldsMostOfAFullsChunks() throws Exception {
+  void noDirectoryHoldsMostOfAFullsUnpackedChunks() throws Exception {
     start(1, Map.of("full.chunk-size", "4KB"));
     putRows(table, 1000, 3, 80);
 
-    String fullDirectory = catalog.getFullDirectory(simulation.runFull(catalog).id());
+    simulation.source.rangeCount = 1;
+    String fullDirectory = catalog.getFullDirectory(startAndStall(70).id());
 
     try (Stream<Path> files = Files.walk(directory)) {
       List<Path> parents =
@@ -312,114 +295,11 @@ class FullSimulationTest {
     simulation.chunkBudget = 2;
 
     assertThat(simulation.runToEnd(small, smallFull).state()).isEqualTo(Backup.State.COMPLETE);
-    Map<String, FullProgress> progress =
-        new FullProgressReader(
-                simulation.repositoryStorage,
-                simulation.repository,
-                () -> Instant.ofEpochMilli(simulation.now))
-            .getProgress();
+    Map<String, FullProgress> progress = readProgress();
     assertThat(progress.get(large.id()).phase()).isEqualTo(FullProgress.Phase.TRANSFERRING);
     assertThat(progress.get(queued.id()).phase()).isEqualTo(FullProgress.Phase.QUEUED);
     assertThat(progress.get(queued.id()).etaSeconds())
         .isGreaterThan(progress.get(large.id()).etaSeconds());
     assertThat(simulation.source.listSnapshots().values()).containsExactly("acme");
-  }
-
-  private void start(long seed, Map<String, String> settings) throws IOException {
-    simulation = new FullSimulation(directory, seed, settings);
-    catalog = simulation.addTenant("acme");
-    table = simulation.source.getTable("acme", TABLE);
-  }
-
-  /** Starts a full and lets only {@code chunkCount} chunks cross. */
-  private Backup startAndStall(int chunkCount) throws IOException, InterruptedException {
-    Backup full = catalog.startFull(Backup.Reason.OPERATOR, false);
-    simulation.chunkBudget = chunkCount;
-    while (simulation.chunkBudget >= 0) {
-      simulation.step();
-    }
-    simulation.chunkBudget = Integer.MAX_VALUE;
-    return full;
-  }
-
-  private void putRows(TreeSet<Cell> cells, int rowCount, int columnCount, int valueLength) {
-    for (int i = 0; i < rowCount; i++) {
-      byte[] row = createBytes(12);
-      long timestamp = simulation.now - simulation.random.nextLong(HOUR);
-      for (int column = 0; column < columnCount; column++) {
-        byte[] qualifier = ("c" + column).getBytes(StandardCharsets.UTF_8);
-        cells.add(createCell(row, qualifier, timestamp, CellType.PUT, createBytes(valueLength)));
-      }
-    }
-  }
-
-  /** Changes random rows during a gap in the log, and returns the changes' encoded size. */
-  private long changeRowsInGap(double updated, double purged, boolean writeTimestamps)
-      throws IOException {
-    RunFormat.Writer changes =
-        simulation
-            .repositoryStorage
-            .getRunFormat(catalog.getTenant())
-            .newWriter(RunFormat.Effort.LINK);
-    byte[] row = null;
-    double draw = 1;
-    for (Cell cell : List.copyOf(table)) {
-      long time = simulation.now + 1 + simulation.random.nextLong(HOUR - 1);
-      if (!Arrays.equals(row, cell.row())) {
-        row = cell.row();
-        draw = simulation.random.nextDouble();
-        if (draw < purged) {
-          changes.append(
-              TABLE,
-              createCell(row, Cell.EMPTY, time, CellType.DELETE_FAMILY, Cell.EMPTY)
-                  .withPosition(0, 0));
-        } else if (draw < purged + updated) {
-          long timestamp = writeTimestamps ? time : cell.timestamp();
-          byte[] value = createBytes(cell.value().length);
-          Cell update = createCell(row, cell.qualifier(), timestamp, CellType.PUT, value);
-          table.remove(cell);
-          table.add(update);
-          changes.append(TABLE, CellResolver.clearPosition(update));
-        }
-      }
-      if (draw < purged) {
-        table.remove(cell);
-      }
-    }
-    simulation.appendGap(catalog, simulation.now + HOUR);
-    return changes.getRawBytes() == 0 ? 0 : changes.finish().object().size();
-  }
-
-  private Cell createCell(
-      byte[] row, byte[] qualifier, long timestamp, CellType type, byte[] value) {
-    return new Cell(
-        row,
-        SimulatedSource.FAMILY,
-        qualifier,
-        timestamp,
-        type,
-        value,
-        Cell.EMPTY,
-        0,
-        ++sequenceId);
-  }
-
-  private byte[] createBytes(int length) {
-    byte[] bytes = new byte[length];
-    simulation.random.nextBytes(bytes);
-    return bytes;
-  }
-
-  private void assertRestores(Backup full) throws IOException {
-    assertThat(full.state()).isEqualTo(Backup.State.COMPLETE);
-    List<Cell> restored = simulation.restoreTable(catalog, full, TABLE);
-    assertThat(restored).hasSameSizeAs(table);
-    assertThat(restored.equals(table.stream().map(CellResolver::clearPosition).toList()))
-        .as("the restored cells are the source's")
-        .isTrue();
-  }
-
-  private List<String> listEventTypes() throws IOException {
-    return catalog.refresh().events().stream().map(event -> event.type().toString()).toList();
   }
 }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** The simulation's HBase: tables of single-version cells, and snapshots of them. */
 final class SimulatedSource implements SnapshotSource {
@@ -29,6 +30,11 @@ final class SimulatedSource implements SnapshotSource {
   final Map<String, Snapshot> snapshots = new TreeMap<>();
   Runnable afterSnapshot = () -> {};
   int snapshotCount;
+  int rangeCount = 2;
+  long readCellCount;
+
+  /** The size of the cells for each byte of the store files. */
+  int compressionRatio = 1;
 
   /** Added to the measured size of each tenant. */
   long extraTenantBytes;
@@ -79,12 +85,12 @@ final class SimulatedSource implements SnapshotSource {
     List<Cell> cells = List.copyOf(getTable(tenant, table));
     snapshots.put(snapshotName, new Snapshot(tenant, table, cells));
     afterSnapshot.run();
-    byte[] middle = {(byte) 0x80};
-    long bytes = measureBytes(cells) / 2;
+    long bytes = measureBytes(cells) / rangeCount;
     List<TableSnapshot.Range> ranges =
-        List.of(
-            new TableSnapshot.Range(new KeyRange(Cell.EMPTY, middle), bytes),
-            new TableSnapshot.Range(new KeyRange(middle, Cell.EMPTY), bytes));
+        IntStream.range(0, rangeCount)
+            .mapToObj(index -> new KeyRange(getBoundary(index), getBoundary(index + 1)))
+            .map(keys -> new TableSnapshot.Range(keys, bytes / compressionRatio, bytes))
+            .toList();
     var cutoff = new FullManifest.Cutoff(KeyRange.ALL, FAMILY, Long.MAX_VALUE);
     return Optional.of(
         new TableSnapshot(
@@ -97,8 +103,13 @@ final class SimulatedSource implements SnapshotSource {
     if (!snapshots.containsKey(snapshotName)) {
       throw new FileNotFoundException(snapshotName);
     }
-    return CellCursors.filter(
-        CellCursor.of(snapshots.get(snapshotName).cells()), cell -> keys.contains(cell.row()));
+    return CellCursors.map(
+        CellCursors.filter(
+            CellCursor.of(snapshots.get(snapshotName).cells()), cell -> keys.contains(cell.row())),
+        cell -> {
+          readCellCount++;
+          return cell;
+        });
   }
 
   @Override
@@ -112,7 +123,8 @@ final class SimulatedSource implements SnapshotSource {
   public long measurePinnedBytes(String snapshotName) {
     Snapshot snapshot = snapshots.get(snapshotName);
     TreeSet<Cell> live = getTable(snapshot.tenant(), snapshot.table());
-    return measureBytes(snapshot.cells().stream().filter(cell -> !live.contains(cell)).toList());
+    return measureBytes(
+        snapshot.cells().stream().filter(cell -> !cell.equals(live.ceiling(cell))).toList());
   }
 
   @Override
@@ -122,5 +134,11 @@ final class SimulatedSource implements SnapshotSource {
 
   private static long measureBytes(Collection<Cell> cells) {
     return cells.stream().mapToLong(Cell::rawSize).sum();
+  }
+
+  private byte[] getBoundary(int rangeIndex) {
+    return rangeIndex % rangeCount == 0
+        ? Cell.EMPTY
+        : new byte[] {(byte) (256 * rangeIndex / rangeCount)};
   }
 }

@@ -38,8 +38,9 @@ record SeededRunFormat(RunFormat format, Random random) implements RunFormat {
   }
 
   @Override
-  public Reader open(ObjectStore store, String directory, ObjectRef object) throws IOException {
-    return format.open(store, directory, object);
+  public Reader open(ObjectStore store, String directory, ObjectRef object, long runOffset)
+      throws IOException {
+    return format.open(store, directory, object, runOffset);
   }
 
   @Override

@@ -1,0 +1,26 @@
+package dev.tallow.remote.full;
+
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Ownership;
+import dev.tallow.remote.catalog.Backup;
+import dev.tallow.remote.catalog.TenantCatalog;
+import java.time.InstantSource;
+import java.util.function.Supplier;
+
+/**
+ * What a server's side of one running full depends on.
+ *
+ * @param ownership over the servers
+ */
+record FullContext(
+    Storage storage,
+    TenantCatalog catalog,
+    Backup backup,
+    Ownership ownership,
+    Supplier<Settings> settings,
+    InstantSource clock) {
+  String getDirectory() {
+    return catalog.getFullDirectory(backup.id());
+  }
+}

@@ -1,0 +1,228 @@
+package dev.tallow.tests.full;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.FullManifest;
+import dev.tallow.common.resolve.CellResolver;
+import dev.tallow.common.store.ChunkIndexes;
+import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.remote.catalog.Backup;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Collector;
+import dev.tallow.remote.catalog.Eraser;
+import dev.tallow.remote.catalog.Verifier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Fulls that share chunks, through changes, expiry, damage and erasure. */
+class ChunkSharingTest extends FullSimulationTestBase {
+  private static final Map<String, String> SETTINGS =
+      Map.of("full.chunk-size", "16KB", "full.pack-size", "160KB");
+
+  @ParameterizedTest
+  @CsvSource({"unchanged, 0, 1, 1", "clustered, 400, 1, 5", "scattered, 400, 100, 105"})
+  void storedBytesFollowTheChangedChunks(String name, int updateCount, int stride, int maxPercent)
+      throws Exception {
+    start(1, Map.of("full.chunk-size", "64KB", "full.pack-size", "640KB"));
+    putRows(table, 40_000, 1, 200);
+    Backup first = simulation.runFull(catalog);
+    updateCells(index -> index % stride == 0 && index / stride < updateCount);
+    simulation.source.rangeCount = 7;
+
+    Backup second = simulation.runFull(catalog);
+
+    long addedBytes = measureBytes(catalog.getFullDirectory(second.id()));
+    System.out.printf(
+        "%s: table=%d added=%d link=%d%n",
+        name, first.storedBytes(), addedBytes, second.linkBytes());
+    assertRestores(second);
+    assertThat(addedBytes).isLessThan(first.storedBytes() * maxPercent / 100);
+    assertThat(second.storedBytes()).isCloseTo(first.storedBytes(), withinPercentage(2));
+    assertThat(simulation.comparingServers).hasSameElementsAs(FullSimulation.SERVERS);
+  }
+
+  @Test
+  void chunksAreStoredInPacks() throws Exception {
+    start(1, SETTINGS);
+    putRows(table, 5_000, 1, 200);
+
+    Backup full = simulation.runFull(catalog);
+
+    assertRestores(full);
+    assertThat(listPacks(full)).hasSizeBetween(7, 8);
+    assertThat(listFiles(catalog.getFullDirectory(full.id())))
+        .noneMatch(file -> file.toString().endsWith(".run"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void retainedFullsRestoreAndSpaceStaysBoundedThroughExpiry(long seed) throws Exception {
+    start(seed, SETTINGS);
+    putRows(table, 3_000, 1, 200);
+    simulation.faultProbability = 0.01;
+    Map<Backup, List<Cell>> retained = new LinkedHashMap<>();
+    for (int round = 0; round < 20; round++) {
+      int first = simulation.random.nextInt(table.size());
+      int end = first + 1 + simulation.random.nextInt(600);
+      updateCells(index -> index >= first && index < end);
+      simulation.source.rangeCount = 1 + simulation.random.nextInt(5);
+      Backup started = startAndStall(simulation.random.nextInt(30));
+      if (simulation.random.nextInt(4) == 0) {
+        catalog.abortFull(started.id(), Backup.State.CANCELLED, "test");
+      }
+      if (retained.size() > 2) {
+        Backup expired = List.copyOf(retained.keySet()).get(simulation.random.nextInt(2));
+        retained.remove(expired);
+        expireAndCollect(expired);
+      }
+      retained.put(
+          simulation.runFull(catalog), table.stream().map(CellResolver::clearPosition).toList());
+      for (Map.Entry<Backup, List<Cell>> entry : retained.entrySet()) {
+        assertThat(simulation.restoreTable(catalog, entry.getKey(), TABLE).equals(entry.getValue()))
+            .as("round %d restores %s", round, entry.getKey())
+            .isTrue();
+      }
+    }
+
+    List<Backup> fulls = List.copyOf(retained.keySet());
+    simulation.step();
+    expireAndCollect(fulls.get(0));
+    expireAndCollect(fulls.get(1));
+    assertThat(verifyTenant().problems()).isEmpty();
+    assertThat(measureBytes(catalog.getDirectory() + "/fulls"))
+        .isLessThan(fulls.get(2).storedBytes() * 2);
+    assertThat(listEventTypes()).doesNotContain("chain_mismatch", "corruption");
+  }
+
+  @Test
+  void damageFailsExactlyTheFullsThatUseTheObject() throws Exception {
+    start(1, SETTINGS);
+    putRows(table, 3_000, 1, 200);
+    Backup first = simulation.runFull(catalog);
+    Backup second = simulation.runFull(catalog);
+    updateCells(index -> index < 2_000);
+    Backup third = simulation.runFull(catalog);
+    Path pack = getFirstObject(first);
+    byte[] content = Files.readAllBytes(pack);
+
+    Files.delete(pack);
+    assertThatThrownBy(() -> simulation.restoreTable(catalog, first, TABLE))
+        .isInstanceOf(CorruptObjectException.class);
+    assertThat(listStates(first, second, third))
+        .containsExactly(Backup.State.FAILED, Backup.State.FAILED, Backup.State.COMPLETE);
+    assertRestores(third);
+
+    Files.write(pack, content);
+    assertThat(verifyTenant().problems()).isEmpty();
+    assertThat(listStates(first, second, third)).containsOnly(Backup.State.COMPLETE);
+  }
+
+  @Test
+  void damageInAnExpiredFullsDirectoryFailsItsDependent() throws Exception {
+    start(1, SETTINGS);
+    putRows(table, 3_000, 1, 200);
+    Backup first = simulation.runFull(catalog);
+    Backup second = simulation.runFull(catalog);
+    Path pack = getFirstObject(first);
+    expireAndCollect(first);
+
+    Files.write(pack, new byte[(int) Files.size(pack)]);
+
+    assertThat(verifyTenant().problems()).hasSize(1);
+    assertThat(listStates(second)).containsExactly(Backup.State.FAILED);
+    Backup repair = simulation.runFull(catalog);
+    assertRestores(repair);
+    assertThat(repair.linkBytes()).isLessThan(first.linkBytes() / 3);
+  }
+
+  @Test
+  void runningFullDropsChunksThatAreDamagedAfterItSharedThem() throws Exception {
+    start(1, SETTINGS);
+    putRows(table, 3_000, 1, 200);
+    Backup first = simulation.runFull(catalog);
+    Backup started = startAndStall(30);
+
+    Files.delete(getFirstObject(first));
+    verifyTenant();
+
+    assertRestores(simulation.runToEnd(catalog, started));
+    assertThat(listEventTypes()).contains("snapshot_restart");
+  }
+
+  @Test
+  void erasureDeletesSharedObjects() throws Exception {
+    start(1, SETTINGS);
+    putRows(table, 1_000, 1, 200);
+    Backup first = simulation.runFull(catalog);
+    simulation.runFull(catalog);
+    expireAndCollect(first);
+    assertThat(listPacks(first)).isNotEmpty();
+
+    new Eraser(simulation.repository, simulation.repositoryStorage, tenant -> {}, tenant -> {})
+        .eraseTenant(catalog.getTenant());
+
+    assertThat(resolvePath(catalog.getDirectory())).doesNotExist();
+  }
+
+  private void expireAndCollect(Backup full) throws IOException {
+    catalog.expire(full.id());
+    new Collector(
+            simulation.repository,
+            () -> simulation.settings,
+            () -> Instant.ofEpochMilli(simulation.now))
+        .runOnce(catalog.getTenant());
+  }
+
+  private Verifier.Report verifyTenant() throws IOException {
+    return new Verifier(simulation.repository).verify(catalog.getTenant(), Verifier.Depth.DECODE);
+  }
+
+  private List<Backup.State> listStates(Backup... fulls) throws IOException {
+    CatalogState state = catalog.refresh();
+    return Stream.of(fulls).map(full -> state.findBackup(full.id()).orElseThrow().state()).toList();
+  }
+
+  /** Returns the object with the first rows of {@code full}. */
+  private Path getFirstObject(Backup full) throws IOException {
+    String fullDirectory = catalog.getFullDirectory(full.id());
+    FullManifest manifest =
+        simulation.repositoryStorage.readDocument(
+            fullDirectory + "/" + full.findStored().orElseThrow().manifest(), FullManifest.class);
+    FullManifest.Chunk chunk =
+        new ChunkIndexes(simulation.repositoryStorage, fullDirectory)
+            .readChunks(manifest.tables().get(0).chunks().get(0).index())
+            .get(0);
+    return resolvePath(chunk.resolveDirectory(fullDirectory) + "/" + chunk.runs().get(0).name());
+  }
+
+  private List<Path> listPacks(Backup full) throws IOException {
+    return listFiles(catalog.getFullDirectory(full.id()) + "/packs");
+  }
+
+  private long measureBytes(String name) throws IOException {
+    return listFiles(name).stream().mapToLong(file -> file.toFile().length()).sum();
+  }
+
+  private List<Path> listFiles(String name) throws IOException {
+    try (Stream<Path> files = Files.walk(resolvePath(name))) {
+      return files.filter(Files::isRegularFile).toList();
+    }
+  }
+
+  private Path resolvePath(String name) {
+    return directory.resolve("repository").resolve(name);
+  }
+}
