@@ -1,5 +1,6 @@
 package dev.tallow.common.crypto;
 
+import dev.tallow.common.log.ObjectCommitLog;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.ObjectStore;
 import java.io.IOException;
@@ -23,6 +24,10 @@ public final class EncryptedObjectStore implements ObjectStore {
 
   @Override
   public boolean create(String name, byte[] content) throws IOException {
+    if (ObjectCommitLog.isFirstCommit(name)) {
+      // The repository may have been emptied. A later commit follows one that the key has read.
+      keys.invalidateKey(getScope(name));
+    }
     return store.create(name, encrypt(name, content));
   }
 

@@ -5,6 +5,7 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.CachedValue;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.store.ObjectStore;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /**
  * One data key per tenant, and one for the objects that tenants share. Each is stored in the
@@ -27,9 +29,17 @@ public final class KeyRing {
   private static final int COPY_COUNT = 2;
   private static final Duration CACHE_AGE = Duration.ofSeconds(30);
 
+  /** After the repository is emptied, processes can use different shared keys for this long. */
+  private static final Duration SHARED_CACHE_AGE = Duration.ofSeconds(2);
+
+  private static final Pattern COPY_NAME = Pattern.compile("\\d{6}");
+
   private final ObjectStore store;
   private final Supplier<MasterKeys> masterKeys;
   private final Map<String, CachedValue<Optional<byte[]>>> keys = new ConcurrentHashMap<>();
+
+  /** The last key loaded for each scope, with which this process may have written objects. */
+  private final Map<String, byte[]> loadedKeys = new ConcurrentHashMap<>();
 
   /** Reads {@code masterKeys} again whenever a key is loaded, so they rotate without a restart. */
   public KeyRing(ObjectStore store, Supplier<MasterKeys> masterKeys) {
@@ -42,14 +52,47 @@ public final class KeyRing {
     CachedValue<Optional<byte[]>> cached =
         keys.computeIfAbsent(
             scope,
-            name -> new CachedValue<>(InstantSource.system(), CACHE_AGE, () -> loadKey(name)));
+            name ->
+                new CachedValue<>(
+                    InstantSource.system(),
+                    name.equals(SHARED_SCOPE) ? SHARED_CACHE_AGE : CACHE_AGE,
+                    () -> loadOrRestoreKey(name)));
     Optional<byte[]> key = cached.get();
     return key.isPresent() ? key : cached.refresh();
   }
 
+  /**
+   * Loads the stored key. If the repository lost it, stores the one that this process had, so that
+   * what it wrote since the loss stays readable. An erasure's tombstone precedes the key's
+   * deletion.
+   */
+  private Optional<byte[]> loadOrRestoreKey(String scope) throws IOException {
+    Optional<byte[]> key = loadKey(scope);
+    byte[] lostKey = key.isEmpty() ? loadedKeys.get(scope) : null;
+    if (lostKey != null && !isErased(scope)) {
+      key = Optional.of(electKey(scope, lostKey));
+    }
+    key.ifPresentOrElse(value -> loadedKeys.put(scope, value), () -> loadedKeys.remove(scope));
+    return key;
+  }
+
+  private boolean isErased(String scope) throws IOException {
+    try {
+      store.read("tenants/" + scope + ".erased");
+      return true;
+    } catch (FileNotFoundException e) {
+      return false;
+    }
+  }
+
+  /** Makes the next use of the scope's key read the repository. */
+  void invalidateKey(String scope) {
+    keys.remove(scope);
+  }
+
   /** Drops the cached key, and returns whether the stored one differs from {@code key}. */
   boolean hasKeyChanged(String scope, byte[] key) throws IOException {
-    keys.remove(scope);
+    invalidateKey(scope);
     return findKey(scope).filter(stored -> !Arrays.equals(stored, key)).isPresent();
   }
 
@@ -63,11 +106,18 @@ public final class KeyRing {
       getOrCreateKey(SHARED_SCOPE);
       requireNoLostKey(scope);
     }
+    byte[] key = electKey(scope, MasterKeys.newKey());
+    loadedKeys.put(scope, key);
+    return key;
+  }
+
+  /** Stores {@code candidate} unless the scope has a key, and returns the scope's key. */
+  private byte[] electKey(String scope, byte[] candidate) throws IOException {
     // Copy 0 elects the key. A stale creator loses to the copies with greater indexes.
     MasterKeys activeKey = findActiveKey();
-    store.create(formatName(scope, 0), activeKey.wrap(MasterKeys.newKey(), scope));
+    store.create(formatName(scope, 0), activeKey.wrap(candidate, scope));
     byte[] key =
-        findKey(scope).orElseThrow(() -> new IOException("the key of " + scope + " was erased"));
+        loadKey(scope).orElseThrow(() -> new IOException("the key of " + scope + " was erased"));
     store.create(formatName(scope, 1), activeKey.wrap(key, scope));
     return key;
   }
@@ -114,7 +164,10 @@ public final class KeyRing {
   }
 
   private List<String> listScopes() throws IOException {
-    return store.list(DIRECTORY).stream().map(ObjectStore.Entry::name).toList();
+    return store.list(DIRECTORY).stream()
+        .map(ObjectStore.Entry::name)
+        .filter(name -> name.equals(SHARED_SCOPE) || TenantId.tryParse(name).isPresent())
+        .toList();
   }
 
   private boolean isUnreadable(String scope) throws IOException {
@@ -156,7 +209,8 @@ public final class KeyRing {
   /** Deletes a tenant's key, which makes every object that it encrypted unreadable. */
   public void eraseKey(TenantId tenant) throws IOException {
     store.delete(DIRECTORY + "/" + tenant);
-    keys.remove(tenant.toString());
+    loadedKeys.remove(tenant.toString());
+    invalidateKey(tenant.toString());
   }
 
   private Optional<byte[]> loadKey(String scope) throws IOException {
@@ -183,7 +237,9 @@ public final class KeyRing {
   }
 
   private List<ObjectStore.Entry> listCopies(String scope) throws IOException {
-    return store.list(DIRECTORY + "/" + scope);
+    return store.list(DIRECTORY + "/" + scope).stream()
+        .filter(entry -> COPY_NAME.matcher(entry.name()).matches())
+        .toList();
   }
 
   private static String formatName(String scope, int index) {

@@ -5,11 +5,14 @@ import dev.tallow.common.format.CborDocumentFormat;
 import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.UnknownOutcomeException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +26,10 @@ import org.slf4j.LoggerFactory;
  * (see {@link LogListing}). Writers check this after creating a commit, and readers after reading
  * one. If the store returns to an older state, this class follows it: the store is the truth.
  *
+ * <p>A writer that was paused across such a rollback creates a stray commit, whose parent is not in
+ * the store. Nobody acknowledges it or builds on it. Whoever finds it supersedes it by a checkpoint
+ * of the history before it. A deletion instead could remove a valid commit that reused its name.
+ *
  * <p>A log's format version never decreases, and covers the objects that the log refers to. A
  * release that cannot read those cannot commit either, so it cannot record them as damaged.
  */
@@ -31,6 +38,8 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
 
   /** A writer that falls further behind than this cannot learn the outcome of its commit. */
   private static final int RECENT_ID_COUNT = 64;
+
+  private static final String FIRST_COMMIT_SUFFIX = LogListing.formatName("", 1, LogListing.COMMIT);
 
   private final ObjectStore store;
   private final CborDocumentFormat documents;
@@ -42,6 +51,9 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   private volatile @Nullable Checkpoint<S> cached;
   private ObjectStore.@Nullable Entry cachedFingerprint;
 
+  /** The version of a commit that this instance created and has not found in the history yet. */
+  private @Nullable Long unconfirmedVersion;
+
   /** One stored commit. {@code id} is random, and {@code parentId} is its predecessor's. */
   record Commit<C>(long version, long id, long parentId, List<C> changes) {}
 
@@ -49,6 +61,11 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   record Checkpoint<S>(long version, List<Long> recentIds, S state) {
     long getHeadId() {
       return recentIds.isEmpty() ? 0 : recentIds.get(recentIds.size() - 1);
+    }
+
+    /** Whether {@code recentIds} holds every commit that follows the one with {@code id}. */
+    boolean listsSuccessorsOf(long id) {
+      return id == 0 ? recentIds.size() < RECENT_ID_COUNT : recentIds.contains(id);
     }
 
     Versioned<S> toVersioned() {
@@ -91,35 +108,45 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
       }
       long version = head.version() + 1;
       long id = ThreadLocalRandom.current().nextLong();
-      String name = LogListing.formatName(directory, version, LogListing.COMMIT);
+      String name = getCommitName(version);
 
       Commit<C> commit = new Commit<>(version, id, head.getHeadId(), changes);
       byte[] content = documents.encode(commit, commitType);
       // Applying the decoded form rejects a change that other processes could not replay.
       Checkpoint<S> next = applyCommit(head, documents.decode(name, content, commitType));
-      boolean created = store.create(name, content);
-      if (created) {
-        LogListing listing = LogListing.read(store, directory);
-        if (listing.getFloor() <= version
-            && listing.commits().containsKey(version)
-            && listing.isContiguous()) {
-          updateCache(next, listing);
-          maybeWriteCheckpoint(next, listing);
+      boolean created;
+      try {
+        created = store.create(name, content);
+        if (created && confirmCommit(next)) {
           return next.toVersioned();
         }
+        head = readHead();
+      } catch (IOException e) {
+        throw new UnknownOutcomeException(name, e);
       }
-      head = readHead();
-      long index = head.recentIds().size() - 1 - (head.version() - version);
-      if (index >= 0 && index < head.recentIds().size()) {
-        if (head.recentIds().get((int) index) == id) {
-          return next.toVersioned();
-        }
-      } else if (created) {
-        throw new IOException(
-            "the outcome of %s is unknown: the log is now at version %d"
-                .formatted(name, head.version()));
+      if (head.recentIds().contains(id)) {
+        return next.toVersioned();
+      }
+      if (created && !head.listsSuccessorsOf(commit.parentId())) {
+        throw new UnknownOutcomeException(name, "the log is now at version " + head.version());
       }
     }
+  }
+
+  /** Whether a listing shows that the commit just created follows the cached head. */
+  private boolean confirmCommit(Checkpoint<S> next) throws IOException {
+    long version = next.version();
+    unconfirmedVersion = version;
+    LogListing listing = LogListing.read(store, directory);
+    if (listing.getFloor() >= version
+        || !listing.commits().containsKey(version)
+        || !listing.isContiguous()
+        || !Objects.equals(cachedFingerprint, listing.findFingerprint(version - 1))) {
+      return false;
+    }
+    updateCache(next, listing);
+    maybeWriteCheckpoint(next, listing);
+    return true;
   }
 
   private Checkpoint<S> readHead() throws IOException {
@@ -145,9 +172,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
         return head;
       }
       // A concurrent checkpoint, or a listing that was not atomic, can explain a failure.
-      if (failure != null
-          && later.getFloor() == listing.getFloor()
-          && (listing.isContiguous() || !later.isContiguous())) {
+      if (failure != null && later.equals(listing) && !supersedeStrayCommits(listing)) {
         throw failure;
       }
       listing = later;
@@ -181,15 +206,33 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     if (!listing.isContiguous()) {
       throw new CorruptObjectException(
           directory,
-          "a commit between checkpoint %d and version %d is missing"
+          "a commit between checkpoint %d and version %d is missing; put it back from a copy"
               .formatted(listing.getFloor(), listing.getHeadVersion()));
     }
+    Checkpoint<S> head = replayLinkedCommits(start, listing);
+    if (head.version() < listing.getHeadVersion()) {
+      throw new CorruptObjectException(
+          getCommitName(head.version() + 1), "it does not follow version " + head.version());
+    }
+    return head;
+  }
+
+  /** Applies commits up to the first that is missing or has another parent. */
+  private Checkpoint<S> replayLinkedCommits(Checkpoint<S> start, LogListing listing)
+      throws IOException {
     Checkpoint<S> head = start;
-    for (long version = start.version() + 1; version <= listing.getHeadVersion(); version++) {
-      String name = LogListing.formatName(directory, version, LogListing.COMMIT);
-      Commit<C> commit = readDocument(name, commitType);
-      if (commit.version() != version || commit.parentId() != head.getHeadId()) {
-        throw new CorruptObjectException(name, "it does not follow version " + head.version());
+    while (listing.commits().containsKey(head.version() + 1)) {
+      long version = head.version() + 1;
+      String name = getCommitName(version);
+      Commit<C> commit =
+          isUnconfirmed(version)
+              ? findCommit(version).orElse(null)
+              : readDocument(name, commitType);
+      if (commit != null && commit.version() != version) {
+        throw new CorruptObjectException(name, "it holds version " + commit.version());
+      }
+      if (commit == null || commit.parentId() != head.getHeadId()) {
+        break;
       }
       try {
         head = applyCommit(head, commit);
@@ -199,6 +242,70 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
       }
     }
     return head;
+  }
+
+  /** Writes a checkpoint above the stray commits. Returns false if the log is damaged instead. */
+  private boolean supersedeStrayCommits(LogListing listing) throws IOException {
+    Checkpoint<S> valid;
+    try {
+      valid = replayLinkedCommits(readCheckpoint(listing), listing);
+      if (!endsWithStrayCommits(listing, valid.version())) {
+        return false;
+      }
+    } catch (FileNotFoundException e) {
+      // Another process may have superseded and trimmed them.
+      return !LogListing.read(store, directory).equals(listing);
+    }
+    LOG.warn(
+        "commit log {} went back to version {}; superseding the later commits up to {}",
+        directory,
+        valid.version(),
+        listing.getHeadVersion());
+    writeCheckpoint(new Checkpoint<>(listing.getHeadVersion(), valid.recentIds(), valid.state()));
+    return true;
+  }
+
+  /**
+   * Whether the commits after {@code validVersion} are strays. Those that one lost object explains
+   * are not: a commit after a hole of one version, or after a missing start, which only its writer
+   * knows to be unacknowledged, and a commit that another builds on.
+   */
+  private boolean endsWithStrayCommits(LogListing listing, long validVersion) throws IOException {
+    Set<Long> versions = listing.commits().tailMap(validVersion, false).keySet();
+    for (long version : versions) {
+      boolean followsLostObject =
+          validVersion == 0 || (version == validVersion + 2 && !versions.contains(version - 1));
+      if (followsLostObject && !isUnconfirmed(version)) {
+        return false;
+      }
+      if (versions.contains(version - 1)) {
+        Commit<C> previous = findCommit(version - 1).orElse(null);
+        Commit<C> commit = findCommit(version).orElse(null);
+        if (previous == null || commit == null || commit.parentId() == previous.id()) {
+          return false;
+        }
+      }
+    }
+    return !versions.isEmpty();
+  }
+
+  private boolean isUnconfirmed(long version) {
+    return unconfirmedVersion != null && unconfirmedVersion == version;
+  }
+
+  /**
+   * Returns nothing for an unreadable commit: a stray may have the key of an earlier repository.
+   */
+  private Optional<Commit<C>> findCommit(long version) throws IOException {
+    try {
+      return Optional.of(readDocument(getCommitName(version), commitType));
+    } catch (CorruptObjectException e) {
+      return Optional.empty();
+    }
+  }
+
+  private String getCommitName(long version) {
+    return LogListing.formatName(directory, version, LogListing.COMMIT);
   }
 
   private <T> T readDocument(String name, JavaType type) throws IOException {
@@ -242,15 +349,32 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     }
     String name = LogListing.formatName(directory, head.version(), LogListing.CHECKPOINT);
     try {
-      byte[] content = documents.encode(head, checkpointType);
-      // The commits are about to be deleted, so the checkpoint must be known to decode.
-      documents.decode(name, content, checkpointType);
-      store.create(name, content);
-      for (ObjectStore.Entry entry : listing.listObsolete(head.version())) {
-        store.delete(directory + "/" + entry.name());
+      writeCheckpoint(head);
+      LogListing later = LogListing.read(store, directory);
+      if (Objects.equals(cachedFingerprint, later.commits().get(head.version()))) {
+        for (ObjectStore.Entry entry : later.listObsolete(head.version())) {
+          store.delete(directory + "/" + entry.name());
+        }
+      } else if (later.getHeadVersion() == head.version()
+          && !later.commits().containsKey(head.version())) {
+        // The store went back before the create, so the checkpoint refers to objects that are gone.
+        store.delete(name);
       }
     } catch (IOException | IllegalArgumentException e) {
       LOG.warn("cannot write {} and trim the log before it: {}", name, e.toString());
     }
+  }
+
+  private void writeCheckpoint(Checkpoint<S> checkpoint) throws IOException {
+    String name = LogListing.formatName(directory, checkpoint.version(), LogListing.CHECKPOINT);
+    byte[] content = documents.encode(checkpoint, checkpointType);
+    // The commits before it will be deleted, so the checkpoint must be known to decode.
+    documents.decode(name, content, checkpointType);
+    store.create(name, content);
+  }
+
+  /** Whether {@code objectName} is that of the commit that starts a log. */
+  public static boolean isFirstCommit(String objectName) {
+    return objectName.endsWith(FIRST_COMMIT_SUFFIX);
   }
 }

@@ -2,6 +2,7 @@ package dev.tallow.common.model;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -16,11 +17,22 @@ public record TenantId(String name, long incarnation) implements Comparable<Tena
   /** Parses the form that {@link #toString} returns. */
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static TenantId parse(String text) {
+    return tryParse(text)
+        .orElseThrow(
+            () -> new IllegalArgumentException("tenant id '" + text + "' is not NAMESPACE@NUMBER"));
+  }
+
+  /** As {@link #parse}, but returns nothing for any other text. */
+  public static Optional<TenantId> tryParse(String text) {
     Matcher matcher = FORMAT.matcher(text);
-    if (!matcher.matches()) {
-      throw new IllegalArgumentException("tenant id '" + text + "' is not NAMESPACE@NUMBER");
-    }
-    return new TenantId(matcher.group(1), Long.parseLong(matcher.group(2)));
+    return matcher.matches()
+        ? Optional.of(new TenantId(matcher.group(1), Long.parseLong(matcher.group(2))))
+        : Optional.empty();
+  }
+
+  /** Whether HBase accepts {@code text} as the name of a namespace. */
+  public static boolean isNamespace(String text) {
+    return tryParse(text + "@0").isPresent();
   }
 
   @Override

@@ -33,7 +33,8 @@ public interface CommitLog<S, C> {
    * when they were derived from a refreshed state.
    *
    * @return the state after the commit
-   * @throws IOException if the outcome is unknown; delete nothing that the changes refer to
+   * @throws UnknownOutcomeException if the commit may have taken effect
+   * @throws IOException of any other type if it has not
    */
   Versioned<S> commit(Function<S, List<C>> decision) throws IOException;
 

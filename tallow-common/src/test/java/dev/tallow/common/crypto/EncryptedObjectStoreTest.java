@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class EncryptedObjectStoreTest {
   private static final String NAME = "tenants/acme@1/log/part";
+  private static final String FIRST_COMMIT = "tenants/acme@1/catalog/0000000000000001.commit";
   private static final byte[] SECRET = "card=4111111111111111".getBytes(StandardCharsets.UTF_8);
 
   private final MasterKeys masterKeys = MasterKeys.generate();
@@ -144,5 +145,50 @@ class EncryptedObjectStoreTest {
     assertThatThrownBy(() -> open(masterKeys).create(NAME, SECRET))
         .hasMessageContaining("restore keys/acme@1");
     assertThat(files.list("keys/acme@1")).isEmpty();
+  }
+
+  private void emptyRepository() throws IOException {
+    files.delete("keys");
+    files.delete("tenants");
+  }
+
+  @Test
+  void runningProcessStoresItsKeyAgainInAnEmptiedRepository() throws IOException {
+    ObjectStore running = open(masterKeys);
+    running.create(FIRST_COMMIT, SECRET);
+    running.read(FIRST_COMMIT);
+    emptyRepository();
+
+    running.create(NAME, SECRET);
+    running.create(FIRST_COMMIT, SECRET);
+
+    assertThat(open(masterKeys).read(NAME)).isEqualTo(SECRET);
+    assertThat(open(masterKeys).read(FIRST_COMMIT)).isEqualTo(SECRET);
+  }
+
+  @Test
+  void runningProcessStartsALogWithTheKeyThatANewProcessCreated() throws IOException {
+    ObjectStore running = open(masterKeys);
+    running.create(FIRST_COMMIT, SECRET);
+    running.read(FIRST_COMMIT);
+    emptyRepository();
+    open(masterKeys).create(NAME, SECRET);
+
+    running.create(FIRST_COMMIT, SECRET);
+
+    assertThat(open(masterKeys).read(FIRST_COMMIT)).isEqualTo(SECRET);
+  }
+
+  @Test
+  void erasedKeyIsNotStoredAgain() throws IOException {
+    ObjectStore running = open(masterKeys);
+    running.create(NAME, SECRET);
+    files.create("tenants/acme@1.erased", new byte[0]);
+    new KeyRing(files, () -> masterKeys).eraseKey(new TenantId("acme", 1));
+
+    running.create(FIRST_COMMIT, SECRET);
+
+    assertThatThrownBy(() -> open(masterKeys).read(NAME))
+        .isInstanceOf(CorruptObjectException.class);
   }
 }

@@ -12,6 +12,7 @@ import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.DocumentFormat;
 import dev.tallow.common.store.NewerFormatException;
 import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.UnknownOutcomeException;
 import dev.tallow.common.work.Task;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -20,7 +21,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -30,6 +33,9 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CommitLogTest {
   @TempDir Path root;
@@ -171,7 +177,7 @@ class CommitLogTest {
   void h1VeryStaleWriterGetsUnknownOutcome() throws IOException {
     CommitLog<State, Operation> stale =
         openLog(pauseBefore("create", 1, () -> appendMany("t", 100)));
-    assertThatThrownBy(() -> append(stale, "stale")).hasMessageContaining("is unknown");
+    assertThatThrownBy(() -> append(stale, "stale")).isInstanceOf(UnknownOutcomeException.class);
     assertThat(stale.refresh().state().tables()).hasSize(100).doesNotContain("stale");
   }
 
@@ -249,5 +255,79 @@ class CommitLogTest {
     append(log, "last");
     assertThat(LogListing.read(store, "log").getFloor()).isEqualTo(17);
     assertThat(readTables()).hasSize(17);
+  }
+
+  /** Returns a task that puts the log's current objects back. */
+  private Task copyLog() throws IOException {
+    Map<String, byte[]> copy = new HashMap<>();
+    for (ObjectStore.Entry entry : store.list("log")) {
+      copy.put("log/" + entry.name(), store.read("log/" + entry.name()));
+    }
+    return () -> {
+      store.delete("log");
+      for (Map.Entry<String, byte[]> object : copy.entrySet()) {
+        store.create(object.getKey(), object.getValue());
+      }
+    };
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,1,0", "3,2,0", "3,2,2", "3,4,1", "20,250,0", "20,250,30", "0,5,0", "0,40,2"})
+  void commitOfAWriterPausedAcrossARollbackIsSuperseded(int keptCount, int lostCount, int newCount)
+      throws IOException {
+    appendMany("kept", keptCount);
+    Task rollback = copyLog();
+    appendMany("lost", lostCount);
+    Task pause =
+        () -> {
+          rollback.run();
+          appendMany("diverged", newCount);
+        };
+    CommitLog<State, Operation> paused = openLog(pauseBefore("create", 1, pause));
+
+    assertThatThrownBy(() -> append(paused, "stray")).isInstanceOf(UnknownOutcomeException.class);
+    assertThat(readTables()).hasSize(keptCount + newCount).doesNotContain("stray");
+
+    append(paused, "resumed");
+    appendMany("later", 40);
+    assertThat(readTables()).hasSize(keptCount + newCount + 41).doesNotContain("stray", "lost0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 5})
+  void readerSupersedesTheStrayCommitOfAWriterThatDied(int newCount) throws Exception {
+    appendMany("kept", 3);
+    Task rollback = copyLog();
+    appendMany("lost", 6);
+    byte[] stray = store.read(getCommitName(9));
+    rollback.run();
+    appendMany("diverged", newCount);
+    store.create(getCommitName(9), stray);
+
+    appendMany("later", 1);
+
+    assertThat(readTables()).hasSize(4 + newCount).doesNotContain("lost5").endsWith("later0");
+  }
+
+  @Test
+  void checkpointOfAWriterPausedAcrossARollbackDoesNotReviveTheLostState() throws IOException {
+    appendMany("kept", 3);
+    Task rollback = copyLog();
+    appendMany("lost", 12);
+
+    append(openLog(pauseBefore("create", 2, rollback)), "sixteenth");
+
+    assertThat(readTables()).containsExactly("kept0", "kept1", "kept2");
+  }
+
+  @Test
+  void commitsThatBuildOnEachOtherAfterAHoleAreDamage() throws IOException {
+    appendMany("t", 10);
+    for (long version = 4; version <= 8; version++) {
+      store.delete(getCommitName(version));
+    }
+
+    assertThatThrownBy(this::readTables).isInstanceOf(CorruptObjectException.class);
+    assertThat(store.list("log")).hasSize(5);
   }
 }

@@ -78,8 +78,9 @@ public final class Collector {
             });
     if (state.controls().hold() == null) {
       sharedObjects.condemnUnusedObjects(catalog);
-      deleteCondemned(catalog, catalog.getState().garbage());
     }
+    // A hold stops expiry above. What compaction condemns meanwhile is stored again elsewhere.
+    deleteCondemned(catalog, catalog.getState().garbage());
   }
 
   /**

@@ -23,7 +23,7 @@ public record Controls(
     @Nullable Drill drill) {
   public static final Controls NONE = new Controls(null, null, List.of(), null);
 
-  /** Freezes expiry, collection and the standby. */
+  /** Stops expiry, and the standby until a promotion. */
   public record Hold(long time, String reason) {}
 
   /**

@@ -141,13 +141,11 @@ public final class Repository implements Catalog {
     entries.stream()
         .map(ObjectStore.Entry::name)
         .filter(name -> name.endsWith(RepositoryLayout.TOMBSTONE_SUFFIX))
-        .forEach(
-            name ->
-                erasedTenants.add(
-                    TenantId.parse(name.replace(RepositoryLayout.TOMBSTONE_SUFFIX, ""))));
+        .flatMap(name -> TenantId.tryParse(name.substring(0, name.lastIndexOf('.'))).stream())
+        .forEach(erasedTenants::add);
     return entries.stream()
         .filter(ObjectStore.Entry::directory)
-        .map(entry -> TenantId.parse(entry.name()))
+        .flatMap(entry -> TenantId.tryParse(entry.name()).stream())
         .filter(tenant -> !erasedTenants.contains(tenant))
         .sorted()
         .toList();

@@ -68,7 +68,7 @@ public final class StandbyControl {
     if (state.standby().phase() == StandbyState.Phase.PROMOTED) {
       return;
     }
-    state.controls().requireNoHold(tenant, "a promotion, which applies the remaining log");
+
     if (state.dropped() || state.standby().isFinal()) {
       throw new RefusedException(
           "namespace %s was dropped, so it has no standby; use 'tallow restore' instead"

@@ -12,6 +12,7 @@ import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.model.TimedOperation;
 import dev.tallow.remote.receive.LogReceiver;
+import dev.tallow.remote.standby.StandbyControl;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -143,5 +144,39 @@ class ControlsTest {
     TenantId branch = fixture.repository.findTenant(TENANT.name()).orElseThrow();
     assertThat(branch).isNotEqualTo(TENANT);
     return branch;
+  }
+
+  @Test
+  void holdKeepsEveryCutButNotTheInputsOfCompaction() throws IOException {
+    Backup full = fixture.completeFull();
+    fixture.repository.open(TENANT).setHold(new Controls.Hold(fixture.time.get(), "test"));
+    LogCompactor compactor = new LogCompactor(fixture.repository, () -> new Settings(Map.of()));
+
+    for (int row = 0; row < 100; row++) {
+      fixture.appendRow();
+      compactor.runOnce(TENANT);
+      fixture.collect(Map.of("policy.retention", "1s"));
+    }
+
+    CatalogState state = fixture.catalog.refresh();
+    assertThat(fixture.list("log"))
+        .hasSameSizeAs(CatalogUpdate.listPartNames(state.log()))
+        .hasSizeLessThan(60);
+    assertThat(Chains.listWindows(state))
+        .containsExactly(new Window(full.requireCut(), state.logEnd()));
+    assertThat(fixture.readLog(Chains.planLatest(TENANT, state))).hasSize(101);
+    StandbyControl.requestPromotion(fixture.catalog);
+    assertThat(fixture.catalog.refresh().standby().promotionRequested()).isTrue();
+  }
+
+  @Test
+  void strayNamesInTheRepositoryAreNoTenants() throws IOException {
+    fixture.appendRow();
+    for (String name : List.of("other@5.bak/file", "copy of acme@1.erased", "notes.txt")) {
+      fixture.storage.objects().create("tenants/" + name, Cell.EMPTY);
+    }
+
+    assertThat(fixture.repository.refreshTenants()).containsExactly(TENANT);
+    assertThat(fixture.repository.findTenant("acme")).contains(TENANT);
   }
 }

@@ -1,6 +1,7 @@
 package dev.tallow.source.spool;
 
 import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.CachedValue;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
@@ -31,7 +32,11 @@ public final class CappedSpool implements Spool {
         new CachedValue<>(
             clock,
             Duration.ofMillis(500),
-            () -> storage.objects().list(TENANTS).stream().map(ObjectStore.Entry::name).toList());
+            () ->
+                storage.objects().list(TENANTS).stream()
+                    .map(ObjectStore.Entry::name)
+                    .filter(TenantId::isNamespace)
+                    .toList());
   }
 
   @Override
