@@ -72,6 +72,11 @@ final class RestoreCommand extends Subcommand {
   RestoreView.TargetSite site = RestoreView.TargetSite.REMOTE;
 
   @Option(
+      names = "--allow-suspect",
+      description = "Accept a cut that a full or a drill has withdrawn. It may hold wrong rows.")
+  boolean allowSuspect;
+
+  @Option(
       names = "--detach",
       description = "Return at once; follow the job with 'tallow restores'.")
   boolean detach;
@@ -94,7 +99,8 @@ final class RestoreCommand extends Subcommand {
             stopRow,
             rowPrefix,
             keepTtl,
-            site);
+            site,
+            allowSuspect);
     RestoreView job =
         getRemoteApi().post("/v1/restores", request, SUBMIT_TIMEOUT, RestoreView.class);
     return RestoresCommand.reportJob(

@@ -23,6 +23,9 @@ public final class PolicySettings {
   public static final Setting<Duration> RETENTION =
       Setting.ofDuration(
           "policy.retention", "30d", "restorable window; the newest chain never expires");
+  public static final Setting<Integer> KEEP_WEEKLY = newKeepSetting("weekly", "week");
+  public static final Setting<Integer> KEEP_MONTHLY = newKeepSetting("monthly", "month");
+  public static final Setting<Integer> KEEP_YEARLY = newKeepSetting("yearly", "year");
   public static final Setting<Long> LOG_CAP =
       Setting.ofSize("policy.log-cap", null, "per-tenant cap on retained log, inside log.cap");
   public static final Setting<Boolean> STANDBY =
@@ -40,6 +43,23 @@ public final class PolicySettings {
     if (!text.matches("[+-]?\\d{1,3}") || Math.abs(Integer.parseInt(text)) > MAX_PRIORITY) {
       throw new IllegalArgumentException(
           "expected a whole number from -%d to %d".formatted(MAX_PRIORITY, MAX_PRIORITY));
+    }
+    return Integer.parseInt(text);
+  }
+
+  private static Setting<Integer> newKeepSetting(String suffix, String period) {
+    return new Setting<>(
+        "policy.keep-" + suffix,
+        "0",
+        PolicySettings::parseKeepCount,
+        "fulls kept beyond policy.retention, the first of each "
+            + period
+            + ", without the log between them");
+  }
+
+  private static int parseKeepCount(String text) {
+    if (!text.matches("\\d{1,4}")) {
+      throw new IllegalArgumentException("expected a number of fulls from 0 to 9999");
     }
     return Integer.parseInt(text);
   }

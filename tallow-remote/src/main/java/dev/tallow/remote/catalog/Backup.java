@@ -8,10 +8,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A catalog record. A full moves from RUNNING to COMPLETE, FAILED or CANCELLED. An incremental is
- * COMPLETE when it is committed. Only COMPLETE moves on: to EXPIRED, or to FAILED when damage
- * leaves its cut unrestorable. From the {@link Quarantine}, such a backup completes again or
- * expires.
+ * A catalog record. A full starts as RUNNING, and an incremental as COMPLETE. Damage that leaves
+ * its cut unrestorable fails a backup; from the {@link Quarantine}, it completes again or expires.
  *
  * @param parent the backup that an incremental extends
  * @param anchor the full that a restore starts from; a full's own id, except for a table full
@@ -34,9 +32,26 @@ public record Backup(
   public enum State {
     RUNNING,
     COMPLETE,
+    /** It completed, and a full or a drill has since disproved its chain. */
+    SUSPECT,
     FAILED,
     CANCELLED,
-    EXPIRED
+    EXPIRED;
+
+    /** The transition table. */
+    Set<State> getSuccessors() {
+      return switch (this) {
+        case RUNNING -> Set.of(COMPLETE, FAILED, CANCELLED);
+        case COMPLETE -> Set.of(SUSPECT, FAILED, EXPIRED);
+        case SUSPECT -> Set.of(EXPIRED);
+        case FAILED, CANCELLED, EXPIRED -> Set.of();
+      };
+    }
+
+    /** Whether the backup completed, and no damage has failed it since. */
+    public boolean hasCompleted() {
+      return this == COMPLETE || this == SUSPECT || this == EXPIRED;
+    }
   }
 
   /** Why a full was started. */
@@ -97,7 +112,7 @@ public record Backup(
         && isTableFull()
         && !full.damaged()
         && !full.collected()
-        && (state == State.COMPLETE || state == State.EXPIRED);
+        && state.hasCompleted();
   }
 
   public boolean isFull() {

@@ -40,4 +40,6 @@ public sealed interface CatalogChange {
   record SetControls(Controls controls) implements CatalogChange {}
 
   record SetQuarantine(Quarantine quarantine) implements CatalogChange {}
+
+  record SetConditions(Conditions conditions) implements CatalogChange {}
 }

@@ -45,6 +45,7 @@ public final class CatalogMachine implements CommitLog.StateMachine<CatalogState
     List<Event> events = state.events();
     boolean dropped = state.dropped();
     Controls controls = state.controls();
+    Conditions conditions = state.conditions();
     if (change instanceof CatalogChange.AppendSegment append) {
       log = appendSegment(state, append.segment());
       logEnd = append.segment().to();
@@ -64,12 +65,15 @@ public final class CatalogMachine implements CommitLog.StateMachine<CatalogState
       standby = set.standby();
     } else if (change instanceof CatalogChange.SetControls set) {
       controls = set.controls();
+    } else if (change instanceof CatalogChange.SetConditions set) {
+      conditions = set.conditions();
     } else if (change instanceof CatalogChange.AddEvent add) {
       events = Events.append(events, add.event());
     } else {
       garbage = updateGarbage(garbage, change);
     }
-    return new CatalogState(log, logEnd, backups, standby, garbage, events, dropped, controls);
+    return new CatalogState(
+        log, logEnd, backups, standby, garbage, events, dropped, controls, conditions);
   }
 
   private static List<Segment> appendSegment(CatalogState state, Segment segment) {
@@ -141,11 +145,7 @@ public final class CatalogMachine implements CommitLog.StateMachine<CatalogState
   }
 
   private static boolean isTransitionLegal(Backup.State from, Backup.State to) {
-    return switch (from) {
-      case RUNNING -> to != Backup.State.EXPIRED;
-      case COMPLETE -> to != Backup.State.RUNNING && to != Backup.State.CANCELLED;
-      case FAILED, CANCELLED, EXPIRED -> to == from;
-    };
+    return from == to || from.getSuccessors().contains(to);
   }
 
   private static Garbage updateGarbage(Garbage garbage, CatalogChange change) {

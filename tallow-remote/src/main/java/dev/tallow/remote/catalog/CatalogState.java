@@ -25,7 +25,8 @@ public record CatalogState(
     Garbage garbage,
     List<Event> events,
     boolean dropped,
-    Controls controls) {
+    Controls controls,
+    Conditions conditions) {
 
   public static final CatalogState EMPTY =
       new CatalogState(
@@ -36,10 +37,12 @@ public record CatalogState(
           Garbage.NONE,
           List.of(),
           false,
-          Controls.NONE);
+          Controls.NONE,
+          Conditions.NONE);
 
-  /** A checkpoint may lack {@code controls}. */
+  /** A checkpoint may lack {@code controls} and {@code conditions}. */
   public CatalogState {
+    conditions = Objects.requireNonNullElse(conditions, Conditions.NONE);
     controls = Objects.requireNonNullElse(controls, Controls.NONE);
   }
 

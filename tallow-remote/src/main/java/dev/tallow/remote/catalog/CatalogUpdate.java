@@ -1,5 +1,6 @@
 package dev.tallow.remote.catalog;
 
+import com.google.common.base.Preconditions;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Operation;
@@ -69,6 +70,12 @@ final class CatalogUpdate {
   void setControls(Controls controls) {
     if (!controls.equals(state.controls())) {
       add(new CatalogChange.SetControls(controls));
+    }
+  }
+
+  void setConditions(Conditions conditions) {
+    if (!conditions.equals(state.conditions())) {
+      add(new CatalogChange.SetConditions(conditions));
     }
   }
 
@@ -143,6 +150,12 @@ final class CatalogUpdate {
 
   /** Replaces consecutive segments, and condemns the parts that nothing else refers to. */
   void replaceLog(List<Segment> segments, List<Segment> replacement) {
+    for (int index = 1; index < segments.size() && !replacement.isEmpty(); index++) {
+      Preconditions.checkArgument(
+          segments.get(index - 1).to() == segments.get(index).from(),
+          "a replacement would cover the expired log after %s",
+          segments.get(index - 1).to());
+    }
     add(
         new CatalogChange.ReplaceLog(
             segments.get(0).from(), segments.get(segments.size() - 1).to(), replacement));

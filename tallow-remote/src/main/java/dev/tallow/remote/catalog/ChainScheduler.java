@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -160,14 +159,9 @@ public final class ChainScheduler {
     }
     Duration target = settings.get().get(PolicySettings.TARGET, tenant.name());
     boolean missed = update.getTime() - window.to() > target.toMillis();
-    boolean reportedMissed =
-        update.getState().events().stream()
-            .map(Event::type)
-            .filter(
-                type -> type.equals(Event.Type.TARGET_MISSED) || type.equals(Event.Type.TARGET_MET))
-            .reduce((older, newer) -> newer)
-            .equals(Optional.of(Event.Type.TARGET_MISSED));
-    if (missed != reportedMissed) {
+    Conditions conditions = update.getState().conditions();
+    if (missed != conditions.targetMissed()) {
+      update.setConditions(conditions.withTargetMissed(missed));
       update.addEvent(
           missed ? Event.Type.TARGET_MISSED : Event.Type.TARGET_MET,
           "the recovery point %s is %s the target of %d s"

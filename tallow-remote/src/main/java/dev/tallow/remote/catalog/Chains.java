@@ -84,7 +84,8 @@ public final class Chains {
       Long oldestCut = oldestCuts.get(backup.id());
       if (full != null && full.stored() != null && !full.damaged() && oldestCut != null) {
         long logFrom = full.stored().logFrom();
-        long end = findContiguousEnd(state, logFrom);
+        long end =
+            Math.min(findContiguousEnd(state, logFrom), Suspects.findProvenEnd(state, backup));
         if (end >= oldestCut) {
           List<TableGap> gaps = TableGap.listGaps(state, backup, end);
           chains.add(
@@ -201,6 +202,11 @@ public final class Chains {
   /** Plans a restore of a completed backup's cut, or refuses. */
   public static RestorePlan planBackup(TenantId tenant, CatalogState state, String backupId) {
     Backup backup = requireBackup(tenant, state, backupId);
+    if (backup.state() == Backup.State.SUSPECT) {
+      throw new RefusedException(
+          "backup %s is suspect and may hold wrong rows (see 'tallow events --tenant %s'); restore a complete backup, or add --allow-suspect"
+              .formatted(backupId, tenant.name()));
+    }
     if (backup.state() != Backup.State.COMPLETE) {
       throw new RefusedException(
           "backup %s is %s and cannot be restored; run 'tallow backup list %s' to find a complete one"
@@ -256,6 +262,11 @@ public final class Chains {
 
   private static String describeUnrestorable(TenantId tenant, CatalogState state, long cut) {
     List<Window> windows = listWindows(state);
+    Optional<String> suspicion = Suspects.describeSuspectCut(state, cut);
+    if (windows.isEmpty() && suspicion.isPresent()) {
+      return "tenant %s has no proven cut; %s %s"
+          .formatted(tenant.name(), Instant.ofEpochMilli(cut), suspicion.get());
+    }
     if (windows.isEmpty()) {
       return "tenant %s has no restorable point because no full is complete; run 'tallow backup list %1$s'"
           .formatted(tenant.name());
@@ -267,6 +278,7 @@ public final class Chains {
             .map(gap -> "lies in a gap (" + gap.message() + ")")
             .findAny()
             .or(() -> NetSegments.describeOmittedCut(state, cut))
+            .or(() -> suspicion)
             .or(() -> describeTableGap(state, cut))
             .orElse(
                 cut > state.logEnd()

@@ -1,8 +1,8 @@
 package dev.tallow.remote.catalog;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import dev.tallow.common.config.CatalogSettings;
-import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.TenantId;
@@ -12,8 +12,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,7 +43,7 @@ public final class Collector {
   public void runOnce(TenantId tenant) throws IOException {
     TenantRepository catalog = repository.open(tenant);
     long minimumMillis = Retention.getMinimumMillis(settings.get());
-    long retentionMillis = Math.max(minimumMillis, resolveRetention(catalog).toMillis());
+    RetentionPolicy policy = resolvePolicy(tenant);
     long orphanAgeMillis = settings.get().get(CatalogSettings.ORPHAN_AGE).toMillis();
     if (clock.millis() - orphanScanTimes.getOrDefault(tenant, 0L) >= orphanAgeMillis) {
       condemnOrphans(catalog, clock.millis() - orphanAgeMillis);
@@ -62,9 +60,11 @@ public final class Collector {
               if (controls.failover() != null) {
                 Branches.thinFulls(update, expiryTime - minimumMillis);
               }
-              Retention.expireBefore(update, expiryTime - retentionMillis);
+              reportUnmatchedKeys(update, policy.listUnmatchedKeys());
+              Retention.expireBefore(update, expiryTime - policy.getRetentionMillis(), policy);
               Retention.condemnUnneeded(update);
               Retention.forgetEndedBackups(update);
+              Suspects.forgetExpiredDisproofs(update);
               update
                   .getState()
                   .garbage()
@@ -83,37 +83,25 @@ public final class Collector {
     deleteCondemned(catalog, catalog.getState().garbage());
   }
 
-  /**
-   * A retention key that matches no tenant may be a misspelling of any tenant that has none, and
-   * expiry cannot be undone. It therefore extends the retention of those tenants, with an event.
-   */
-  private Duration resolveRetention(TenantRepository catalog) throws IOException {
+  private RetentionPolicy resolvePolicy(TenantId tenant) throws IOException {
     Settings current = settings.get();
-    String name = catalog.getTenant().name();
-    Duration retention = current.get(PolicySettings.RETENTION, name);
-    if (current.findOverride(PolicySettings.RETENTION, name).isPresent()) {
-      return retention;
-    }
-    Set<String> unmatched = new TreeSet<>(current.listOverriddenTenants());
-    unmatched.removeIf(
-        other -> current.get(PolicySettings.RETENTION, other).compareTo(retention) <= 0);
-    if (!unmatched.isEmpty()) {
+    Set<String> unknownTenants = new TreeSet<>(current.listOverriddenTenants());
+    if (!unknownTenants.isEmpty()) {
       Iterables.concat(repository.listTenants(), repository.listErasedTenants())
-          .forEach(tenant -> unmatched.remove(tenant.name()));
+          .forEach(known -> unknownTenants.remove(known.name()));
     }
-    if (unmatched.isEmpty()) {
-      return retention;
+    return new RetentionPolicy(current, tenant.name(), unknownTenants);
+  }
+
+  private static void reportUnmatchedKeys(CatalogUpdate update, Set<String> keys) {
+    Conditions conditions = update.getState().conditions();
+    for (String key : Sets.difference(keys, conditions.unmatchedKeys())) {
+      update.addEvent(
+          Event.Type.RETENTION_EXTENDED,
+          key
+              + " matches no tenant, so it extends every retention that is not overridden; correct the name, or create that namespace");
     }
-    String longest =
-        Collections.max(
-            unmatched, Comparator.comparing(other -> current.get(PolicySettings.RETENTION, other)));
-    String message =
-        "tenants.%s.retention matches no tenant, so it extends every retention that is not overridden; correct the name, or create that namespace"
-            .formatted(longest);
-    if (catalog.getState().events().stream().noneMatch(event -> event.message().equals(message))) {
-      catalog.recordEvent(Event.of(clock.millis(), Event.Type.RETENTION_EXTENDED, name, message));
-    }
-    return current.get(PolicySettings.RETENTION, longest);
+    update.setConditions(conditions.withUnmatchedKeys(keys));
   }
 
   private static void deleteCondemned(TenantRepository catalog, Garbage garbage)

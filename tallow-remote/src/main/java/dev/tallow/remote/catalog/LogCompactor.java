@@ -12,6 +12,7 @@ import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -78,9 +79,9 @@ public final class LogCompactor {
   }
 
   /**
-   * Groups end at each chain's start, so that expiry frees whole segments, and at the standby's
-   * watermark, so that the standby does not read log that it has applied. The last segment may
-   * still grow, so it joins no group.
+   * Groups end at the start and the cut of each full, so that expiry frees whole segments, and at
+   * the standby's watermark, so that the standby does not read log that it has applied. The last
+   * segment may still grow, so it joins no group.
    */
   static List<Segment> selectGroup(CatalogState state, long maxBytes) {
     TreeSet<Long> boundaries = new TreeSet<>();
@@ -91,10 +92,15 @@ public final class LogCompactor {
                 backup
                     .findStored()
                     .filter(stored -> backup.state() == Backup.State.COMPLETE)
-                    .ifPresent(stored -> boundaries.add(stored.logFrom())));
+                    .ifPresent(
+                        stored -> Collections.addAll(boundaries, stored.logFrom(), stored.cut())));
     boundaries.add(state.standby().watermark());
     List<Segment> candidates = new ArrayList<>();
     for (Segment segment : state.log().subList(0, Math.max(0, state.log().size() - 1))) {
+      if (!candidates.isEmpty() && candidates.get(candidates.size() - 1).to() != segment.from()) {
+        // The log between two kept fulls has expired.
+        candidates.clear();
+      }
       boolean mergeable =
           segment.gap() == null
               && !segment.isNet()

@@ -1,5 +1,8 @@
 package dev.tallow.remote.catalog;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import dev.tallow.common.config.CatalogSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.RefusedException;
@@ -32,7 +35,7 @@ final class Retention {
     if (backup.state() == Backup.State.EXPIRED) {
       return;
     }
-    if (backup.state() != Backup.State.COMPLETE
+    if (!backup.state().hasCompleted()
         && !update.getState().getQuarantine().backupIds().contains(backup.id())) {
       throw new RefusedException(
           "backup %s is %s; only a complete backup can expire"
@@ -41,6 +44,11 @@ final class Retention {
     if (listProtectedAnchors(update.getState()).contains(backup.id())) {
       throw new RefusedException(
           "backup %s anchors the newest chain and cannot expire; complete a newer full first"
+              .formatted(backup.id()));
+    }
+    if (listLastProvenAnchors(update.getState()).contains(backup.id())) {
+      throw new RefusedException(
+          "backup %s anchors the last proven chain and cannot expire before the suspect backups after it"
               .formatted(backup.id()));
     }
     long horizon = update.getTime() - minimumRetention.toMillis();
@@ -73,22 +81,87 @@ final class Retention {
     return settings.find(CatalogSettings.MINIMUM_RETENTION).orElse(Duration.ZERO).toMillis();
   }
 
-  /** Expires the backups that a restore to {@code horizon} or later does not start from. */
-  static void expireBefore(CatalogUpdate update, long horizon) {
+  /**
+   * Expires the backups that a restore to {@code horizon} or later does not start from, except the
+   * fulls that {@code policy} keeps.
+   */
+  static void expireBefore(CatalogUpdate update, long horizon, RetentionPolicy policy) {
     CatalogState state = update.getState();
-    List<Backup> old =
+    long oldestKeptCut =
         state.backups().stream()
             .filter(
                 backup -> backup.state() == Backup.State.COMPLETE && backup.requireCut() <= horizon)
-            .toList();
-    long oldestKeptCut = old.stream().mapToLong(Backup::requireCut).max().orElse(0);
+            .mapToLong(Backup::requireCut)
+            .max()
+            .orElse(0);
     Set<String> protectedAnchors = listProtectedAnchors(state);
-    markExpired(
-        update,
-        Stream.concat(old.stream(), state.listQuarantinedBackups().stream())
+    List<Backup> old =
+        Stream.concat(
+                state.backups().stream().filter(Retention::isRetained),
+                state.listQuarantinedBackups().stream())
             .filter(backup -> backup.requireCut() < oldestKeptCut)
             .filter(backup -> !protectedAnchors.contains(backup.anchor()))
-            .toList());
+            .toList();
+    Set<String> keptIds = policy.selectKeptFulls(old);
+    markExpired(update, old.stream().filter(backup -> !keptIds.contains(backup.id())).toList());
+    if (!keptIds.isEmpty()) {
+      condemnLogBetween(update, keptIds);
+    }
+  }
+
+  private static boolean isRetained(Backup backup) {
+    return backup.state() == Backup.State.COMPLETE || backup.state() == Backup.State.SUSPECT;
+  }
+
+  /**
+   * Condemns the log after the cuts of the kept fulls, up to the first that anything else needs.
+   */
+  private static void condemnLogBetween(CatalogUpdate update, Set<String> keptIds) {
+    CatalogState state = update.getState();
+    Set<String> anchorsWithLog =
+        Stream.concat(
+                state.backups().stream().filter(Retention::isRetained),
+                state.listQuarantinedBackups().stream())
+            .filter(backup -> !keptIds.contains(backup.id()))
+            .map(Backup::anchor)
+            .collect(Collectors.toSet());
+    RangeSet<Long> needed = TreeRangeSet.create();
+    needed.add(Range.greaterThan(state.standby().getRetainedFrom()));
+    for (Backup backup : state.backups()) {
+      Backup.Stored stored = backup.findStored().orElse(null);
+      if (stored != null && anchorsWithLog.contains(backup.id())) {
+        needed.add(Range.greaterThan(stored.logFrom()));
+      } else if (stored != null && keptIds.contains(backup.id())) {
+        needed.add(Range.openClosed(stored.logFrom(), stored.cut()));
+      }
+    }
+    List<Segment> unneeded = new ArrayList<>();
+    for (Segment segment : state.log()) {
+      if (!needed.intersects(Range.openClosed(segment.from(), segment.to()))) {
+        unneeded.add(segment);
+      } else if (!unneeded.isEmpty()) {
+        update.replaceLog(unneeded, List.of());
+        unneeded.clear();
+      }
+    }
+  }
+
+  /**
+   * Returns the anchor of the last chain before each suspect backup. The retention keeps it as long
+   * as those, because a restore to any of their times starts from it.
+   */
+  private static Set<String> listLastProvenAnchors(CatalogState state) {
+    List<Chains.Chain> chains = Chains.listChains(state);
+    return state.backups().stream()
+        .filter(backup -> backup.state() == Backup.State.SUSPECT)
+        .flatMap(
+            suspect ->
+                chains.stream()
+                    .filter(chain -> chain.window().from() < suspect.requireCut())
+                    .reduce((older, newer) -> newer)
+                    .stream())
+        .map(chain -> chain.anchor().id())
+        .collect(Collectors.toSet());
   }
 
   /**
@@ -111,7 +184,7 @@ final class Retention {
    * needs.
    */
   static void condemnUnneeded(CatalogUpdate update) {
-    List<Chains.Chain> chains = Chains.listChains(update.getState());
+    List<Chains.Chain> chains = Chains.listChains(Suspects.includeSuspectCuts(update.getState()));
     Set<String> neededFulls = listNeededFulls(update.getState(), chains);
     List<Backup> quarantinedFulls = update.getState().listQuarantinedFulls();
     quarantinedFulls.forEach(full -> neededFulls.add(full.id()));
@@ -178,10 +251,7 @@ final class Retention {
   static void forgetEndedBackups(CatalogUpdate update) {
     List<String> ended =
         update.getState().backups().stream()
-            .filter(
-                backup ->
-                    backup.state() != Backup.State.RUNNING
-                        && backup.state() != Backup.State.COMPLETE)
+            .filter(backup -> backup.state() != Backup.State.RUNNING && !isRetained(backup))
             .filter(backup -> backup.full() == null || backup.full().collected())
             .map(Backup::id)
             .filter(id -> !update.getState().getQuarantine().backupIds().contains(id))

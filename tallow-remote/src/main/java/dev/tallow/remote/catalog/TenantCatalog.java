@@ -79,6 +79,16 @@ public interface TenantCatalog {
   void reportDamage(String objectPath, String message) throws IOException;
 
   /**
+   * Records that a running full differs from the unbroken chain before it, in a way that HBase's
+   * own behaviour does not explain. That chain's cuts become suspect, and the standby is loaded
+   * again.
+   */
+  void reportMismatch(String backupId, String difference) throws IOException;
+
+  /** As {@link #reportMismatch}, for a restore of {@code plan} that had wrong content. */
+  void reportWrongRestore(RestorePlan plan, String cause) throws IOException;
+
+  /**
    * Keeps every object of the returned state from deletion for {@code lease}. Repeating the call
    * renews the lease.
    */

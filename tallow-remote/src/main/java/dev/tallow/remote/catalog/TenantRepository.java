@@ -321,6 +321,21 @@ public final class TenantRepository implements TenantCatalog {
   }
 
   @Override
+  public void reportMismatch(String backupId, String difference) throws IOException {
+    commit(
+        update -> {
+          if (update.getState().findBackup(backupId).isPresent()) {
+            Suspects.recordMismatch(update, backupId, difference);
+          }
+        });
+  }
+
+  @Override
+  public void reportWrongRestore(RestorePlan plan, String cause) throws IOException {
+    commit(update -> Suspects.recordWrongRestore(update, plan, cause));
+  }
+
+  @Override
   public CatalogState pin(String pinId, Duration lease) throws IOException {
     idleRanges.refresh();
     return commit(

@@ -136,6 +136,9 @@ final class FullCoordinator {
 
   /** Checks the plan against the log, and stores the full once nothing is missing. */
   void advance(FullState state) throws IOException {
+    if (!state.mismatches().isEmpty()) {
+      catalog.reportMismatch(backup.id(), String.join(", ", state.mismatches()));
+    }
     FullState.Plan plan = state.plan();
     if (plan == null) {
       return;
@@ -212,12 +215,6 @@ final class FullCoordinator {
     // A generation's chunks are final, so every server writes an equivalent manifest.
     String name = "manifest-" + state.generation();
     storage.objects().create(getDirectory() + "/" + name, manifest);
-    if (!state.mismatches().isEmpty()) {
-      recordEvent(
-          Event.Type.CHAIN_MISMATCH,
-          "full %s found that the previous chain differs from the source, first in %s; restore from this full or a later backup"
-              .formatted(backup.id(), String.join(", ", state.mismatches())));
-    }
     catalog.storeFull(
         backup.id(),
         new Backup.Stored(name, plan.logFrom(), plan.cut(), plan.tables(), sharing),

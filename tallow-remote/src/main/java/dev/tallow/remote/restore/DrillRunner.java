@@ -16,6 +16,7 @@ import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.common.resolve.CellTtl;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.Storage;
@@ -34,7 +35,9 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Restores a tenant's recovery point at the remote site, compares the tables' files with the chain,
@@ -73,7 +76,7 @@ public record DrillRunner(
     CatalogState state = catalog.getState();
     Drill drill = state.controls().drill();
     if (drill == null || drill.finished()) {
-      if (isDue(catalog.getTenant().name(), state)) {
+      if (isDue(catalog.getTenant(), state)) {
         startDrill(catalog, clock.millis());
       }
       return;
@@ -101,7 +104,8 @@ public record DrillRunner(
     }
   }
 
-  private boolean isDue(String name, CatalogState state) {
+  private boolean isDue(TenantId tenant, CatalogState state) {
+    String name = tenant.name();
     Controls controls = state.controls();
     if (!settings.get().get(PolicySettings.DRILL, name)
         || state.dropped()
@@ -110,8 +114,7 @@ public record DrillRunner(
         || (controls.failover() != null && !controls.isActiveBranch())) {
       return false;
     }
-    long lastTime =
-        controls.drill() == null ? state.backups().get(0).started() : controls.drill().started();
+    long lastTime = controls.drill() == null ? tenant.incarnation() : controls.drill().started();
     Duration interval = settings.get().get(PolicySettings.DRILL_INTERVAL, name);
     return ChainScheduler.isSlotDue("drill/" + name, interval, lastTime, clock.millis())
         && Chains.findNewestWindow(state).isPresent();
@@ -154,7 +157,14 @@ public record DrillRunner(
         Chains.planRestore(catalog.getTenant(), catalog.pin(PIN_ID, Restores.PIN_LEASE), job.cut());
     try (TenantImage image = TenantImages.open(storage, catalog, plan)) {
       for (TenantImage.TableImage table : image.getTables()) {
-        compareTable(table, job);
+        Optional<String> difference = findDifference(table, job);
+        if (difference.isPresent()) {
+          if (isPlanOfJob(plan, job) && drill.equals(catalog.refresh().controls().drill())) {
+            catalog.reportWrongRestore(plan, "a drill found that " + difference.get());
+          }
+          throw new RefusedException(
+              "%s; run 'tallow verify %s --deep'".formatted(difference.get(), job.tenant()));
+        }
       }
     }
     recordResult(
@@ -170,7 +180,16 @@ public record DrillRunner(
                 job.rowCount()));
   }
 
-  private void compareTable(TenantImage.TableImage table, RestoreStatus job)
+  /**
+   * A full that completed during the restore changes the plan. Where HBase allows two answers, two
+   * chains may differ without either being wrong.
+   */
+  private static boolean isPlanOfJob(RestorePlan plan, RestoreStatus job) {
+    return Stream.concat(Stream.of(plan.anchor()), plan.tableFulls().stream())
+        .allMatch(full -> full.completed() != null && full.completed() <= job.started());
+  }
+
+  private Optional<String> findDifference(TenantImage.TableImage table, RestoreStatus job)
       throws IOException, InterruptedException {
     String name = table.getSchema().name();
     TableSnapshot snapshot =
@@ -183,17 +202,17 @@ public record DrillRunner(
           digestPuts(CellCursors.map(table.read(range, job.cut()), CellTtl::removeTtl));
       HashCode actual = digestPuts(new SnapshotReader(snapshots, snapshot, range, job.cut()));
       if (!actual.equals(expected)) {
-        throw new RefusedException(
-            "rows %s of table %s have digest %s in restore %s, expected %s; run 'tallow verify %s --deep'"
+        return Optional.of(
+            "rows %s of table %s have digest %s in restore %s, expected %s"
                 .formatted(
                     range,
                     name,
                     actual.toString().substring(0, DIGEST_PREFIX_LENGTH),
                     job.id(),
-                    expected.toString().substring(0, DIGEST_PREFIX_LENGTH),
-                    job.tenant()));
+                    expected.toString().substring(0, DIGEST_PREFIX_LENGTH)));
       }
     }
+    return Optional.empty();
   }
 
   /** Tombstones are left out, because a compaction of the restored table may purge them. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param toTable a new name for {@code table}
  * @param keepTtl whether TTLs stay in force. By default they are removed, so that the tables show
  *     what the source showed at the cut however old it is.
+ * @param allowSuspect whether the cut may be one that a full or a drill has withdrawn
  */
 public record RestoreRequest(
     String tenant,
@@ -23,7 +24,8 @@ public record RestoreRequest(
     @Nullable String toTable,
     KeyRange rows,
     boolean keepTtl,
-    Site site) {
+    Site site,
+    boolean allowSuspect) {
   /** The cluster that receives the tables. */
   public enum Site {
     REMOTE,
@@ -44,6 +46,20 @@ public record RestoreRequest(
     }
   }
 
+  /** Creates a request for a cut that is not suspect. */
+  public RestoreRequest(
+      String tenant,
+      @Nullable String backupId,
+      @Nullable Long time,
+      String toNamespace,
+      @Nullable String table,
+      @Nullable String toTable,
+      KeyRange rows,
+      boolean keepTtl,
+      Site site) {
+    this(tenant, backupId, time, toNamespace, table, toTable, rows, keepTtl, site, false);
+  }
+
   /** Returns this request with its tenant's name, and "latest", resolved. */
   RestoreRequest withCut(TenantId tenantId, long cut) {
     return new RestoreRequest(
@@ -55,6 +71,7 @@ public record RestoreRequest(
         toTable,
         rows,
         keepTtl,
-        site);
+        site,
+        allowSuspect);
   }
 }

@@ -8,6 +8,7 @@ import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.RestorePlan;
+import dev.tallow.remote.catalog.Suspects;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.full.LocalFullWriter;
 import dev.tallow.remote.image.TenantImage;
@@ -47,7 +48,11 @@ public final class Restores {
     RestorePlan plan;
     RestoreSpec spec;
     try {
-      plan = planRestore(catalog.getTenant(), state, request);
+      plan =
+          planRestore(
+              catalog.getTenant(),
+              request.allowSuspect() ? Suspects.includeSuspectCuts(state) : state,
+              request);
       requireTenantHistory(request, state, plan);
       try (TenantImage image = TenantImages.open(context.storage(), catalog, plan)) {
         spec = createSpec(id, started, request, plan, selectTables(image, request, plan));

@@ -63,9 +63,7 @@ public record BackupView(
         backup.parent(),
         Times.toInstant(backup.cut()),
         Instant.ofEpochMilli(backup.started()),
-        backup.state() == Backup.State.COMPLETE || backup.state() == Backup.State.EXPIRED
-            ? Times.toInstant(backup.completed())
-            : null,
+        backup.state().hasCompleted() ? Times.toInstant(backup.completed()) : null,
         backup.storedBytes(),
         progress == null ? backup.linkBytes() : Math.max(backup.linkBytes(), progress.linkBytes()),
         tenant.name(),

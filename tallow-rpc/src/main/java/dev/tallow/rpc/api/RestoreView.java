@@ -1,5 +1,6 @@
 package dev.tallow.rpc.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.operations.status.Times;
 import dev.tallow.remote.restore.DestructiveOperation;
@@ -46,7 +47,9 @@ public record RestoreView(
       @Nullable String stopRow,
       @Nullable String rowPrefix,
       boolean keepTtl,
-      @Nullable TargetSite site) {
+      @Nullable TargetSite site,
+      // A server of an earlier release refuses a field that it does not know.
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allowSuspect) {
     public Request {
       if (tenant == null || toNamespace == null) {
         throw new ConfigException(

@@ -104,7 +104,8 @@ record RestoreRoutes(RestoreService restores, Catalog catalog) {
         request.toTable(),
         request.rows(),
         request.keepTtl(),
-        request.site());
+        request.site(),
+        request.allowSuspect());
   }
 
   private static RestoreRequest convertRequest(RestoreView.Request body) {
@@ -126,7 +127,8 @@ record RestoreRoutes(RestoreService restores, Catalog catalog) {
           body.keepTtl(),
           body.site() == RestoreView.TargetSite.SOURCE
               ? RestoreRequest.Site.SOURCE
-              : RestoreRequest.Site.REMOTE);
+              : RestoreRequest.Site.REMOTE,
+          body.allowSuspect());
     } catch (IllegalArgumentException e) {
       throw new ConfigException("invalid restore: " + e.getMessage());
     }

@@ -1,6 +1,7 @@
 package dev.tallow.tests.full;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
@@ -8,6 +9,7 @@ import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.remote.catalog.Backup;
+import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.full.FullProgress;
 import dev.tallow.source.spool.SpoolState;
@@ -144,8 +146,13 @@ class FullSimulationTest extends FullSimulationTestBase {
 
     table.pollLast();
 
-    assertRestores(simulation.runFull(catalog));
-    assertThat(listEventTypes()).contains("chain_mismatch");
+    Backup repair = simulation.runFull(catalog);
+    assertRestores(repair);
+    assertThat(listEventTypes()).containsOnlyOnce("chain_mismatch");
+    assertThatThrownBy(
+            () ->
+                Chains.planRestore(catalog.getTenant(), catalog.refresh(), repair.requireCut() - 1))
+        .hasMessageContaining("is suspect");
   }
 
   @Test

@@ -30,6 +30,7 @@ import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -216,8 +217,27 @@ class RestoreJobIT {
     assertThat(drill.passed()).isFalse();
     assertThat(drill.message()).contains("of table t have digest", "tallow verify drilled");
     assertThat(FIXTURE.runJson("events", "--tenant", "drilled").findValuesAsText("type"))
-        .contains("drill_failed")
+        .contains("drill_failed", "chain_mismatch")
         .doesNotContain("drill_passed");
+    String cut = Instant.ofEpochMilli(job.cut()).toString();
+    assertThat(
+            FIXTURE
+                .runCommand("restore", "drilled", "--time", cut, "--to-namespace", "suspect")
+                .exitCode())
+        .isEqualTo(1);
+    assertThat(
+            FIXTURE
+                .runJson(
+                    "restore",
+                    "drilled",
+                    "--time",
+                    cut,
+                    "--to-namespace",
+                    "suspect",
+                    "--allow-suspect")
+                .get("row_count")
+                .asLong())
+        .isEqualTo(job.rowCount());
   }
 
   @Test

@@ -1,0 +1,155 @@
+package dev.tallow.remote.catalog;
+
+import dev.tallow.common.model.Event;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Withdraws the cuts of a disproved chain. The evidence does not say when the chain went wrong, so
+ * every cut after its full is suspect. Their data stays, for a restore that asks for it explicitly.
+ */
+public final class Suspects {
+  private Suspects() {}
+
+  /** Withdraws the chain that the full {@code fullId} was compared with. */
+  static void recordMismatch(CatalogUpdate update, String fullId, String difference) {
+    update.getState().backups().stream()
+        .takeWhile(backup -> !backup.id().equals(fullId))
+        .filter(backup -> backup.findStored().isPresent() && !backup.isTableFull())
+        .filter(backup -> backup.state().hasCompleted() || isQuarantined(update.getState(), backup))
+        .reduce((older, newer) -> newer)
+        .ifPresent(
+            anchor ->
+                withdrawCuts(
+                    update,
+                    new Disproof(
+                        anchor.requireCut(),
+                        anchor.requireCut(),
+                        update.getTime(),
+                        "full %s found that the chain differs from the source, first in %s"
+                            .formatted(fullId, difference))));
+  }
+
+  private static boolean isQuarantined(CatalogState state, Backup backup) {
+    return state.getQuarantine().backupIds().contains(backup.id());
+  }
+
+  /** Withdraws the chain of {@code plan}, with its anchor if the plan restored only that. */
+  static void recordWrongRestore(CatalogUpdate update, RestorePlan plan, String cause) {
+    long anchorCut = plan.anchor().requireCut();
+    withdrawCuts(
+        update,
+        new Disproof(anchorCut, Math.min(anchorCut, plan.cut() - 1), update.getTime(), cause));
+  }
+
+  private static void withdrawCuts(CatalogUpdate update, Disproof disproof) {
+    CatalogState state = update.getState();
+    List<Disproof> known = state.conditions().disproofs();
+    if (known.stream()
+        .anyMatch(
+            other ->
+                other.anchorCut() >= disproof.anchorCut()
+                    && other.provenTo() <= disproof.provenTo())) {
+      return;
+    }
+    update.setConditions(
+        state
+            .conditions()
+            .withDisproofs(Stream.concat(known.stream(), Stream.of(disproof)).toList()));
+    Set<String> anchors =
+        state.backups().stream()
+            .filter(backup -> backup.isFull() && disproof.endsChainOf(backup))
+            .map(Backup::id)
+            .collect(Collectors.toSet());
+    for (Backup backup : state.backups()) {
+      if (backup.state() == Backup.State.COMPLETE
+          && anchors.contains(backup.anchor())
+          && backup.requireCut() > disproof.provenTo()) {
+        update.put(backup.withState(Backup.State.SUSPECT, backup.completed()));
+      }
+    }
+    update.add(
+        new CatalogChange.SetStandby(state.standby().withBaselineRequired(disproof.provenTo())));
+    update.addEvent(
+        Event.Type.CHAIN_MISMATCH,
+        "%s; the cuts between %s and the next full are suspect"
+            .formatted(disproof.cause(), Instant.ofEpochMilli(disproof.provenTo())));
+    update.settleRunningFull();
+  }
+
+  /** Returns the last cut of {@code anchor}'s chain that is not suspect. */
+  static long findProvenEnd(CatalogState state, Backup anchor) {
+    return state.conditions().disproofs().stream()
+        .filter(disproof -> disproof.endsChainOf(anchor))
+        .mapToLong(Disproof::provenTo)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Returns the newest disproof, unless a later full has completed. */
+  public static Optional<Disproof> findUnrepairedDisproof(CatalogState state) {
+    return state.conditions().disproofs().stream()
+        .reduce((older, newer) -> newer)
+        .filter(
+            disproof ->
+                Chains.listChains(state).stream()
+                    .allMatch(chain -> disproof.endsChainOf(chain.anchor())));
+  }
+
+  /** Returns {@code state} as if no chain had been disproved. It must not be committed. */
+  public static CatalogState includeSuspectCuts(CatalogState state) {
+    if (state.conditions().disproofs().isEmpty()) {
+      return state;
+    }
+    return new CatalogState(
+        state.log(),
+        state.logEnd(),
+        state.backups().stream()
+            .map(
+                backup ->
+                    backup.state() == Backup.State.SUSPECT
+                        ? backup.withState(Backup.State.COMPLETE, backup.completed())
+                        : backup)
+            .toList(),
+        state.standby(),
+        state.garbage(),
+        state.events(),
+        state.dropped(),
+        state.controls(),
+        state.conditions().withDisproofs(List.of()));
+  }
+
+  static Optional<String> describeSuspectCut(CatalogState state, long cut) {
+    return Chains.listChains(includeSuspectCuts(state)).stream()
+        .filter(chain -> chain.restores(cut, table -> false))
+        .reduce((older, newer) -> newer)
+        .flatMap(
+            chain ->
+                state.conditions().disproofs().stream()
+                    .filter(
+                        disproof ->
+                            disproof.endsChainOf(chain.anchor()) && disproof.provenTo() < cut)
+                    .findFirst())
+        .map(disproof -> "is suspect (" + disproof.cause() + ") and needs --allow-suspect");
+  }
+
+  /** Removes the disproofs whose chains have left the repository. */
+  static void forgetExpiredDisproofs(CatalogUpdate update) {
+    CatalogState state = update.getState();
+    List<Backup> fulls =
+        state.backups().stream()
+            .filter(backup -> backup.full() != null && !backup.full().collected())
+            .toList();
+    update.setConditions(
+        state
+            .conditions()
+            .withDisproofs(
+                state.conditions().disproofs().stream()
+                    .filter(disproof -> fulls.stream().anyMatch(disproof::endsChainOf))
+                    .toList()));
+  }
+}

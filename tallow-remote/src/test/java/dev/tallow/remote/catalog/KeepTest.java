@@ -1,0 +1,129 @@
+package dev.tallow.remote.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.TenantId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KeepTest {
+  private static final TenantId TENANT = RepositoryFixture.TENANT;
+
+  private RepositoryFixture fixture;
+
+  @BeforeEach
+  void createRepository(@TempDir Path directory) throws IOException {
+    fixture = new RepositoryFixture(directory);
+  }
+
+  @Test
+  void firstFullsOfThePeriodsOutliveTheRetentionWithoutTheLogBetweenThem() throws IOException {
+    Map<String, String> settings =
+        Map.of(
+            "policy.retention",
+            "1d",
+            "policy.keep-weekly",
+            "2",
+            "policy.keep-monthly",
+            "3",
+            "tenants.acme.keep-yearly",
+            "2");
+    for (String day :
+        List.of(
+            "2023-06-01",
+            "2024-03-01",
+            "2024-09-01",
+            "2025-01-05",
+            "2025-02-01",
+            "2025-03-02",
+            "2025-03-20",
+            "2025-04-01",
+            "2025-05-01",
+            "2025-05-05",
+            "2025-05-12",
+            "2025-05-18",
+            "2025-05-19",
+            "2025-06-01",
+            "2025-06-10")) {
+      completeFullWithLog(day);
+      fixture.collect(settings);
+    }
+
+    List<Backup> kept = listCompleteFulls();
+    assertThat(kept)
+        .extracting(full -> Instant.ofEpochMilli(full.requireCut()).toString().substring(0, 10))
+        .containsExactly(
+            "2024-03-01",
+            "2025-01-05",
+            "2025-04-01",
+            "2025-05-01",
+            "2025-05-19",
+            "2025-06-01",
+            "2025-06-10");
+    CatalogState state = fixture.catalog.refresh();
+    for (Backup full : kept.subList(0, 5)) {
+      assertThat(fixture.readLog(Chains.planBackup(TENANT, state, full.id())))
+          .containsExactly(full.requireCut());
+      assertThatThrownBy(() -> Chains.planRestore(TENANT, state, full.requireCut() + 1))
+          .isInstanceOf(RefusedException.class);
+    }
+    assertThat(fixture.list("fulls")).hasSize(7);
+    assertThat(fixture.list("log")).hasSize(5 + 2 + 3);
+    assertThat(Chains.findNewestWindow(state).orElseThrow().from())
+        .isEqualTo(kept.get(5).requireCut());
+
+    fixture.collect(Map.of("policy.retention", "1d"));
+    assertThat(fixture.list("fulls")).hasSize(2);
+  }
+
+  @Test
+  void compactionDoesNotMakeTheTimeBetweenKeptFullsRestorable() throws IOException {
+    for (int year = 2000; year < 2020; year++) {
+      completeFullWithLog(year + "-01-01");
+    }
+    fixture.collect(Map.of("policy.retention", "1d", "policy.keep-yearly", "20"));
+    List<Window> windows = Chains.listWindows(fixture.catalog.refresh());
+
+    new LogCompactor(fixture.repository, () -> new Settings(Map.of())).runOnce(TENANT);
+
+    assertThat(Chains.listWindows(fixture.catalog.refresh())).hasSize(19).isEqualTo(windows);
+  }
+
+  @Test
+  void keepOfAMisspelledTenantProtectsEveryTenantAndIsReportedOnce() throws IOException {
+    for (int year = 2000; year < 2005; year++) {
+      completeFullWithLog(year + "-01-01");
+      fixture.collect(Map.of("policy.retention", "1d", "tenants.acne.keep-yearly", "7"));
+    }
+
+    assertThat(listCompleteFulls()).hasSize(5);
+    assertThat(fixture.catalog.refresh().events())
+        .extracting(Event::message)
+        .singleElement()
+        .asString()
+        .startsWith("tenants.acne.keep-yearly matches no tenant");
+  }
+
+  private void completeFullWithLog(String day) throws IOException {
+    fixture.time.set(Instant.parse(day + "T12:00:00Z").toEpochMilli());
+    fixture.completeFull();
+    fixture.appendRow();
+    fixture.catalog.commitIncremental();
+  }
+
+  private List<Backup> listCompleteFulls() throws IOException {
+    return fixture.catalog.refresh().backups().stream()
+        .filter(backup -> backup.isFull() && backup.state() == Backup.State.COMPLETE)
+        .toList();
+  }
+}

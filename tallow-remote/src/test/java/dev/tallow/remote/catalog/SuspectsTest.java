@@ -1,0 +1,118 @@
+package dev.tallow.remote.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.TenantId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SuspectsTest {
+  private static final TenantId TENANT = RepositoryFixture.TENANT;
+
+  private RepositoryFixture fixture;
+  private Backup oldest;
+  private Backup proven;
+  private Backup incremental;
+
+  @BeforeEach
+  void createChains(@TempDir Path directory) throws IOException {
+    fixture = new RepositoryFixture(directory);
+    oldest = fixture.completeFull();
+    proven = fixture.completeFull();
+    long logEnd = fixture.appendRow();
+    incremental = fixture.catalog.commitIncremental();
+    fixture.catalog.updateStandby(
+        standby ->
+            standby
+                .withPhase(StandbyState.Phase.BASELINING)
+                .withPhase(StandbyState.Phase.FOLLOWING)
+                .withProgress(logEnd, logEnd, standby.replica()));
+  }
+
+  @Test
+  void mismatchWithdrawsTheCutsSinceTheLastFullFromEveryChainAndTheStandby() throws IOException {
+    startMismatchingFull();
+
+    CatalogState state = fixture.catalog.refresh();
+    assertThat(Chains.listWindows(state))
+        .containsExactly(new Window(oldest.requireCut(), proven.requireCut()));
+    assertThat(fixture.getBackup(incremental.id()).state()).isEqualTo(Backup.State.SUSPECT);
+    assertThatThrownBy(() -> Chains.planBackup(TENANT, state, incremental.id()))
+        .hasMessageContaining("--allow-suspect");
+    assertThatThrownBy(() -> Chains.planRestore(TENANT, state, proven.requireCut() + 1))
+        .hasMessageContainingAll("table orders", "--allow-suspect");
+    assertThatThrownBy(fixture.catalog::commitIncremental).isInstanceOf(RefusedException.class);
+    assertThat(state.standby().phase()).isEqualTo(StandbyState.Phase.NEEDS_BASELINE);
+    assertThat(state.standby().watermark()).isEqualTo(proven.requireCut());
+    assertThat(Suspects.findUnrepairedDisproof(state)).isPresent();
+  }
+
+  @Test
+  void fullThatFoundTheMismatchStartsAProvenChainAndReportsOnce() throws IOException {
+    Backup repair = completeMismatchingFull();
+    long logEnd = fixture.appendRow();
+
+    fixture.catalog.reportMismatch(repair.id(), "a paused server's repetition");
+
+    CatalogState state = fixture.catalog.refresh();
+    assertThat(Chains.listWindows(state))
+        .containsExactly(
+            new Window(oldest.requireCut(), proven.requireCut()),
+            new Window(repair.requireCut(), logEnd));
+    assertThat(state.events()).extracting(Event::type).containsOnlyOnce(Event.Type.CHAIN_MISMATCH);
+    assertThat(Suspects.findUnrepairedDisproof(state)).isEmpty();
+  }
+
+  @Test
+  void suspectDataAndTheLastProvenChainStayUntilTheRetentionPassesTheNextFull() throws IOException {
+    fixture.time.addAndGet(600_000);
+    completeMismatchingFull();
+
+    fixture.collect(Map.of("policy.retention", "1m"));
+
+    assertThat(fixture.getBackup(oldest.id()).state()).isEqualTo(Backup.State.EXPIRED);
+    assertThatThrownBy(() -> fixture.catalog.expire(proven.id()))
+        .hasMessageContaining("last proven chain");
+    CatalogState trusting = Suspects.includeSuspectCuts(fixture.catalog.refresh());
+    assertThat(fixture.readLog(Chains.planBackup(TENANT, trusting, incremental.id())))
+        .containsExactly(proven.requireCut(), incremental.requireCut());
+
+    fixture.time.addAndGet(120_000);
+    fixture.collect(Map.of("policy.retention", "1m"));
+
+    assertThat(fixture.getBackup(incremental.id()).state()).isEqualTo(Backup.State.EXPIRED);
+    assertThat(fixture.list("fulls")).hasSize(1);
+    assertThat(fixture.catalog.refresh().conditions().disproofs()).isEmpty();
+  }
+
+  @Test
+  void wrongRestoreOfAFullWithdrawsThatFull() throws IOException {
+    fixture.catalog.reportWrongRestore(
+        Chains.planBackup(TENANT, fixture.catalog.refresh(), proven.id()), "digests differ");
+    fixture.collect(Map.of());
+
+    assertThat(fixture.getBackup(proven.id()).state()).isEqualTo(Backup.State.SUSPECT);
+    assertThat(Chains.listWindows(fixture.catalog.refresh()))
+        .containsExactly(new Window(oldest.requireCut(), proven.requireCut() - 1));
+    assertThat(fixture.list("fulls")).hasSize(2);
+  }
+
+  private String startMismatchingFull() throws IOException {
+    String id = fixture.catalog.startFull(Backup.Reason.SCHEDULED, false).id();
+    fixture.catalog.reportMismatch(id, "table orders");
+    return id;
+  }
+
+  private Backup completeMismatchingFull() throws IOException {
+    String id = startMismatchingFull();
+    fixture.storeFull(id, fixture.appendRow(), fixture.appendRow());
+    return fixture.getBackup(id);
+  }
+}
