@@ -5,6 +5,7 @@ import dev.tallow.agent.capture.CaptureService;
 import dev.tallow.agent.failover.FailoverService;
 import dev.tallow.agent.full.FullService;
 import dev.tallow.agent.link.LinkService;
+import dev.tallow.agent.spool.BackfillService;
 import dev.tallow.agent.spool.SpoolService;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.LinkSettings;
@@ -64,7 +65,6 @@ public final class Agent {
     spool.setBorrower(walSource.createBorrower());
     AgentContext context = new AgentContext(file, clock, ownership, tasks, site, storage, spool);
 
-    SpoolService.start(context, spool);
     tasks.repeat(
         "held-file-budget",
         () -> BUDGET_INTERVAL,
@@ -81,7 +81,9 @@ public final class Agent {
     tasks.repeat("record-expiry", () -> Duration.ofHours(1), walSource::deleteExpiredRecords);
     tasks.repeat("held-file-loan", () -> BUDGET_INTERVAL, spool::updateOffer);
     CaptureService capture = CaptureService.start(context, walSource);
+    SpoolService.start(context, spool, capture);
     LinkService link = daemon.register(LinkService.start(context));
+    BackfillService.start(context, spool, link.getClient());
     capture.startSealPolling(link.getClient());
     FailoverService.start(context, link.getClient(), capture);
     FullService fulls = FullService.start(context, link.getClient(), capture);

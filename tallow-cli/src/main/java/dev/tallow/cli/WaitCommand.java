@@ -102,6 +102,9 @@ final class WaitCommand extends Subcommand {
 
   private @Nullable Instant findWatermark(RemoteTenant report) {
     if (consumer == ConsumerName.BACKUP) {
+      if (report.backfill() != null && report.backfill().containsCut(time.toEpochMilli())) {
+        return Instant.ofEpochMilli(report.backfill().getWatermark());
+      }
       return report.window() == null ? null : Instant.ofEpochMilli(report.window().to());
     }
     if (report.standby() == null) {

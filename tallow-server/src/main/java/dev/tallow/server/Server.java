@@ -23,6 +23,7 @@ import dev.tallow.rpc.membership.ZooKeeperOwnership;
 import dev.tallow.server.api.ServerApi;
 import dev.tallow.server.chain.ChainService;
 import dev.tallow.server.full.FullReceiver;
+import dev.tallow.server.link.BackfillHandlers;
 import dev.tallow.server.link.LinkServer;
 import dev.tallow.server.recovery.BranchService;
 import dev.tallow.server.recovery.RecoveryService;
@@ -78,6 +79,7 @@ public final class Server {
     LinkHandlers handlers = daemon.register(LinkServer.start(context)).getHandlers();
     SealRequests seals = new SealRequests();
     FullReceiver.start(context, handlers, seals);
+    BackfillHandlers.register(repository, ownership, handlers);
     handlers.register(ServerLink.LIST_SEAL_REQUESTS, (poll, payload) -> seals.listTenants());
 
     BranchService.start(context, repository, standby, handlers, returnBudget);

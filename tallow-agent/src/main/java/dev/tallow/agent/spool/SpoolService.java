@@ -3,6 +3,9 @@ package dev.tallow.agent.spool;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.common.config.SpoolSettings;
 import dev.tallow.common.work.TaskRunner;
+import dev.tallow.hbase.HBaseSchemaSource;
+import dev.tallow.source.capture.CaptureClock;
+import dev.tallow.source.spool.BacklogDivider;
 import dev.tallow.source.spool.BacklogMerger;
 import dev.tallow.source.spool.CappedSpool;
 import dev.tallow.source.spool.SpoolCollector;
@@ -16,10 +19,16 @@ public final class SpoolService {
 
   private SpoolService() {}
 
-  public static void start(AgentContext context, CappedSpool spool) {
+  public static void start(AgentContext context, CappedSpool spool, CaptureClock captureClock) {
     TaskRunner.KeySource<String> tenants =
         () -> spool.listTenants().stream().filter(context.ownership()::owns).toList();
-    BacklogMerger merger = new BacklogMerger(spool, context.settings(), context.clock());
+    BacklogDivider divider =
+        new BacklogDivider(
+            spool,
+            context.settings(),
+            new HBaseSchemaSource(context.site()),
+            tenant -> captureClock.startBarrier(tenant)::poll);
+    BacklogMerger merger = new BacklogMerger(spool, context.settings(), context.clock(), divider);
     int mergeThreadCount = context.settings().get().get(SpoolSettings.MERGE_THREADS);
     context
         .tasks()

@@ -28,6 +28,11 @@ public final class PolicySettings {
   public static final Setting<Integer> KEEP_YEARLY = newKeepSetting("yearly", "year");
   public static final Setting<Long> LOG_CAP =
       Setting.ofSize("policy.log-cap", null, "per-tenant cap on retained log, inside log.cap");
+  public static final Setting<Boolean> NET_CHANGES_FIRST =
+      Setting.ofBoolean(
+          "policy.net-changes-first",
+          true,
+          "ship a backlog's net changes before its superseded puts, where that saves a fifth of its bytes");
   public static final Setting<Boolean> STANDBY =
       Setting.ofBoolean("policy.standby", true, "keep the tenant on the standby");
 

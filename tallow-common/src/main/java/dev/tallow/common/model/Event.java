@@ -24,6 +24,8 @@ public record Event(
 
   /** The kinds of event. They are stored and shown in lower case. */
   public enum Type {
+    /** A net segment is not exact without its backfill. */
+    BACKFILL_REQUIRED,
     BACKUP_CANCELLED,
     BACKUP_FAILED,
     CAP_BREACH,

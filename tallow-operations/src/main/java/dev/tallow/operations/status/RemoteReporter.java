@@ -13,6 +13,7 @@ import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.Catalog;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.PendingBackfill;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.Window;
 import dev.tallow.remote.standby.StandbyStatus;
@@ -118,7 +119,8 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
               ? describeStandby(state, previous == null ? null : previous.standby(), now)
               : null,
           measureUsage(id, state),
-          state.controls());
+          state.controls(),
+          PendingBackfill.of(state));
     }
 
     private static RemoteTenant.Standby describeStandby(

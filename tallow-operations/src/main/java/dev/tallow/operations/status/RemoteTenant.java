@@ -3,6 +3,7 @@ package dev.tallow.operations.status;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.Controls;
+import dev.tallow.remote.catalog.PendingBackfill;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.Window;
 import java.util.Objects;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param live whether a chain reaches {@code logEnd}
  * @param standby null if the tenant's policy has no standby
  * @param usage rates over the last hour of log
+ * @param backfill null unless cuts await backfill
  */
 public record RemoteTenant(
     String key,
@@ -29,7 +31,8 @@ public record RemoteTenant(
     Position logEnd,
     @Nullable Standby standby,
     Usage usage,
-    Controls controls)
+    Controls controls,
+    @Nullable PendingBackfill backfill)
     implements TenantReport {
 
   /** A stored report may lack {@code controls}. */

@@ -1,5 +1,6 @@
 package dev.tallow.operations.status;
 
+import dev.tallow.remote.catalog.PendingBackfill;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -49,6 +50,7 @@ public record Status(
    * @param cause why the state is not healthy
    * @param nextStep what the operator can do about it
    * @param catchUpSeconds until the backlog is shipped, at the current rates
+   * @param backfill null unless cuts await backfill
    */
   public record Tenant(
       String name,
@@ -65,11 +67,34 @@ public record Status(
       @Nullable String nextStep,
       @Nullable Long catchUpSeconds,
       boolean held,
-      boolean promoted) {
+      boolean promoted,
+      @Nullable Backfill backfill) {
     public boolean missesTarget() {
       return recoveryPointAgeSeconds != null && recoveryPointAgeSeconds > targetSeconds;
     }
   }
+
+  /**
+   * The superseded puts that have yet to follow a tenant's net changes.
+   *
+   * @param watermark no cut up to this time is pending
+   */
+  public record Backfill(Instant watermark, long remainingBytes, List<TimeRange> pending) {
+    static Backfill of(PendingBackfill backfill) {
+      return new Backfill(
+          Instant.ofEpochMilli(backfill.getWatermark()),
+          backfill.storedBytes(),
+          backfill.cuts().stream()
+              .map(
+                  cuts ->
+                      new TimeRange(
+                          Instant.ofEpochMilli(cuts.from()), Instant.ofEpochMilli(cuts.to())))
+              .toList());
+    }
+  }
+
+  /** The times in {@code [from, to]}. */
+  public record TimeRange(Instant from, Instant to) {}
 
   /** {@code backup} retains log at the source, and {@code standby} in the repository. */
   public record Consumer(

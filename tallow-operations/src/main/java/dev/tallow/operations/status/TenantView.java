@@ -7,6 +7,7 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.common.work.Stall;
 import dev.tallow.operations.status.Status.State;
 import dev.tallow.remote.catalog.Controls;
+import dev.tallow.remote.catalog.PendingBackfill;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.Window;
 import dev.tallow.source.spool.SpoolState;
@@ -81,6 +82,16 @@ record TenantView(
         overall = standby;
       }
     }
+    PendingBackfill backfill = remote == null ? null : remote.backfill();
+    if (backfill != null && overall.state() == State.HEALTHY) {
+      overall =
+          new Diagnosis(
+              State.CATCHING_UP,
+              "the recovery point is current; earlier times and the standby await "
+                  + Units.formatSize(backfill.storedBytes())
+                  + " of backfill",
+              null);
+    }
     if (stall != null && link.up()) {
       State state = overall.state() == State.NEEDS_REBASELINE ? overall.state() : State.STALLED;
       overall = new Diagnosis(state, stall.describeCause(), stall.nextStep());
@@ -111,7 +122,8 @@ record TenantView(
             .map(LinkStatus.Backlog::etaSeconds)
             .orElse(null),
         getControls().hold() != null,
-        getControls().isActiveBranch());
+        getControls().isActiveBranch(),
+        backfill == null ? null : Status.Backfill.of(backfill));
   }
 
   private Controls getControls() {
@@ -307,7 +319,9 @@ record TenantView(
     if (logEnd - watermark.time() <= maxLagMillis || backup.state() == State.BASELINING) {
       return backup;
     }
+    PendingBackfill backfill = remote == null ? null : remote.backfill();
     return now - watermark.advancedAt() <= maxLagMillis
+            || (backfill != null && watermark.time() >= backfill.getWatermark())
         ? new Diagnosis(State.CATCHING_UP, null, null)
         : new Diagnosis(
             State.STALLED,

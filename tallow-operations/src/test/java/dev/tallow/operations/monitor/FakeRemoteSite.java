@@ -34,7 +34,8 @@ final class FakeRemoteSite implements SiteReader<RemoteReport> {
             new RemoteTenant.Position(recoveryPoint, recoveryPoint),
             null,
             new RemoteTenant.Usage(0, 0, 0),
-            Controls.NONE);
+            Controls.NONE,
+            null);
     report = new RemoteReport(newLink(true), 0, List.of(), List.of(), List.of(tenant));
   }
 

@@ -101,7 +101,8 @@ class EventMergerTest {
         new RemoteTenant.Position(logEnd, 0),
         null,
         new RemoteTenant.Usage(0, 0, 0),
-        Controls.NONE);
+        Controls.NONE,
+        null);
   }
 
   @Test

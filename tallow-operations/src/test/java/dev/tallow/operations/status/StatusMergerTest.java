@@ -252,6 +252,7 @@ class StatusMergerTest {
         new Position(logEnd, advancedAt),
         standby,
         USAGE,
-        Controls.NONE);
+        Controls.NONE,
+        null);
   }
 }

@@ -1,8 +1,12 @@
 package dev.tallow.remote.catalog;
 
+import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.Superseded;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** What the net segments of a catalog mean for its chains and its standby. */
@@ -71,5 +75,21 @@ public final class NetSegments {
                 superseded.loss() == null
                     ? "is pending until the backfill of its range arrives (see 'tallow wait --time')"
                     : "lies in a gap (" + superseded.loss().message() + ")");
+  }
+
+  /**
+   * Ends every chain at the start of the net segment that ends at {@code to}, until its backfill.
+   */
+  static void requireBackfill(CatalogUpdate update, long to) {
+    Segment segment = findFirst(update.getState(), to - 1, to).orElse(null);
+    if (segment == null || requiresBackfill(segment)) {
+      return;
+    }
+    Superseded required = Objects.requireNonNull(segment.superseded()).withRequired();
+    update.replaceLog(List.of(segment), List.of(segment.withSuperseded(required)));
+    update.addEvent(
+        Event.Type.BACKFILL_REQUIRED,
+        "a future-dated tombstone may expose a superseded put, so cuts after %s need the backfill or a new full; failed backups: %s"
+            .formatted(Instant.ofEpochMilli(segment.from()), update.failUnrestorableBackups()));
   }
 }

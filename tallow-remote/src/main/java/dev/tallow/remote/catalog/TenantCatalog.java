@@ -103,4 +103,7 @@ public interface TenantCatalog {
   Controls updateControls(UnaryOperator<Controls> update) throws IOException;
 
   void recordEvent(Event event) throws IOException;
+
+  /** Records that no cut after the start of {@code netSegment} is exact without its backfill. */
+  void requireBackfill(Segment netSegment) throws IOException;
 }

@@ -351,6 +351,11 @@ public final class TenantRepository implements TenantCatalog {
   }
 
   @Override
+  public void requireBackfill(Segment netSegment) throws IOException {
+    commit(update -> NetSegments.requireBackfill(update, netSegment.to()));
+  }
+
+  @Override
   public void unpin(String pinId) throws IOException {
     commit(
         update -> {

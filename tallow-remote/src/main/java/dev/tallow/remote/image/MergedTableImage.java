@@ -7,8 +7,10 @@ import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.resolve.MaskedCells;
+import dev.tallow.common.resolve.SupersededPutGuard;
 import dev.tallow.common.store.LogPart;
 import dev.tallow.common.store.SortedRun;
 import java.io.IOException;
@@ -34,8 +36,15 @@ final class MergedTableImage implements TenantImage.TableImage {
    * What the tables of one image share.
    *
    * @param exact whether reading an invalidated table is refused
+   * @param netSegments the net segments of the log, if the image must be exact
    */
-  record Inputs(RunOpener opener, LogIndex logIndex, SpillFile spill, boolean exact) {}
+  record Inputs(
+      RunOpener opener,
+      LogIndex logIndex,
+      SpillFile spill,
+      boolean exact,
+      List<Segment> netSegments,
+      SupersededPutGuard.Listener guardListener) {}
 
   MergedTableImage(TableHistory history, Inputs inputs) {
     this.history = history;
@@ -110,8 +119,13 @@ final class MergedTableImage implements TenantImage.TableImage {
 
   @Override
   public CellCursor read(KeyRange range, KeyRange span, long ttlTime) throws IOException {
-    return history.resolve(
-        readRaw(chunks.read(range), range, span, cell -> true), getSchema(), range, ttlTime);
+    CellCursor raw = readRaw(chunks.read(range), range, span, cell -> true);
+    if (!inputs.netSegments().isEmpty()) {
+      raw =
+          new SupersededPutGuard(
+              raw, inputs.netSegments(), history.listPurges(range), inputs.guardListener());
+    }
+    return history.resolve(raw, getSchema(), range, ttlTime);
   }
 
   @Override

@@ -170,7 +170,11 @@ final class TableHistory {
         cells = new CellResolver(cells, rules, store == null ? null : store::contains);
       }
     }
-    return CellResolver.resolve(cells, finalSchema, listPurges(purges.size(), range), ttlTime);
+    return CellResolver.resolve(cells, finalSchema, listPurges(range), ttlTime);
+  }
+
+  List<Purge> listPurges(KeyRange range) {
+    return listPurges(purges.size(), range);
   }
 
   private List<Purge> listPurges(int count, KeyRange range) {

@@ -139,7 +139,7 @@ final class TenantShipper {
   }
 
   private void updateBacklog() {
-    backlogBytes = Math.max(0, state.getRetainedBytes() - planner.getStoredBytes());
+    backlogBytes = Math.max(0, state.getQueuedBytes() - planner.getStoredBytes());
     priorities.setBacklog(name, backlogBytes);
   }
 

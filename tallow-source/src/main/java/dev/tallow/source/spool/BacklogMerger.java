@@ -5,6 +5,7 @@ import dev.tallow.common.config.LinkSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.RunFormat;
 import dev.tallow.common.store.SegmentMerger;
 import dev.tallow.common.store.Storage;
@@ -13,7 +14,6 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
@@ -34,76 +34,62 @@ public final class BacklogMerger {
   private final CappedSpool spool;
   private final Supplier<Settings> settings;
   private final InstantSource clock;
+  private final BacklogDivider divider;
   private final Map<String, Progress> progressByTenant = new ConcurrentHashMap<>();
 
   private record Progress(long releasedTo, long since) {}
 
-  public BacklogMerger(CappedSpool spool, Supplier<Settings> settings, InstantSource clock) {
+  public BacklogMerger(
+      CappedSpool spool, Supplier<Settings> settings, InstantSource clock, BacklogDivider divider) {
+    this.divider = divider;
     this.spool = spool;
     this.settings = settings;
     this.clock = clock;
   }
 
-  /** Merges one group of the tenant's segments, if it has one. */
+  /** Divides or merges one group of the tenant's segments, if it has one. */
   public void runOnce(String tenant) throws IOException {
     TenantQueue queue = spool.open(tenant);
     SpoolState state = queue.getState();
-    long maxPartBytes = spool.getCapEnforcer().getCapBudget().getMaxObjectBytes();
-    List<SpoolState.Queued> group = selectGroup(listWaiting(tenant, state), maxPartBytes);
-    if (group.isEmpty()) {
+    List<SpoolState.Queued> waiting = listWaiting(tenant, state);
+    if (divider.maybeDivide(tenant, state, waiting)) {
       return;
     }
+    long maxPartBytes = spool.getCapEnforcer().getCapBudget().getMaxObjectBytes();
+    List<SpoolState.Queued> group = selectGroup(waiting, maxPartBytes);
+    if (!group.isEmpty()) {
+      mergeGroup(queue, group, maxPartBytes);
+    }
+  }
+
+  private void mergeGroup(TenantQueue queue, List<SpoolState.Queued> group, long maxPartBytes)
+      throws IOException {
+    Storage storage = spool.getStorage();
+    TenantId tenant = group.get(0).tenant();
+    List<Segment> segments = group.stream().map(SpoolState.Queued::segment).toList();
     List<ObjectRef> parts = new ArrayList<>();
     Segment merged;
     try {
-      merged = merge(queue, group, maxPartBytes, parts);
+      merged =
+          new SegmentMerger(
+                  storage.objects(), queue.getFiles().getDirectory(), storage.getRunFormat(tenant))
+              .merge(
+                  segments,
+                  RunFormat.Effort.MAXIMUM,
+                  maxPartBytes,
+                  queue.newPartSink(parts, spool.getCapEnforcer()::tryReserve));
     } catch (IOException | RuntimeException e) {
       queue.getFiles().delete(parts);
-      if (e instanceof QuotaExceededException || !queue.refresh().queue().containsAll(group)) {
+      if (e instanceof QuotaExceededException || !TenantQueue.isQueued(queue.refresh(), segments)) {
         return;
       }
       throw e;
     }
     int level = group.stream().mapToInt(SpoolState.Queued::mergeLevel).max().orElse(0) + 1;
-    SpoolChange replace =
-        new SpoolChange.Replace(new SpoolState.Queued(group.get(0).tenant(), merged, level));
-    Set<String> inputNames = PartFiles.listNames(group);
-    if (queue.commitParts(
-        parts, current -> isQueued(current, group, inputNames) ? List.of(replace) : List.of())) {
-      queue
-          .getFiles()
-          .delete(group.stream().flatMap(queued -> queued.segment().parts().stream()).toList());
-    }
-  }
-
-  private static boolean isQueued(
-      SpoolState state, List<SpoolState.Queued> group, Set<String> partNames) {
-    return state.releasedTo() <= group.get(0).segment().from()
-        && PartFiles.listNames(state.queue()).containsAll(partNames);
-  }
-
-  private Segment merge(
-      TenantQueue queue,
-      List<SpoolState.Queued> group,
-      long maxPartBytes,
-      List<ObjectRef> storedParts)
-      throws IOException {
-    Storage storage = spool.getStorage();
-    return new SegmentMerger(
-            storage.objects(),
-            queue.getFiles().getDirectory(),
-            storage.getRunFormat(group.get(0).tenant()))
-        .merge(
-            group.stream().map(SpoolState.Queued::segment).toList(),
-            RunFormat.Effort.MAXIMUM,
-            maxPartBytes,
-            part -> {
-              if (!queue.store(part, spool.getCapEnforcer()::tryReserve)) {
-                throw new QuotaExceededException();
-              }
-              storedParts.add(part.object());
-              return part.object();
-            });
+    queue.replaceSegments(
+        segments,
+        parts,
+        List.of(new SpoolChange.Replace(new SpoolState.Queued(tenant, merged, level))));
   }
 
   /** Returns the segments that the shipper will not reach soon. */
@@ -144,6 +130,7 @@ public final class BacklogMerger {
       boolean mergeable =
           segment.gap() == null
               && !segment.dropsNamespace()
+              && !segment.isNet()
               && !segment.parts().isEmpty()
               && segment.getRawBytes()
                   <= (queued.mergeLevel() == 0 ? 2 * maxPartBytes : maxPartBytes / MIN_GROUP_SIZE);
@@ -163,10 +150,5 @@ public final class BacklogMerger {
       }
     }
     return group.size() >= MIN_GROUP_SIZE ? group : List.of();
-  }
-
-  /** The merged part does not fit beside its inputs. A merge never evicts. */
-  private static final class QuotaExceededException extends IOException {
-    private static final long serialVersionUID = 1L;
   }
 }

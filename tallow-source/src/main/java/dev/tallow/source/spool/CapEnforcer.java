@@ -8,17 +8,24 @@ import dev.tallow.common.model.Gap;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Grants space for segments, and evicts the tenant furthest over its share when there is none. */
+/** Grants space for segments, and evicts a tenant that is over its share when there is none. */
 final class CapEnforcer {
 
   /** The unused parts of all quotas take at most about this fraction of the budget. */
   private static final int SLACK_DIVISOR = 16;
 
   private static final int MIN_SHARE_COUNT = 16;
+
+  /**
+   * Optional work may fill this fraction of a limit, so that new log does not evict because of it.
+   */
+  private static final double MAX_SPARE_FILL = 0.85;
 
   private final QuotaLedger ledger;
   private final Supplier<Settings> settings;
@@ -65,20 +72,32 @@ final class CapEnforcer {
   }
 
   /**
+   * Whether a quota of {@code requiredBytes} leaves the tenant and the budget far from eviction.
+   */
+  boolean hasSpareSpace(String tenant, long requiredBytes) throws IOException {
+    QuotaLedger.Quotas quotas = ledger.getCached();
+    return requiredBytes <= MAX_SPARE_FILL * getTenantCap(tenant)
+        && quotas.getTotal() - quotas.get(tenant) + requiredBytes
+            <= MAX_SPARE_FILL * getBudgetBytes();
+  }
+
+  /**
    * Reserves {@code requiredBytes} in all for the tenant, evicting as needed.
    *
    * @return false if the tenant itself was evicted
    */
   boolean reserve(String tenant, long requiredBytes) throws IOException {
-    if (requiredBytes > getTenantCap(tenant)) {
-      evict(
-          tenant, requiredBytes, "its policy.log-cap of " + Units.formatSize(getTenantCap(tenant)));
-      return false;
-    }
-    while (!tryReserve(tenant, requiredBytes)) {
-      if (reclaim(tenant, requiredBytes).equals(tenant)) {
+    long bytes = requiredBytes;
+    while (!tryReserve(tenant, bytes)) {
+      boolean evicted =
+          bytes > getTenantCap(tenant)
+              ? evict(
+                  tenant, bytes, "its policy.log-cap of " + Units.formatSize(getTenantCap(tenant)))
+              : reclaim(tenant, bytes);
+      if (evicted) {
         return false;
       }
+      bytes = queues.apply(tenant).getUsedBytes();
     }
     return true;
   }
@@ -89,18 +108,18 @@ final class CapEnforcer {
       reserve(tenant, usedBytes);
     }
     QuotaLedger.Quotas quotas = ledger.refresh();
-    if (quotas.getFreeBytes(getBudgetBytes()) < 0 && findLargest(quotas).equals(tenant)) {
-      reclaim(tenant, usedBytes);
+    if (quotas.getFreeBytes(getBudgetBytes()) < 0
+        && selectVictim(quotas.bytesByTenant()).equals(Optional.of(tenant))) {
+      reclaim(tenant, queues.apply(tenant).getUsedBytes());
     }
   }
 
   /**
-   * Frees space from the loan, then from the largest holder. Shares are equal, so that holder is
-   * the furthest over its share, and while the budget is full it cannot be under it.
+   * Frees space from the loan, then from the tenant that {@link EvictionOrder} selects.
    *
-   * @return the evicted tenant, or an empty string if no eviction was needed
+   * @return whether the queue of {@code requester} was evicted
    */
-  private synchronized String reclaim(String requester, long requiredBytes) throws IOException {
+  private synchronized boolean reclaim(String requester, long requiredBytes) throws IOException {
     HeldFileLender currentLender = lender;
     if (currentLender != null) {
       currentLender.recallLoan();
@@ -110,37 +129,43 @@ final class CapEnforcer {
     if (offeredAgain
         || Math.max(0, requiredBytes - quotas.get(requester))
             <= quotas.getFreeBytes(getBudgetBytes())) {
-      return "";
+      return false;
     }
-    String largest = findLargest(quotas);
-    String victim = requiredBytes >= quotas.get(largest) ? requester : largest;
+    Map<String, Long> demands = new TreeMap<>(quotas.bytesByTenant());
+    demands.merge(requester, requiredBytes, Math::max);
+    String victim = selectVictim(demands).orElseThrow();
     long usedBytes =
         victim.equals(requester) ? requiredBytes : queues.apply(victim).measureUsedBytes();
-    if (!victim.equals(requester) && maybeLowerQuota(victim, usedBytes)) {
-      return "";
+    if (maybeLowerQuota(victim, usedBytes)) {
+      return false;
     }
-    evict(
-        victim,
-        usedBytes,
+    String limit =
         "its share of the %s that log.cap (%s) leaves for segments, all of which was in use"
             .formatted(
-                Units.formatSize(getBudgetBytes()), Units.formatSize(getCapBudget().capBytes())));
-    return victim;
+                Units.formatSize(getBudgetBytes()), Units.formatSize(getCapBudget().capBytes()));
+    return evict(victim, usedBytes, limit) && victim.equals(requester);
   }
 
-  private static String findLargest(QuotaLedger.Quotas quotas) {
-    return quotas.bytesByTenant().entrySet().stream()
-        .max(Map.Entry.comparingByValue())
-        .map(Map.Entry::getKey)
-        .orElse("");
+  private Optional<String> selectVictim(Map<String, Long> bytesByTenant) {
+    return EvictionOrder.selectVictim(bytesByTenant, getBudgetBytes(), settings.get());
   }
 
-  private void evict(String tenant, long usedBytes, String limit) throws IOException {
-    String message =
-        "%s of retained log exceeded %s; the log was released, and a re-baseline starts once the link allows"
-            .formatted(Units.formatSize(usedBytes), limit);
+  /**
+   * Releases the tenant's oldest backfill, which costs no recovery point, or else its whole queue.
+   *
+   * @return whether the queue was evicted
+   */
+  private boolean evict(String tenant, long usedBytes, String limit) throws IOException {
     TenantQueue queue = queues.apply(tenant);
-    queue.evict(new Gap(Gap.Cause.CAP_BREACH, message));
+    String breach = Units.formatSize(usedBytes) + " of retained log exceeded " + limit;
+    String consequence = " released, and a re-baseline starts once the link allows";
+    if (queue.evictBackfill(
+        backfill -> true,
+        new Gap(Gap.Cause.CAP_BREACH, breach + "; superseded puts were" + consequence))) {
+      ledger.lowerQuota(tenant, ledger.refresh().get(tenant), queue.measureUsedBytes());
+      return false;
+    }
+    queue.evict(new Gap(Gap.Cause.CAP_BREACH, breach + "; the log was" + consequence));
     long quota = ledger.refresh().get(tenant);
     long remainingBytes = queue.measureUsedBytes();
     if (remainingBytes > 0 && remainingBytes >= quota) {
@@ -148,6 +173,7 @@ final class CapEnforcer {
           "evicting tenant " + tenant + " left " + remainingBytes + " bytes in use");
     }
     ledger.lowerQuota(tenant, quota, remainingBytes);
+    return true;
   }
 
   /**

@@ -24,6 +24,13 @@ public final class Evictions {
       return List.of(new SpoolChange.AdvancePartEpoch());
     }
     List<SpoolChange> changes = new ArrayList<>();
+    boolean freesSpace =
+        gap.cause() == Gap.Cause.CAP_BREACH || gap.cause() == Gap.Cause.TENANT_REMOVED;
+    for (Backfill backfill : state.backfills()) {
+      if (backfill.loss() == null && (freesSpace || backfill.to() > state.releasedTo())) {
+        changes.addAll(backfill.listLossChanges(gap, now));
+      }
+    }
     Map<TenantId, List<Segment>> segmentsByTenant = new LinkedHashMap<>();
     state
         .queue()

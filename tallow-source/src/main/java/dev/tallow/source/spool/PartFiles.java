@@ -6,6 +6,7 @@ import dev.tallow.common.store.RunFormat;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -110,7 +111,7 @@ final class PartFiles {
    */
   synchronized Set<String> findOrphans(List<ObjectStore.Entry> listing, SpoolState state) {
     pending.values().removeIf(part -> part.partEpoch() < state.partEpoch());
-    Set<String> referenced = listNames(state.queue());
+    Set<String> referenced = listNames(state);
     orphanSizes.clear();
     for (ObjectStore.Entry entry : listing) {
       if (!referenced.contains(entry.name()) && !pending.containsKey(entry.name())) {
@@ -122,6 +123,13 @@ final class PartFiles {
 
   synchronized Set<String> listPendingNames() {
     return new TreeSet<>(pending.keySet());
+  }
+
+  /** Lists the parts that {@code state} refers to. */
+  static Set<String> listNames(SpoolState state) {
+    Set<String> names = new HashSet<>(listNames(state.queue()));
+    state.backfills().forEach(backfill -> backfill.parts().forEach(part -> names.add(part.name())));
+    return names;
   }
 
   static Set<String> listNames(List<SpoolState.Queued> queue) {

@@ -25,6 +25,9 @@ public sealed interface SpoolChange {
   /** Starts discarding log, or stops if {@code eviction} is null. */
   record SetEviction(@Nullable Gap eviction) implements SpoolChange {}
 
+  /** Replaces the backfill inside the range of {@code backfill}; a finished one only removes. */
+  record PutBackfill(Backfill backfill) implements SpoolChange {}
+
   record SetMode(SpoolState.Mode mode) implements SpoolChange {}
 
   record AddEvent(Event event) implements SpoolChange {}

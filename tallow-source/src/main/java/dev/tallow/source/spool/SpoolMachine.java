@@ -45,6 +45,7 @@ final class SpoolMachine implements CommitLog.StateMachine<SpoolState, SpoolChan
     List<Event> events = state.events();
     long partEpoch = state.partEpoch();
     OpenGap openGap = state.openGap();
+    List<Backfill> backfills = state.backfills();
     if (change instanceof SpoolChange.Register register) {
       Preconditions.checkState(tenant == null, "tenant %s is already registered", tenant);
       tenant = register.tenant();
@@ -67,6 +68,8 @@ final class SpoolMachine implements CommitLog.StateMachine<SpoolState, SpoolChan
     } else if (change instanceof SpoolChange.AdmitBaseline admit) {
       eviction = null;
       openGap = openGap == null ? null : openGap.withAdmission(admit.time());
+    } else if (change instanceof SpoolChange.PutBackfill put) {
+      backfills = putBackfill(backfills, put.backfill());
     } else if (change instanceof SpoolChange.SetMode set) {
       mode = set.mode();
     } else if (change instanceof SpoolChange.AddEvent add) {
@@ -86,7 +89,8 @@ final class SpoolMachine implements CommitLog.StateMachine<SpoolState, SpoolChan
         events,
         partEpoch,
         lastIncarnation,
-        openGap);
+        openGap,
+        backfills);
   }
 
   private static List<SpoolState.Queued> appendSegment(SpoolState state, Segment segment) {
@@ -122,6 +126,16 @@ final class SpoolMachine implements CommitLog.StateMachine<SpoolState, SpoolChan
                             || queued.segment().from() >= range.to()),
             Stream.of(replacement))
         .sorted(Comparator.comparingLong(queued -> queued.segment().from()))
+        .toList();
+  }
+
+  private static List<Backfill> putBackfill(List<Backfill> backfills, Backfill replacement) {
+    return Stream.concat(
+            backfills.stream()
+                .filter(
+                    other -> other.from() < replacement.from() || other.to() > replacement.to()),
+            Stream.of(replacement).filter(backfill -> !backfill.isFinished()))
+        .sorted(Comparator.comparingLong(Backfill::from))
         .toList();
   }
 }

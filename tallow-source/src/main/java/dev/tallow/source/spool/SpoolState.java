@@ -5,6 +5,7 @@ import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     parts stored in the current epoch.
  * @param lastIncarnation of the newest tenant id, which a later one must exceed
  * @param openGap set while the log ends with a gap
+ * @param backfills of queued and of released net segments, oldest first
  */
 public record SpoolState(
     @Nullable TenantId tenant,
@@ -31,9 +33,15 @@ public record SpoolState(
     List<Event> events,
     long partEpoch,
     long lastIncarnation,
-    @Nullable OpenGap openGap) {
+    @Nullable OpenGap openGap,
+    List<Backfill> backfills) {
   public static final SpoolState EMPTY =
-      new SpoolState(null, Mode.ACTIVE, 0, 0, List.of(), null, List.of(), 0, 0, null);
+      new SpoolState(null, Mode.ACTIVE, 0, 0, List.of(), null, List.of(), 0, 0, null, List.of());
+
+  /** A checkpoint may lack {@code backfills}. */
+  public SpoolState {
+    backfills = Objects.requireNonNullElse(backfills, List.of());
+  }
 
   /** What the operator asked for. */
   public enum Mode {
@@ -63,7 +71,22 @@ public record SpoolState(
     return eviction != null;
   }
 
+  /** Returns the backfill's watermark: the source has no log at all up to this time. */
+  public long getBackfilledTo() {
+    return backfills.isEmpty() ? releasedTo : Math.min(releasedTo, backfills.get(0).from());
+  }
+
+  /** Returns the bytes that count against the cap. */
   public long getRetainedBytes() {
+    return getQueuedBytes() + getBackfillBytes();
+  }
+
+  public long getBackfillBytes() {
+    return backfills.stream().mapToLong(Backfill::getStoredBytes).sum();
+  }
+
+  /** Returns the bytes that must cross the link before the recovery point is current. */
+  public long getQueuedBytes() {
     return queue.stream().mapToLong(queued -> queued.segment().getStoredBytes()).sum();
   }
 }

@@ -9,6 +9,7 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.RunFormat;
+import dev.tallow.common.store.SegmentMerger;
 import dev.tallow.common.store.Storage;
 import java.io.IOException;
 import java.time.InstantSource;
@@ -20,6 +21,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One namespace's directory in the spool: its commit log and its parts. */
@@ -168,11 +171,52 @@ public final class TenantQueue implements TenantSpool {
       files.markCommitted(parts);
     } else {
       // A create that the store retried may report a conflict with itself.
-      Set<String> referenced = PartFiles.listNames(getState().queue());
+      Set<String> referenced = PartFiles.listNames(getState());
       files.markCommitted(parts);
       files.delete(parts.stream().filter(part -> !referenced.contains(part.name())).toList());
     }
     return committed.get();
+  }
+
+  /** Returns a sink that adds to {@code storedParts}, or throws {@link QuotaExceededException}. */
+  SegmentMerger.PartSink newPartSink(List<ObjectRef> storedParts, Reservation reservation) {
+    return part -> {
+      if (!store(part, reservation)) {
+        throw new QuotaExceededException();
+      }
+      storedParts.add(part.object());
+      return part.object();
+    };
+  }
+
+  /**
+   * Commits {@code changes}, which replace {@code inputs} by {@code storedParts}, if the inputs are
+   * still queued, and returns whether it did. Deletes the parts that are unused afterwards.
+   */
+  boolean replaceSegments(
+      List<Segment> inputs, List<ObjectRef> storedParts, List<SpoolChange> changes)
+      throws IOException {
+    boolean replaced =
+        commitParts(storedParts, state -> isQueued(state, inputs) ? changes : List.of());
+    if (replaced) {
+      files.delete(inputs.stream().flatMap(segment -> segment.parts().stream()).toList());
+    }
+    return replaced;
+  }
+
+  /** Whether {@code state} has all of the consecutive {@code segments}, and their backfill. */
+  static boolean isQueued(SpoolState state, List<Segment> segments) {
+    Set<String> names = PartFiles.listNames(state);
+    return state.releasedTo() <= segments.get(0).from()
+        && segments.stream()
+            .flatMap(
+                segment ->
+                    Stream.concat(
+                        segment.parts().stream(),
+                        segment.superseded() == null
+                            ? Stream.empty()
+                            : segment.superseded().parts().stream()))
+            .allMatch(part -> names.contains(part.name()));
   }
 
   @Override
@@ -253,6 +297,29 @@ public final class TenantQueue implements TenantSpool {
   void commitAndDeleteOrphans(Function<SpoolState, List<SpoolChange>> decision) throws IOException {
     List<ObjectStore.Entry> listing = files.list();
     files.deleteOrphans(files.findOrphans(listing, commit(decision)));
+  }
+
+  /**
+   * Reports the loss of the oldest backfill that has parts and that {@code selection} accepts, then
+   * deletes those parts. Returns false if there is no such backfill.
+   */
+  boolean evictBackfill(Predicate<Backfill> selection, Gap gap) throws IOException {
+    List<ObjectRef> parts = new ArrayList<>();
+    commit(
+        state -> {
+          Optional<Backfill> oldest =
+              state.backfills().stream()
+                  .filter(backfill -> !backfill.parts().isEmpty())
+                  .filter(selection)
+                  .findFirst();
+          parts.clear();
+          oldest.ifPresent(backfill -> parts.addAll(backfill.parts()));
+          return oldest
+              .map(backfill -> backfill.listLossChanges(gap, clock.millis()))
+              .orElse(List.of());
+        });
+    files.delete(parts);
+    return !parts.isEmpty();
   }
 
   @Override

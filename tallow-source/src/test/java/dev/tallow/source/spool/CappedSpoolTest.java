@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -293,7 +294,13 @@ class CappedSpoolTest {
   void mergedBacklogHoldsEveryCellInFewerParts() throws IOException {
     TenantSpool queue = spool.open("acme");
     texts.put("log.cap", "1GB");
-    BacklogMerger merger = new BacklogMerger(spool, settings, clock);
+    BacklogMerger merger =
+        new BacklogMerger(
+            spool,
+            settings,
+            clock,
+            new BacklogDivider(
+                spool, settings, tenant -> List.of(), tenant -> OptionalLong::empty));
     for (int i = 0; i < 200; i++) {
       seal(queue);
       merger.runOnce("acme");

@@ -42,7 +42,7 @@ final class BoundedRetention extends Invariant {
   @Override
   void check(TenantId tenant, CatalogState state) {
     for (Segment segment : state.log()) {
-      Gap gap = segment.gap();
+      Gap gap = segment.isNet() ? segment.superseded().loss() : segment.gap();
       if (gap != null) {
         scheduler.count("gap " + gap.cause());
         boolean justified =

@@ -2,10 +2,12 @@ package dev.tallow.tests.simulation;
 
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.NetSegments;
 import dev.tallow.remote.catalog.RestorePlan;
 import dev.tallow.remote.catalog.Window;
 import dev.tallow.remote.image.TenantImage;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +30,7 @@ final class ExactRestore extends Invariant {
 
   private final Map<String, List<Cell>> contentByCut = new HashMap<>();
   private final Set<String> checkedBackups = new HashSet<>();
+  private final Map<TenantId, Set<Window>> netRanges = new HashMap<>();
 
   ExactRestore(Simulation simulation) {
     super("P1", simulation);
@@ -48,8 +52,41 @@ final class ExactRestore extends Invariant {
       }
     }
     checkCut(tenant, state, scheduler.drawElement(complete).requireCut());
+    checkNetSegments(tenant, state);
     Window window = scheduler.drawElement(Chains.listWindows(state));
     checkCut(tenant, state, scheduler.random.nextLong(window.from(), window.to() + 1));
+  }
+
+  /** The end of a net segment restores at once, and the times inside it once it is backfilled. */
+  private void checkNetSegments(TenantId tenant, CatalogState state) throws IOException {
+    Set<Window> ranges = netRanges.computeIfAbsent(tenant, id -> new LinkedHashSet<>());
+    for (Window range : List.copyOf(ranges)) {
+      long cut = scheduler.random.nextLong(range.from() + 1, range.to() + 1);
+      if (isRestorable(state, cut)
+          && NetSegments.findFirst(state, range.from(), range.to()).isEmpty()) {
+        checkCut(tenant, state, cut);
+        checkCut(tenant, state, range.to());
+        ranges.remove(range);
+        scheduler.count("restored backfilled cut");
+      }
+    }
+    for (Segment segment : state.log()) {
+      require(
+          !segment.omitsCut(segment.to() - 1) || !isRestorable(state, segment.to() - 1),
+          "a cut inside %s is restorable",
+          segment);
+      if (segment.isNet() && isRestorable(state, segment.to())) {
+        ranges.add(new Window(segment.from(), segment.to()));
+        checkCut(tenant, state, segment.to());
+        scheduler.count(
+            segment.isPending() ? "restored net cut" : "restored net cut after backfill loss");
+      }
+    }
+  }
+
+  private static boolean isRestorable(CatalogState state, long cut) {
+    return Chains.listWindows(state).stream()
+        .anyMatch(window -> window.from() <= cut && cut <= window.to());
   }
 
   private void checkCut(TenantId tenant, CatalogState state, long cut) throws IOException {

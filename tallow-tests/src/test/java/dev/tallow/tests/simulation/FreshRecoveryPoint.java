@@ -6,6 +6,7 @@ import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.Storage;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.NetSegments;
 import dev.tallow.remote.catalog.Window;
 import dev.tallow.remote.standby.StandbyStatus;
 import dev.tallow.source.capture.CaptureView;
@@ -68,6 +69,11 @@ final class FreshRecoveryPoint extends Invariant {
           tenant,
           state.standby(),
           state.logEnd());
+      require(
+          NetSegments.listPendingCuts(state).isEmpty(),
+          "%s still awaits the backfill of %s",
+          tenant,
+          NetSegments.listPendingCuts(state));
       scheduler.count("fresh recovery point");
     }
   }

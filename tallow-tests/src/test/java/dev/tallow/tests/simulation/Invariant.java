@@ -62,15 +62,22 @@ abstract class Invariant {
                 NamespaceHistory.listVisible(history.getStoredCells(row, count)).equals(actual))) {
       require(
           false,
-          "row %d of %s at cut %d has the writes %s (last first), but its history is %s, of which %d to %d belong to the cut",
+          "row %d of %s at cut %d has the writes %s (last first), but the cut allows only %s",
           row,
           tenant,
           cut,
-          actual.stream().map(NamespaceHistory::parseWriteId).toList(),
-          changes.stream().map(NamespaceHistory.Change::id).toList(),
-          least,
-          most);
+          listWriteIds(actual),
+          IntStream.rangeClosed(least, most)
+              .mapToObj(count -> listWriteIds(history.getStoredCells(row, count)))
+              .distinct()
+              .toList());
     }
+  }
+
+  private static List<Integer> listWriteIds(List<Cell> cells) {
+    return NamespaceHistory.listVisible(cells).stream()
+        .map(NamespaceHistory::parseWriteId)
+        .toList();
   }
 
   final void require(boolean condition, String format, Object... arguments) {

@@ -1,6 +1,7 @@
 package dev.tallow.tests.simulation;
 
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.NamespaceSettings;
@@ -25,19 +26,15 @@ final class NamespaceHistory {
   static final String TABLE = "t";
   static final byte[] FAMILY = {'f'};
   static final int ROW_COUNT = 8;
-  static final TableSchema SCHEMA =
-      new TableSchema(
-          TABLE,
-          Cell.EMPTY,
-          List.of(
-              new TableSchema.Family(
-                  FAMILY, 1, 0, Integer.MAX_VALUE, TableSchema.KeepDeleted.FALSE, false)));
+  static final TableSchema SCHEMA = createSchema(1, 0);
+  private static final byte[] HOT_COLUMN = {-1};
   private static final String SERIAL = "serial";
 
   final String name;
   final int serial;
   private final List<List<Change>> rows = new ArrayList<>();
   private int writeCount;
+  private TableSchema schema = SCHEMA;
 
   /**
    * A durable write, or with the id -1, a truncation or a purge.
@@ -50,6 +47,19 @@ final class NamespaceHistory {
     this.name = name;
     this.serial = serial;
     IntStream.range(0, ROW_COUNT).forEach(row -> rows.add(new ArrayList<>()));
+  }
+
+  static TableSchema createSchema(int maxVersions, long generation) {
+    return new TableSchema(
+        TABLE,
+        Longs.toByteArray(generation),
+        List.of(
+            new TableSchema.Family(
+                FAMILY, maxVersions, 0, Integer.MAX_VALUE, TableSchema.KeepDeleted.FALSE, false)));
+  }
+
+  TableSchema getSchema() {
+    return schema;
   }
 
   NamespaceSettings getSettings() {
@@ -85,6 +95,47 @@ final class NamespaceHistory {
     return cells;
   }
 
+  /** Adds to a write a version of the hot column, and at times a delete of the earlier versions. */
+  void addHotCells(List<Cell> cells, long timestamp, Random random) {
+    byte[] row = cells.get(0).row();
+    long sequenceId = cells.get(0).sequenceId();
+    byte[] value = new byte[3 * Scenario.VALUE_BYTES];
+    random.nextBytes(value);
+    System.arraycopy(Ints.toByteArray(writeCount - 1), 0, value, 0, Integer.BYTES);
+    cells.add(
+        new Cell(
+            row, FAMILY, HOT_COLUMN, timestamp, CellType.PUT, value, Cell.EMPTY, 0, sequenceId));
+    if (random.nextInt(10) == 0) {
+      cells.add(
+          new Cell(
+              row,
+              FAMILY,
+              HOT_COLUMN,
+              timestamp - 1,
+              CellType.DELETE_COLUMN,
+              Cell.EMPTY,
+              Cell.EMPTY,
+              0,
+              sequenceId));
+    }
+    cells.sort(Cell.ORDER);
+  }
+
+  /** Returns sorted {@code cells} without the unmasked puts beyond the version limit. */
+  static List<Cell> removeExcessVersions(Collection<Cell> cells, TableSchema schema) {
+    List<Cell> tombstones = listTombstones(cells);
+    int[] versionCounts = new int[ROW_COUNT];
+    int maxVersions = schema.families().get(0).maxVersions();
+    return cells.stream()
+        .filter(
+            cell ->
+                cell.type() != CellType.PUT
+                    || !Arrays.equals(cell.qualifier(), HOT_COLUMN)
+                    || tombstones.stream().anyMatch(tombstone -> covers(tombstone, cell))
+                    || versionCounts[cell.row()[0]]++ < maxVersions)
+        .toList();
+  }
+
   /** Returns the puts of {@code cells} that none of its tombstones masks, without positions. */
   static List<Cell> listVisible(Collection<Cell> cells) {
     return removeMasked(cells, listTombstones(cells)).stream()
@@ -110,12 +161,14 @@ final class NamespaceHistory {
     }
     return cell.row()[0] == tombstone.row()[0]
         && cell.timestamp() <= tombstone.timestamp()
+        && (tombstone.type() != CellType.DELETE_VERSION
+            || cell.timestamp() == tombstone.timestamp())
         && (tombstone.type() == CellType.DELETE_FAMILY
             || Arrays.equals(cell.qualifier(), tombstone.qualifier()));
   }
 
   static boolean isOwnColumn(Cell cell) {
-    return cell.type() == CellType.PUT && cell.qualifier().length > 0;
+    return cell.type() == CellType.PUT && cell.qualifier().length == Integer.BYTES;
   }
 
   /** Returns the id of the write that a cell belongs to. */
@@ -134,7 +187,12 @@ final class NamespaceHistory {
     getStoredCells(row, rows.get(row).size()).forEach(cell -> stored.put(cell, cell));
     cells.forEach(cell -> stored.put(cell, cell));
     rows.get(row)
-        .add(new Change(parseWriteId(own), List.copyOf(stored.values()), startTime, durableTime));
+        .add(
+            new Change(
+                parseWriteId(own),
+                removeExcessVersions(stored.values(), schema),
+                startTime,
+                durableTime));
   }
 
   /** Records a major compaction of the row, and returns whether it had a tombstone. */
@@ -145,6 +203,14 @@ final class NamespaceHistory {
       rows.get(row).add(new Change(-1, removeMasked(stored, tombstones), time, time));
     }
     return !tombstones.isEmpty();
+  }
+
+  void recordAlter(TableSchema newSchema, long time) {
+    schema = newSchema;
+    for (int row = 0; row < ROW_COUNT; row++) {
+      List<Cell> stored = getStoredCells(row, rows.get(row).size());
+      rows.get(row).add(new Change(-1, removeExcessVersions(stored, schema), time, time));
+    }
   }
 
   void recordTruncation(long time) {

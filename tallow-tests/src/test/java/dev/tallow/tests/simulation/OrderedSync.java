@@ -40,18 +40,25 @@ final class OrderedSync extends Invariant {
       follower.gapEnd = Math.max(follower.gapEnd, tenant.incarnation());
     }
     require(state.logEnd() >= follower.syncPoint, "the log of %s went back", tenant);
-    for (Segment segment : state.listSegments(follower.syncPoint, state.logEnd())) {
-      if (segment.gap() != null || segment.from() > follower.syncPoint) {
-        follower.gapEnd = segment.gap() != null ? segment.to() : segment.from();
+    long end =
+        state.listSegments(follower.syncPoint, state.logEnd()).stream()
+            .filter(Segment::isPending)
+            .mapToLong(Segment::from)
+            .findFirst()
+            .orElse(state.logEnd());
+    for (Segment segment : state.listSegments(follower.syncPoint, end)) {
+      boolean lost = segment.gap() != null || segment.isNet();
+      if (lost || segment.from() > follower.syncPoint) {
+        follower.gapEnd = lost ? segment.to() : segment.from();
       }
       for (Cell cell : readWrites(tenant, segment.trimTo(follower.syncPoint))) {
         apply(tenant, follower, cell);
       }
       follower.syncPoint = segment.to();
     }
-    if (follower.syncPoint < state.logEnd()) {
-      follower.syncPoint = state.logEnd();
-      follower.gapEnd = state.logEnd();
+    if (follower.syncPoint < end) {
+      follower.syncPoint = end;
+      follower.gapEnd = end;
     }
     long dueTime = follower.syncPoint - scheduler.scenario.getUncertaintyMillis();
     for (int row = 0; follower.history != null && row < NamespaceHistory.ROW_COUNT; row++) {

@@ -1,6 +1,7 @@
 package dev.tallow.tests.simulation;
 
 import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.CatalogState;
@@ -71,6 +72,14 @@ enum PlantedBug {
     }
   },
 
+  /** A backlog is divided as if every family kept one version. */
+  IGNORE_VERSION_LIMIT {
+    @Override
+    TableSchema wrapSchema(TableSchema schema) {
+      return NamespaceHistory.createSchema(1, 0);
+    }
+  },
+
   /** The standby accepts the late writes of a superseded epoch. */
   NO_STANDBY_FENCE {
     @Override
@@ -85,6 +94,10 @@ enum PlantedBug {
         read.entries().stream().filter(entry -> !predicate.test(entry.payload())).toList();
     return new WalSource.Read(
         entries, read.next(), read.reachedEnd(), read.walBytes(), read.losses());
+  }
+
+  TableSchema wrapSchema(TableSchema schema) {
+    return schema;
   }
 
   boolean wrapFence(boolean holdsFence) {

@@ -1,8 +1,10 @@
 package dev.tallow.tests.simulation;
 
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 
 /**
  * The parameters of one run. Everything else follows from the seed.
@@ -32,9 +34,21 @@ record Scenario(
     int outageStartTick,
     int outageTicks,
     Map<String, String> settings,
-    PlantedBug bug) {
-
+    PlantedBug bug,
+    Set<Feature> features) {
   static final int VALUE_BYTES = 200;
+
+  /** Traffic and faults that only some scenarios have. */
+  enum Feature {
+    /** Each write also adds a large version to one column, so a backlog is worth dividing. */
+    HOT_COLUMN,
+    /** Processes and servers fail less often, so capture keeps pace and a backlog grows. */
+    SPARSE_FAULTS,
+    /** The link also fails at random times. */
+    LINK_OUTAGES,
+    /** The version limit of tables changes. */
+    SCHEMA_CHANGES
+  }
 
   /** About a minute of dense faults on a few tenants, then time to recover. */
   static Scenario createShort(long seed, PlantedBug bug) {
@@ -70,7 +84,44 @@ record Scenario(
         random.nextInt(25),
         random.nextInt(15),
         settings,
-        bug);
+        bug,
+        Set.of());
+  }
+
+  /** The faults of {@link #createShort}, with a long outage whose backlog is mostly superseded. */
+  static Scenario createBacklogged(long seed, PlantedBug bug) {
+    Scenario base = createShort(seed, bug);
+    Random random = new Random(Long.rotateLeft(seed * 0x9E3779B97F4A7C15L, 17));
+    Map<String, String> settings = new HashMap<>(base.settings());
+    settings.put("link.bandwidth", "120Kbps");
+    settings.put("policy.retention", "40s");
+    if (settings.containsKey("policy.log-cap")) {
+      settings.put("log.cap", "2MB");
+      settings.put("policy.log-cap", (60 + random.nextInt(60)) + "KB");
+    } else if (base.tightCap()) {
+      settings.put("log.cap", (200 + random.nextInt(200)) + "KB");
+    }
+    return new Scenario(
+        seed,
+        Math.min(2, base.tenantCount()),
+        1000,
+        75,
+        130,
+        base.faultRate() / 2,
+        7,
+        base.skewMillis(),
+        base.tightCap(),
+        base.losesWals(),
+        base.longFullTicks(),
+        18 + random.nextInt(10),
+        15 + random.nextInt(15),
+        settings,
+        bug,
+        EnumSet.of(
+            Feature.HOT_COLUMN,
+            Feature.SPARSE_FAULTS,
+            Feature.LINK_OUTAGES,
+            Feature.SCHEMA_CHANGES));
   }
 
   /**
@@ -102,7 +153,8 @@ record Scenario(
         30 * hour,
         36 * hour,
         settings,
-        PlantedBug.NONE);
+        PlantedBug.NONE,
+        Set.of());
   }
 
   /** No random faults, and a cap whose shards each hold about twenty seconds of the whole log. */
@@ -134,7 +186,17 @@ record Scenario(
         0,
         0,
         settings,
-        PlantedBug.NONE);
+        PlantedBug.NONE,
+        Set.of());
+  }
+
+  /** Scales the mean ticks between two faults of one kind. */
+  double scaleFaultInterval(double ticks) {
+    return hasFeature(Feature.SPARSE_FAULTS) ? 3 * ticks : ticks;
+  }
+
+  boolean hasFeature(Feature feature) {
+    return features.contains(feature);
   }
 
   /** How far a commit time may lie outside the interval between a write's start and its ack. */

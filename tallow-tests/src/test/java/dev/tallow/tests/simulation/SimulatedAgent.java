@@ -4,6 +4,7 @@ import dev.tallow.common.config.Settings;
 import dev.tallow.common.link.Priorities;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.TaskRunner;
+import dev.tallow.source.capture.CaptureClock;
 import dev.tallow.source.capture.Shard;
 import dev.tallow.source.capture.ShardCapture;
 import dev.tallow.source.capture.Shards;
@@ -17,8 +18,11 @@ import dev.tallow.source.sequence.SealExecutors;
 import dev.tallow.source.sequence.Sequencer;
 import dev.tallow.source.sequence.ShardWorker;
 import dev.tallow.source.ship.Shipper;
+import dev.tallow.source.spool.BackfillSender;
+import dev.tallow.source.spool.BacklogDivider;
 import dev.tallow.source.spool.BacklogMerger;
 import dev.tallow.source.spool.CappedSpool;
+import dev.tallow.source.spool.SchemaSource;
 import dev.tallow.source.spool.SpoolCollector;
 import java.io.IOException;
 import java.util.Collections;
@@ -51,8 +55,7 @@ final class SimulatedAgent {
     process.repeat(2, sequencer::refreshNamespaces);
     process.repeat(1, () -> process.runForEach(sequencer.listTenantsToSeal(), sequencer::runOnce));
     repeatForOwned(simulation.getMaintenanceTicks(), new SpoolCollector(spool)::runOnce);
-    repeatForOwned(
-        simulation.getMaintenanceTicks() / 2, new BacklogMerger(spool, settings, process)::runOnce);
+    startBacklogWork(simulation, sequencer);
 
     Priorities priorities = new Priorities(settings, process);
     SimulatedLink link = new SimulatedLink(simulation, process, priorities);
@@ -78,6 +81,32 @@ final class SimulatedAgent {
             sequencer,
             new SimulatedSnapshots(simulation.cluster, simulation.scheduler, process),
             new SimulatedFullRemote(simulation, process)));
+  }
+
+  private void startBacklogWork(Simulation simulation, CaptureClock captureClock) {
+    Supplier<Settings> settings = () -> simulation.settings;
+    double maintenanceTicks = simulation.getMaintenanceTicks();
+    SchemaSource schemas =
+        tenant -> {
+          process.injectFault();
+          return simulation
+              .cluster
+              .findNamespace(tenant)
+              .map(NamespaceHistory::getSchema)
+              .map(simulation.scheduler.scenario.bug()::wrapSchema)
+              .stream()
+              .toList();
+        };
+    BacklogDivider divider =
+        new BacklogDivider(
+            spool, settings, schemas, tenant -> captureClock.startBarrier(tenant)::poll);
+    repeatForOwned(
+        maintenanceTicks / 2, new BacklogMerger(spool, settings, process, divider)::runOnce);
+    BackfillSender sender =
+        new BackfillSender(spool, new SimulatedBackfillRemote(simulation, process), Runnable::run);
+    repeatForOwned(maintenanceTicks / 3, sender::sendParts);
+    repeatForOwned(maintenanceTicks / 3, sender::reportLosses);
+    process.repeat(maintenanceTicks, () -> sender.sendWatermarks(process));
   }
 
   private void startFulls(Simulation simulation, FullAgentContext context) {

@@ -3,6 +3,7 @@ package dev.tallow.tests.simulation;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.TableSchema;
 import dev.tallow.source.capture.RegionEpoch;
 import dev.tallow.source.capture.WalEntry;
 import java.util.ArrayList;
@@ -52,7 +53,11 @@ final class SimulatedCluster {
     scheduler.repeat(1 / scheduler.scenario.writesPerTick(), () -> true, this::write);
     scheduler.repeat(1.5, () -> true, this::changeRegions);
     scheduler.repeat(2.5, () -> true, this::compactRegion);
-    scheduler.repeat(4, scheduler::injectsFaults, this::injectFault);
+    scheduler.repeat(
+        scheduler.scenario.scaleFaultInterval(4), scheduler::injectsFaults, this::injectFault);
+    if (scheduler.scenario.hasFeature(Scenario.Feature.SCHEMA_CHANGES)) {
+      scheduler.repeat(6, () -> true, this::maybeAlterTable);
+    }
   }
 
   Set<String> listTenants() {
@@ -91,7 +96,7 @@ final class SimulatedCluster {
   }
 
   private void createTable(Table table) {
-    clearTable(table, new Operation.CreateTable(NamespaceHistory.SCHEMA, List.of()));
+    clearTable(table, new Operation.CreateTable(table.history().getSchema(), List.of()));
     addRegion(table, 0, NamespaceHistory.ROW_COUNT, 0);
   }
 
@@ -152,11 +157,15 @@ final class SimulatedCluster {
     Region region = findRegion(table, row);
     NamespaceHistory history = table.history();
     List<Cell> cells = history.createCells(row, ++region.sequenceId, scheduler.random);
+    if (scheduler.scenario.hasFeature(Scenario.Feature.HOT_COLUMN)) {
+      history.addHotCells(cells, region.server.getTime(), scheduler.random);
+    }
     WalEntry.Payload payload = new WalEntry.Cells(cells);
     if (scheduler.drawBoolean(0.03)) {
       String reference = "load" + nextId++;
       bulkLoads.put(reference, cells);
       payload = new WalEntry.BulkLoad(reference);
+      scheduler.count("bulk load");
     }
     long startTime = scheduler.getTime();
     SimulatedRegionServer server = region.server;
@@ -198,6 +207,27 @@ final class SimulatedCluster {
       openRegion(table, region, region.epoch.regionId());
       scheduler.count("move");
     }
+  }
+
+  /** Changes a version limit. Regions reopen in a new generation, which follows the change. */
+  private void maybeAlterTable() {
+    Table table = drawTable();
+    if (table == null
+        || !table.regions().stream().allMatch(this::isOnline)
+        || !scheduler.drawBoolean(0.3)) {
+      return;
+    }
+    table.regions().forEach(region -> region.server.sync());
+    TableSchema schema = NamespaceHistory.createSchema(1 + scheduler.random.nextInt(3), nextId);
+    table.history().recordAlter(schema, scheduler.getTime());
+    for (long position : List.of(RegionEpoch.FOLLOWS_ONLY, 0L)) {
+      journal(
+          table.history().name,
+          new RegionEpoch("table", nextId++, position, KeyRange.ALL),
+          new Operation.AlterTable(schema));
+    }
+    table.regions().forEach(region -> openRegion(table, region, nextId++));
+    scheduler.count("schema change");
   }
 
   /** A flush and a major compaction, which logs its purge as the plugin does. */

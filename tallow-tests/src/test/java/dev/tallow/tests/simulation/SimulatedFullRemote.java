@@ -86,13 +86,10 @@ record SimulatedFullRemote(Simulation simulation, SimulatedProcess agent) implem
 
   private <T> T call(SimulatedServer server, Request<T> request)
       throws IOException, InterruptedException {
-    agent.injectFault();
-    if (!simulation.isLinkUp()) {
-      throw new IOException("the link is down");
-    }
+
     AtomicReference<T> reply = new AtomicReference<>();
-    server.process.serve(() -> reply.set(request.handle(server.fulls)));
-    agent.injectFault();
+    server.serveAgent(agent, () -> reply.set(request.handle(server.fulls)));
+
     return reply.get();
   }
 }

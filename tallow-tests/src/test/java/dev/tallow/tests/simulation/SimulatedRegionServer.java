@@ -41,10 +41,14 @@ final class SimulatedRegionServer {
       Runnable onDurable) {
     hostedTenants.add(tenant);
     String table = epoch == null ? "" : NamespaceHistory.TABLE;
-    long writeTime = scheduler.getTime() + skewMillis;
+
     unsynced.add(
         new Unsynced(
-            new WalEntry(tenant, table, epoch, sequenceId, writeTime, payload), onDurable));
+            new WalEntry(tenant, table, epoch, sequenceId, getTime(), payload), onDurable));
+  }
+
+  long getTime() {
+    return scheduler.getTime() + skewMillis;
   }
 
   void sync() {

@@ -3,7 +3,9 @@ package dev.tallow.tests.simulation;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Task;
 import dev.tallow.common.work.TaskRunner;
+import dev.tallow.remote.catalog.BackfillReceiver;
 import dev.tallow.remote.catalog.ChainScheduler;
 import dev.tallow.remote.catalog.Collector;
 import dev.tallow.remote.catalog.LogCompactor;
@@ -13,6 +15,7 @@ import dev.tallow.remote.receive.LogReceiver;
 import dev.tallow.remote.standby.StandbyApplier;
 import dev.tallow.remote.standby.StandbyCluster;
 import dev.tallow.remote.standby.StandbyContext;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -24,12 +27,16 @@ final class SimulatedServer {
   final Repository repository;
   final LogReceiver receiver;
   final FullServer fulls;
+  final BackfillReceiver backfill;
+  private final Simulation simulation;
   private final Map<TenantId, StandbyApplier> appliers = new HashMap<>();
 
   SimulatedServer(Simulation simulation, SimulatedProcess process) {
     this.process = process;
+    this.simulation = simulation;
     this.storage = process.connect(simulation.repositoryDisk);
     this.repository = new Repository(storage, process);
+    this.backfill = new BackfillReceiver(repository);
     this.receiver = new LogReceiver(repository, process, Runnable::run);
     Supplier<Settings> settings = () -> simulation.settings;
     repeatForOwned(3, new ChainScheduler(repository, settings)::runOnce);
@@ -58,6 +65,16 @@ final class SimulatedServer {
                 .runOnce());
     repeatForOwned(maintenanceTicks, new Collector(repository, settings, process)::runOnce);
     repeatForOwned(maintenanceTicks, new LogCompactor(repository, settings)::runOnce);
+  }
+
+  /** Runs a request of {@code agent}. The request or its response may be lost. */
+  void serveAgent(SimulatedProcess agent, Task request) throws IOException, InterruptedException {
+    agent.injectFault();
+    if (!simulation.isLinkUp()) {
+      throw new IOException("the link is down");
+    }
+    process.serve(request);
+    agent.injectFault();
   }
 
   private void repeatForOwned(double ticks, TaskRunner.KeyedTask<TenantId> task) {

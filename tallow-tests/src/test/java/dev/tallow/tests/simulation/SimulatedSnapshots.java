@@ -8,6 +8,7 @@ import dev.tallow.common.model.CellCursors;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.resolve.CellResolver;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -22,7 +23,7 @@ record SimulatedSnapshots(SimulatedCluster cluster, Scheduler scheduler, Simulat
     implements SnapshotSource {
 
   /** A snapshot's cells, with their sequence ids. */
-  record Content(String tenant, List<Cell> cells) {}
+  record Content(String tenant, TableSchema schema, List<Cell> cells) {}
 
   @Override
   public NamespaceSettings readSettings(String tenant) throws IOException {
@@ -49,6 +50,7 @@ record SimulatedSnapshots(SimulatedCluster cluster, Scheduler scheduler, Simulat
   public Optional<TableSnapshot> takeSnapshot(String tenant, String table, String snapshotName)
       throws IOException {
     NamespaceHistory history = getNamespace(tenant);
+    TableSchema schema = history.getSchema();
     List<Cell> cells = new ArrayList<>();
     List<FullManifest.Cutoff> cutoffs = new ArrayList<>();
     for (int row = 0; row < NamespaceHistory.ROW_COUNT; row++) {
@@ -62,15 +64,18 @@ record SimulatedSnapshots(SimulatedCluster cluster, Scheduler scheduler, Simulat
       cutoffs.add(
           new FullManifest.Cutoff(range, NamespaceHistory.FAMILY, snapshot.maxSequenceId()));
     }
-    cluster.snapshots.put(snapshotName, new Content(tenant, cells));
+    // HBase's table lock keeps a schema change out of a snapshot.
+    if (history.getSchema() != schema) {
+      throw new IOException("the table of " + tenant + " was modified");
+    }
+    cluster.snapshots.put(snapshotName, new Content(tenant, schema, cells));
     process.injectFault();
     byte[] middle = {NamespaceHistory.ROW_COUNT / 2};
     List<TableSnapshot.Range> ranges =
         List.of(
             new TableSnapshot.Range(new KeyRange(Cell.EMPTY, middle), Scenario.VALUE_BYTES),
             new TableSnapshot.Range(new KeyRange(middle, Cell.EMPTY), Scenario.VALUE_BYTES));
-    return Optional.of(
-        new TableSnapshot(snapshotName, NamespaceHistory.SCHEMA, true, List.of(), cutoffs, ranges));
+    return Optional.of(new TableSnapshot(snapshotName, schema, true, List.of(), cutoffs, ranges));
   }
 
   @Override
@@ -83,7 +88,7 @@ record SimulatedSnapshots(SimulatedCluster cluster, Scheduler scheduler, Simulat
     }
     return CellResolver.resolveKeepingPositions(
         CellCursors.filter(CellCursor.of(content.cells()), cell -> keys.contains(cell.row())),
-        NamespaceHistory.SCHEMA,
+        content.schema(),
         ttlTime,
         null);
   }

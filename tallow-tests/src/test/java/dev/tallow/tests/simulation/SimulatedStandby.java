@@ -31,9 +31,17 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
     long incarnation;
     long epoch;
     long mark;
+    boolean promoted;
     Target target = Target.NONE;
     boolean hasTable;
+    TableSchema schema = NamespaceHistory.SCHEMA;
     NamespaceSettings settings;
+
+    void removeExcessVersions() {
+      List<Cell> kept = NamespaceHistory.removeExcessVersions(cells.values(), schema);
+      cells.clear();
+      kept.forEach(cell -> cells.put(cell, cell));
+    }
   }
 
   @Override
@@ -45,7 +53,7 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
                 new Holder(
                     copy.incarnation,
                     copy.epoch,
-                    false,
+                    copy.promoted,
                     copy.hasTable ? Set.of(NamespaceHistory.TABLE) : Set.of(),
                     copy.mark,
                     copy.target));
@@ -111,6 +119,7 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
     @Override
     public void createTable(TableSchema schema, List<byte[]> splitKeys) throws IOException {
       resetTable(true);
+      alterTable(schema);
     }
 
     @Override
@@ -140,13 +149,17 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
 
     @Override
     public Optional<TableSchema> findSchema(String table) {
-      return copy.hasTable ? Optional.of(NamespaceHistory.SCHEMA) : Optional.empty();
+      return copy.hasTable ? Optional.of(copy.schema) : Optional.empty();
     }
 
     @Override
     public void writeCells(String table, List<Cell> cells) throws IOException {
       List<Cell> stored = cells.stream().map(cell -> cell.withPosition(0, 0)).toList();
-      apply(() -> stored.forEach(cell -> copy.cells.put(cell, cell)));
+      apply(
+          () -> {
+            stored.forEach(cell -> copy.cells.put(cell, cell));
+            copy.removeExcessVersions();
+          });
     }
 
     @Override
@@ -165,7 +178,13 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
     }
 
     @Override
-    public void alterTable(TableSchema schema) {}
+    public void alterTable(TableSchema schema) throws IOException {
+      apply(
+          () -> {
+            copy.schema = schema;
+            copy.removeExcessVersions();
+          });
+    }
 
     @Override
     public void setTableEnabled(String table, boolean enabled) {}
@@ -229,8 +248,8 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
     }
 
     @Override
-    public void promote(NamespaceSettings settings) {
-      throw new UnsupportedOperationException("no scenario promotes the standby");
+    public void promote(NamespaceSettings settings) throws IOException {
+      apply(() -> copy.promoted = true);
     }
 
     @Override

@@ -44,6 +44,7 @@ final class Simulation {
   private final List<Invariant> invariants;
   private int processCount;
   private long agentsDownUntil;
+  private long linkDownUntil;
 
   private Simulation(Scenario scenario) {
     this.scenario = scenario;
@@ -74,11 +75,12 @@ final class Simulation {
     Scheduler scheduler = simulation.scheduler;
     simulation.startProcesses();
     scheduler.repeat(2, () -> true, simulation::startProcesses);
-    scheduler.repeat(5, scheduler::injectsFaults, simulation::injectFault);
+    scheduler.repeat(
+        scenario.scaleFaultInterval(5), scheduler::injectsFaults, simulation::injectFault);
     scheduler.repeat(simulation.getMaintenanceTicks(), () -> true, simulation::checkInvariants);
     scheduler.repeat(simulation.getMaintenanceTicks() * 3, () -> true, simulation::expireAnyBackup);
     if (scenario.faultTicks() > 0) {
-      scheduler.schedule(scenario.faultTicks() * scenario.tickMillis(), simulation::raiseCap);
+      scheduler.schedule(scenario.faultTicks() * scenario.tickMillis(), simulation::raiseLimits);
     }
     long end = scheduler.getTimeOfTick(scenario.totalTicks());
     scheduler.schedule(end - scheduler.getTime(), simulation::checkInvariants);
@@ -93,6 +95,9 @@ final class Simulation {
 
   boolean isLinkUp() {
     long now = scheduler.getTime();
+    if (now < linkDownUntil) {
+      return false;
+    }
     return now < scheduler.getTimeOfTick(scenario.outageStartTick())
         || now >= scheduler.getTimeOfTick(scenario.outageStartTick() + scenario.outageTicks());
   }
@@ -151,14 +156,21 @@ final class Simulation {
       scheduler.drawElement(processes).crash();
     } else if (kind < 4 && !processes.isEmpty()) {
       scheduler.drawElement(processes).partition(scheduler.drawMillis(8));
+    } else if (kind >= 4 && scenario.hasFeature(Scenario.Feature.LINK_OUTAGES)) {
+      linkDownUntil =
+          Math.min(
+              scheduler.getTime() + scheduler.drawMillis(20),
+              scheduler.getTimeOfTick(scenario.faultTicks()));
+      scheduler.count("link outage");
     }
   }
 
-  /** A tight cap holds too little log for the recovery-point target, so the operator raises it. */
-  private void raiseCap() {
+  /** The recovery-point target needs more than a tight cap or a slow link. */
+  private void raiseLimits() {
     Map<String, String> values = new HashMap<>(scenario.settings());
     values.put("log.cap", "10GB");
     values.remove("policy.log-cap");
+    values.put("link.bandwidth", "1Mbps");
     settings = new Settings(values);
   }
 

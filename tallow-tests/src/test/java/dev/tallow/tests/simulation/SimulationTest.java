@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -21,13 +22,13 @@ class SimulationTest {
   private static final Long SEED = Long.getLong("simulation.seed");
   private static final int SEED_COUNT = Integer.getInteger("simulation.seeds", 2000);
 
-  @Test
-  void promisesHoldThroughFaults() {
+  /** Runs {@code seedCount} scenarios, or the selected one, and returns what they exercised. */
+  private static Map<String, Long> runSeeds(int seedCount, LongFunction<Scenario> scenarios) {
     Map<String, Long> counts = new ConcurrentHashMap<>();
     List<AssertionError> failures =
-        (SEED == null ? LongStream.range(0, SEED_COUNT) : LongStream.of(SEED))
+        (SEED == null ? LongStream.range(0, seedCount) : LongStream.of(SEED))
             .parallel()
-            .mapToObj(seed -> findFailure(seed, PlantedBug.NONE, counts))
+            .mapToObj(seed -> findFailure(scenarios.apply(seed), counts))
             .flatMap(Optional::stream)
             .toList();
     System.out.println(new TreeMap<>(counts));
@@ -35,6 +36,29 @@ class SimulationTest {
     if (!failures.isEmpty()) {
       throw failures.get(0);
     }
+    return counts;
+  }
+
+  @Test
+  void promisesHoldWhileBacklogsAreDivided() {
+    Map<String, Long> counts =
+        runSeeds(SEED_COUNT / 4, seed -> Scenario.createBacklogged(seed, PlantedBug.NONE));
+    if (SEED == null) {
+      assertThat(counts)
+          .containsKeys(
+              "link outage",
+              "schema change",
+              "backfill part",
+              "restored net cut",
+              "restored net cut after backfill loss",
+              "restored backfilled cut");
+    }
+  }
+
+  @Test
+  void promisesHoldThroughFaults() {
+    Map<String, Long> counts =
+        runSeeds(SEED_COUNT, seed -> Scenario.createShort(seed, PlantedBug.NONE));
     if (SEED == null) {
       assertThat(counts)
           .containsKeys(
@@ -81,12 +105,19 @@ class SimulationTest {
     "IGNORE_PURGES, P1",
     "RELEASE_BEFORE_COMMIT, P3",
     "NO_FENCE, P",
+    "IGNORE_VERSION_LIMIT, P1",
     "NO_STANDBY_FENCE, P4"
   })
   void aPlantedBugViolatesAPromise(PlantedBug bug, String promise) {
     Stream<String> violations =
         LongStream.range(0, 2000)
-            .mapToObj(seed -> findFailure(seed, bug, new HashMap<>()))
+            .mapToObj(
+                seed ->
+                    findFailure(
+                        bug == PlantedBug.IGNORE_VERSION_LIMIT
+                            ? Scenario.createBacklogged(seed, bug)
+                            : Scenario.createShort(seed, bug),
+                        new HashMap<>()))
             .flatMap(Optional::stream)
             .map(AssertionError::getMessage);
 
@@ -95,10 +126,9 @@ class SimulationTest {
             message -> assertThat(message).startsWith("seed ").contains("violated"));
   }
 
-  private static Optional<AssertionError> findFailure(
-      long seed, PlantedBug bug, Map<String, Long> counts) {
+  private static Optional<AssertionError> findFailure(Scenario scenario, Map<String, Long> counts) {
     try {
-      Simulation.run(Scenario.createShort(seed, bug))
+      Simulation.run(scenario)
           .forEach((occurrence, count) -> counts.merge(occurrence, count, Long::sum));
       return Optional.empty();
     } catch (AssertionError e) {

@@ -1,0 +1,32 @@
+package dev.tallow.common.link;
+
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.TenantId;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * The remote site's side of backfill, as an agent sees it. Every request is idempotent, and an
+ * {@link IOException} means that its outcome is unknown.
+ */
+public interface BackfillRemote {
+  /** A run of superseded puts, as a net segment of {@code tenant} lists it. */
+  record Part(TenantId tenant, ObjectRef object) {}
+
+  /**
+   * The source has no backfill for the log up to {@code time}; what is missing is lost to {@code
+   * loss}.
+   */
+  record Watermark(TenantId tenant, long time, Gap loss) {}
+
+  boolean isUp();
+
+  /** Returns once no net segment awaits the part. */
+  void sendPart(Part part, byte[] content) throws IOException, InterruptedException;
+
+  void sendWatermark(Watermark watermark) throws IOException, InterruptedException;
+
+  /** Lists the tenants that await backfill at the servers that answer. */
+  List<TenantId> listPendingTenants() throws IOException, InterruptedException;
+}

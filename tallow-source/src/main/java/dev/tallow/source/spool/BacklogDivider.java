@@ -1,0 +1,206 @@
+package dev.tallow.source.spool;
+
+import com.google.common.primitives.Doubles;
+import dev.tallow.common.config.LinkSettings;
+import dev.tallow.common.config.PolicySettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a tenant's waiting log is divided, so that its net changes cross the link first.
+ *
+ * <p>A window of waiting segments is measured each time it has grown by a constant factor, and
+ * divided if that gains enough. The work is thus proportional to the backlog: a tenant that gains
+ * nothing has it decoded less than twice and never encoded. Calls for one tenant must not overlap.
+ */
+public final class BacklogDivider {
+  private static final Logger LOG = LoggerFactory.getLogger(BacklogDivider.class);
+
+  /** A backlog that the link carries in less time is not worth pending cuts. */
+  private static final double MIN_BACKLOG_SECONDS = 1;
+
+  /** The link time of the least new log that is measured. It bounds the number of parts. */
+  private static final double MIN_GROWTH_SECONDS = 0.1;
+
+  private static final double GROWTH_AFTER_GAIN = 0.25;
+  private static final double GROWTH_AFTER_NO_GAIN = 3;
+  private static final long MAX_WINDOW_RAW_BYTES = 4L << 30;
+
+  /** A window is stored twice while it is divided, so it takes at most this fraction of the cap. */
+  private static final int WINDOW_CAP_DIVISOR = 10;
+
+  /** A division has one block of each sorted run in memory. */
+  private static final int MAX_WINDOW_RUN_COUNT = 64;
+
+  private static final int MAX_BACKFILL_PART_COUNT = 512;
+
+  private final CappedSpool spool;
+  private final Supplier<Settings> settings;
+  private final BacklogSchemas schemas;
+  private final Map<String, Progress> progressByTenant = new ConcurrentHashMap<>();
+
+  /**
+   * The outcome of the last measurement. Losing it only repeats one.
+   *
+   * @param windowFrom earlier segments are not measured again
+   * @param growth the ratio of new to measured bytes at which the window is measured again
+   */
+  private record Progress(long windowFrom, long measuredTo, double growth) {
+    static final Progress NONE = new Progress(0, 0, 0);
+  }
+
+  /** An upper bound on commit times, which is empty until capture has passed its start. */
+  @FunctionalInterface
+  public interface Barrier {
+    OptionalLong poll() throws IOException;
+  }
+
+  /** Starts a barrier for the tenant's changes that were durable before the call. */
+  @FunctionalInterface
+  public interface Barriers {
+    Barrier startBarrier(String tenant) throws IOException;
+  }
+
+  /** Consecutive divisible segments; {@code closed} if no later segment can join them. */
+  private record Window(List<Segment> segments, boolean closed) {}
+
+  public BacklogDivider(
+      CappedSpool spool, Supplier<Settings> settings, SchemaSource source, Barriers barriers) {
+    this.spool = spool;
+    this.settings = settings;
+    this.schemas = new BacklogSchemas(source, barriers);
+  }
+
+  /** Measures one window of {@code waiting}, a suffix of the queue, and returns whether it did. */
+  boolean maybeDivide(String name, SpoolState state, List<SpoolState.Queued> waiting)
+      throws IOException {
+    TenantId tenant = state.tenant();
+    if (tenant == null
+        || waiting.isEmpty()
+        || !settings.get().get(PolicySettings.NET_CHANGES_FIRST, name)
+        || state.getRetainedBytes()
+            < MIN_BACKLOG_SECONDS * settings.get().get(LinkSettings.BANDWIDTH).defaultRate()) {
+      schemas.forgetTenant(name);
+      return false;
+    }
+    Progress progress = progressByTenant.getOrDefault(name, Progress.NONE);
+    Window window = selectWindow(state, waiting, progress.windowFrom());
+    TenantQueue queue = spool.open(name);
+    long windowBytes = window.segments().stream().mapToLong(Segment::getStoredBytes).sum();
+    if (!isDue(window, progress)
+        || !spool.getCapEnforcer().hasSpareSpace(name, queue.getUsedBytes() + windowBytes)) {
+      return false;
+    }
+    long knownTo =
+        queue
+            .findIdleRange()
+            .filter(idle -> idle.from() == state.sealedTo())
+            .map(Segment::to)
+            .orElse(state.sealedTo());
+    boolean divided = false;
+    try {
+      Optional<Map<String, BacklogSchemas.ProvenSchema>> proven =
+          schemas.findSchemas(name, state, knownTo);
+      if (proven.isEmpty()) {
+        return false;
+      }
+      Division division = new Division(spool, tenant, proven.get());
+      List<Segment> suffix = division.selectSuffix(window.segments());
+      divided = !suffix.isEmpty() && division.divideSegments(suffix);
+    } catch (IOException e) {
+      // The window ships undivided. The shipper reports a part that is lost.
+      LOG.info("the backlog of tenant {} is not divided: {}", name, e.toString());
+    }
+    progressByTenant.put(
+        name,
+        computeProgress(
+            window, queue.getState(), divided ? GROWTH_AFTER_GAIN : GROWTH_AFTER_NO_GAIN));
+    return true;
+  }
+
+  /** The next window keeps the newest segments of a closed one, up to half of each limit. */
+  private Progress computeProgress(Window window, SpoolState state, double growth) {
+    long from = window.segments().get(0).from();
+    long to = window.segments().get(window.segments().size() - 1).to();
+    List<Segment> kept =
+        state.queue().stream()
+            .map(SpoolState.Queued::segment)
+            .filter(segment -> segment.from() >= from && segment.to() <= to)
+            .toList();
+    double maxFill = growth == GROWTH_AFTER_GAIN ? 0.5 : 0;
+    while (window.closed() && computeFill(kept) > maxFill) {
+      kept = kept.subList(1, kept.size());
+    }
+    return new Progress(kept.isEmpty() ? to : kept.get(0).from(), to, growth);
+  }
+
+  private boolean isDue(Window window, Progress progress) {
+    long newBytes = 0;
+    long measuredBytes = 0;
+    for (Segment segment : window.segments()) {
+      if (segment.to() > progress.measuredTo()) {
+        newBytes += segment.getStoredBytes();
+      } else {
+        measuredBytes += segment.getStoredBytes();
+      }
+    }
+    return window.closed()
+        || (newBytes > MIN_GROWTH_SECONDS * settings.get().get(LinkSettings.BANDWIDTH).defaultRate()
+            && newBytes >= progress.growth() * measuredBytes);
+  }
+
+  private Window selectWindow(SpoolState state, List<SpoolState.Queued> waiting, long windowFrom) {
+    // Schemas are not known before a gap, and a range with lost backfill is never completed.
+    long from =
+        LongStream.concat(
+                state.backfills().stream()
+                    .filter(backfill -> backfill.loss() != null)
+                    .mapToLong(Backfill::to),
+                waiting.stream()
+                    .map(SpoolState.Queued::segment)
+                    .filter(segment -> segment.gap() != null || segment.dropsNamespace())
+                    .mapToLong(Segment::to))
+            .reduce(windowFrom, Math::max);
+    List<Segment> segments = new ArrayList<>();
+    for (SpoolState.Queued queued : waiting) {
+      if (queued.segment().to() > from) {
+        segments.add(queued.segment());
+        if (computeFill(segments) >= 1) {
+          return new Window(segments, true);
+        }
+      }
+    }
+    return new Window(segments, false);
+  }
+
+  /** Returns the largest fraction of a window's limits that {@code segments} use. */
+  private double computeFill(List<Segment> segments) {
+    double maxStoredBytes =
+        (double) spool.getCapEnforcer().getCapBudget().capBytes() / WINDOW_CAP_DIVISOR;
+    double backfillPartCount =
+        segments.stream()
+            .map(Segment::superseded)
+            .filter(Objects::nonNull)
+            .mapToInt(superseded -> superseded.parts().size())
+            .sum();
+    return Doubles.max(
+        segments.stream().mapToDouble(segment -> segment.isNet() ? 1 : segment.parts().size()).sum()
+            / MAX_WINDOW_RUN_COUNT,
+        segments.stream().mapToDouble(Segment::getRawBytes).sum() / MAX_WINDOW_RAW_BYTES,
+        segments.stream().mapToDouble(Segment::getStoredBytes).sum() / maxStoredBytes,
+        backfillPartCount / MAX_BACKFILL_PART_COUNT);
+  }
+}
