@@ -20,6 +20,10 @@ final class DeliveryWindow {
   private static final long QUEUE_THRESHOLD_MILLIS = 22;
   private static final int SAMPLE_COUNT = 8;
   private static final int BACKOFF_DIVISOR = 8;
+  private static final double MAX_GAIN = 2.5;
+  private static final int STANDING_QUEUE_SAMPLE_COUNT = 3;
+  private static final double GAIN_INCREASE = 1.1;
+  private static final double GAIN_DECREASE = 0.8;
 
   private final Deque<Long> rateSamples = new ArrayDeque<>(List.of(INITIAL_RATE));
   private long rate = INITIAL_RATE;
@@ -35,6 +39,20 @@ final class DeliveryWindow {
 
   /** Whether a queue persisted through the last sample; a single late report does not count. */
   private boolean queueing;
+
+  /**
+   * Enlarges the window while the network has no queue. Outstanding bytes then wait for connections
+   * that packet loss slows, and must not keep credit from the other connections.
+   */
+  private double gain = 1;
+
+  private long delayedSampleCount;
+  private boolean sampleWindowFull;
+
+  /** Records that the window, and not the budget, kept a demand waiting. */
+  void recordWindowFull() {
+    sampleWindowFull = true;
+  }
 
   void recordDelivery(long byteCount, long roundTripMillis) {
     sampleBytes += byteCount;
@@ -62,6 +80,14 @@ final class DeliveryWindow {
     long sample = sampleBytes * 1000 / elapsedMillis;
     if (sampleBytes > 0) {
       queueing = sampleRoundTripMillis > baseRoundTripMillis + QUEUE_THRESHOLD_MILLIS;
+      boolean delayed =
+          sampleRoundTripMillis > baseRoundTripMillis + SenderReport.STANDING_QUEUE_MILLIS;
+      delayedSampleCount = delayed ? delayedSampleCount + 1 : 0;
+      if (delayedSampleCount >= STANDING_QUEUE_SAMPLE_COUNT) {
+        gain = Math.max(1, gain * GAIN_DECREASE);
+      } else if (sampleWindowFull && !delayed) {
+        gain = Math.min(MAX_GAIN, gain * GAIN_INCREASE);
+      }
     }
 
     if (sample > rate || (sampleSaturated && (sample > 0 || queueing))) {
@@ -82,6 +108,7 @@ final class DeliveryWindow {
     sampleBytes = 0;
     sampleRoundTripMillis = Long.MAX_VALUE;
     sampleSaturated = true;
+    sampleWindowFull = false;
   }
 
   /**
@@ -111,6 +138,7 @@ final class DeliveryWindow {
 
   /** The feedback takes two round trips: grant, data, acknowledgement, report. */
   long getBytes() {
-    return Math.max(MIN_WINDOW_BYTES, rate * (2 * baseRoundTripMillis + SLACK_MILLIS) / 1000);
+    return Math.max(
+        MIN_WINDOW_BYTES, (long) (gain * rate * (2 * baseRoundTripMillis + SLACK_MILLIS) / 1000));
   }
 }

@@ -130,6 +130,9 @@ public final class LinkArbiter {
       grant(bid, byteCount);
       freeBytes -= byteCount;
     }
+    if (bid != null && freeBytes <= 0) {
+      window.recordWindowFull();
+    }
     window.advance(now, bid != null);
     senders.forEach(Sender::announceGrants);
   }

@@ -1,20 +1,17 @@
 package dev.tallow.common.link;
 
-import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
  * One agent's unsent transfers. Spends credit on them in order of rank, and within a tenant in
- * order of arrival, except that a transfer overtakes those whose connections are backed up. Not
+ * order of arrival, except that a transfer overtakes those whose destinations are full. Not
  * thread-safe.
  */
 public final class SendQueue {
@@ -24,22 +21,30 @@ public final class SendQueue {
   /** Adjacent ranks that differ by less than one part in this many are reported as one. */
   private static final int RANK_RESOLUTION = 1 << 4;
 
-  /** With less than this unacknowledged, a connection is not limited by its socket buffers. */
-  private static final long UNLIMITED_BACKLOG_BYTES = 1 << 20;
-
-  private static final int MAX_SLICE_BYTES = 256 << 10;
-
-  private static final Comparator<Transfer> LEAST_BACKED_UP =
-      Comparator.comparingLong(
-          transfer -> Math.max(UNLIMITED_BACKLOG_BYTES, transfer.getConnectionBacklogBytes()));
+  /** A full's transfer takes turns with others until at most this much of it is unsent. */
+  private static final long MAX_UNINTERRUPTED_BYTES = 32 << 20;
 
   private static final Duration RATE_DECAY = Duration.ofSeconds(10);
 
   private final Priorities priorities;
   private final InstantSource clock;
   private final List<Transfer> transfers = new ArrayList<>();
+
+  /**
+   * A full's rank rises with each byte, so its transfer keeps the rank of its first slice.
+   * Otherwise all waiting transfers would take turns, and all would occupy the servers' buffers at
+   * once.
+   */
+  private final Map<Transfer, Long> startRanks = new HashMap<>();
+
   private final Map<TrafficClass, Long> sentBytes = new EnumMap<>(TrafficClass.class);
   private final RateMeter sendRate = new RateMeter(RATE_DECAY);
+
+  /** A server, as far as its connections limit the data that it takes. */
+  public interface Destination {
+    /** Returns how many more bytes of all its transfers may be sent now. */
+    long getAvailableBytes();
+  }
 
   /** A request that is sent in slices. */
   public interface Transfer {
@@ -48,12 +53,11 @@ public final class SendQueue {
     /** Log is classified again whenever a slice is sent. */
     TrafficClass getTrafficClass();
 
-    /** Returns the unsent bytes, or zero while the destination cannot take any. */
+    /** Returns the unsent bytes, or zero while the position to resume at is unknown. */
     long getSendableBytes();
 
-    /** Returns the unacknowledged bytes of all transfers on this one's connection. */
-    default long getConnectionBacklogBytes() {
-      return 0;
+    default Destination getDestination() {
+      return () -> Integer.MAX_VALUE;
     }
 
     void sendSlice(int byteCount);
@@ -62,7 +66,9 @@ public final class SendQueue {
     boolean isFinished();
   }
 
-  private record Ranked(Transfer transfer, long rank) {}
+  private record Ranked(Transfer transfer, long rank, long byteCount) {}
+
+  private record Flow(String tenant, TrafficClass trafficClass) {}
 
   public SendQueue(Priorities priorities, InstantSource clock) {
     this.priorities = priorities;
@@ -73,27 +79,21 @@ public final class SendQueue {
     transfers.add(transfer);
   }
 
-  /** Sends up to {@code creditBytes}. Credit that nothing waits for is given up. */
-  public void spendCredit(Lane lane, long creditBytes) {
+  /** Sends up to {@code creditBytes}, and returns the rest, which is given up. */
+  public long spendCredit(Lane lane, long creditBytes) {
     long remainingBytes = creditBytes;
-    Map<String, List<Transfer>> groups = new LinkedHashMap<>();
     for (Ranked ranked : listSendable(lane)) {
-      String key = ranked.rank() + "/" + ranked.transfer().getTenant();
-      groups.computeIfAbsent(key, ignored -> new ArrayList<>()).add(ranked.transfer());
-    }
-    for (List<Transfer> group : groups.values()) {
-      while (remainingBytes > 0 && !group.isEmpty()) {
-        Transfer transfer = Collections.min(group, LEAST_BACKED_UP);
-        int byteCount =
-            (int) Longs.min(remainingBytes, transfer.getSendableBytes(), MAX_SLICE_BYTES);
-        if (byteCount == 0) {
-          group.remove(transfer);
-        } else {
-          sendSlice(transfer, lane, byteCount);
-          remainingBytes -= byteCount;
-        }
+      if (remainingBytes <= 0) {
+        break;
       }
+      int byteCount = (int) Math.min(remainingBytes, ranked.byteCount());
+      if (lane == Lane.FULL && ranked.transfer().getSendableBytes() <= MAX_UNINTERRUPTED_BYTES) {
+        startRanks.putIfAbsent(ranked.transfer(), ranked.rank());
+      }
+      sendSlice(ranked.transfer(), lane, byteCount);
+      remainingBytes -= byteCount;
     }
+    return remainingBytes;
   }
 
   private void sendSlice(Transfer transfer, Lane lane, int byteCount) {
@@ -110,7 +110,7 @@ public final class SendQueue {
     List<SenderReport.Demand> demands = new ArrayList<>();
     for (Ranked ranked : listSendable(lane)) {
       long rank = ranked.rank();
-      long byteCount = ranked.transfer().getSendableBytes();
+      long byteCount = ranked.byteCount();
       if (!demands.isEmpty()) {
         SenderReport.Demand last = demands.get(demands.size() - 1);
         if (demands.size() == MAX_DEMAND_COUNT
@@ -139,26 +139,52 @@ public final class SendQueue {
     return sendRate.getBytesPerSecond(clock.millis());
   }
 
+  /** Lists, in order of rank, the bytes of each transfer that its destination can take. */
   private List<Ranked> listSendable(Lane lane) {
-    transfers.removeIf(Transfer::isFinished);
-    // One rank per tenant, so that the stable sort keeps a tenant's transfers in order.
-    Map<String, Long> ranks = new HashMap<>();
+    Map<Destination, Long> availableBytes = new HashMap<>();
     List<Ranked> sendable = new ArrayList<>();
+    for (Ranked ranked : listWaiting(lane)) {
+      Destination destination = ranked.transfer().getDestination();
+      long byteCount =
+          Math.min(
+              ranked.byteCount(),
+              availableBytes.computeIfAbsent(destination, Destination::getAvailableBytes));
+      if (byteCount > 0) {
+        availableBytes.merge(destination, -byteCount, Long::sum);
+        sendable.add(new Ranked(ranked.transfer(), ranked.rank(), byteCount));
+      }
+    }
+    return sendable;
+  }
+
+  private List<Ranked> listWaiting(Lane lane) {
+    transfers.removeIf(Transfer::isFinished);
+    startRanks.keySet().removeIf(Transfer::isFinished);
+    // One rank per flow, so that the stable sort keeps a flow's transfers in order.
+    Map<Flow, Long> ranks = new HashMap<>();
+    List<Ranked> waiting = new ArrayList<>();
     for (Transfer transfer : transfers) {
       if (transfer.getTrafficClass().getLane() == lane && transfer.getSendableBytes() > 0) {
         long rank =
-            transfer.getTrafficClass() == TrafficClass.CONTROL
-                ? 0
-                : ranks.computeIfAbsent(
-                    transfer.getTenant(),
-                    tenant ->
-                        lane == Lane.LOG
-                            ? priorities.getLogRank(tenant)
-                            : priorities.getFullRank(tenant, transfer.getTrafficClass()));
-        sendable.add(new Ranked(transfer, rank));
+            ranks.computeIfAbsent(
+                new Flow(transfer.getTenant(), transfer.getTrafficClass()), this::computeRank);
+        waiting.add(
+            new Ranked(
+                transfer,
+                Math.min(rank, startRanks.getOrDefault(transfer, rank)),
+                transfer.getSendableBytes()));
       }
     }
-    sendable.sort(Comparator.comparingLong(Ranked::rank));
-    return sendable;
+    waiting.sort(Comparator.comparingLong(Ranked::rank));
+    return waiting;
+  }
+
+  private long computeRank(Flow flow) {
+    if (flow.trafficClass() == TrafficClass.CONTROL) {
+      return 0;
+    }
+    return flow.trafficClass().getLane() == Lane.LOG
+        ? priorities.getLogRank(flow.tenant())
+        : priorities.getFullRank(flow.tenant(), flow.trafficClass());
   }
 }

@@ -12,7 +12,7 @@ import java.util.Objects;
  * @param unscheduledBytes bytes sent without credit since the last report: control requests and
  *     framing
  * @param inFlightBytes bytes sent and not yet acknowledged
- * @param roundTripMillis the latest time from a send to its acknowledgement
+ * @param roundTripMillis of a connection that carries no bulk data
  */
 public record SenderReport(
     long bandwidth,
@@ -21,6 +21,9 @@ public record SenderReport(
     long inFlightBytes,
     long roundTripMillis,
     Map<Lane, LaneReport> lanes) {
+  /** A round trip that stays this far above its minimum shows a queue in the network. */
+  public static final long STANDING_QUEUE_MILLIS = 10;
+
   static final SenderReport INITIAL =
       new SenderReport(
           0,

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SendQueueTest {
@@ -17,13 +18,27 @@ class SendQueueTest {
   private final Priorities priorities = new Priorities(() -> settings, clock);
   private final SendQueue queue = new SendQueue(priorities, clock);
 
-  /** A transfer of 10 MiB on a connection of its own, which acknowledges nothing. */
+  /** A server that takes 4 MiB and acknowledges nothing. */
+  private static final class SlowServer implements SendQueue.Destination {
+    long availableBytes = 4 * MIB;
+
+    @Override
+    public long getAvailableBytes() {
+      return availableBytes;
+    }
+  }
+
+  /** A transfer of 3 MiB. */
   private static final class Part implements SendQueue.Transfer {
     final String tenant;
+    final TrafficClass trafficClass;
+    final SlowServer server;
     long sentBytes;
 
-    Part(String tenant) {
+    Part(String tenant, TrafficClass trafficClass, SlowServer server) {
       this.tenant = tenant;
+      this.trafficClass = trafficClass;
+      this.server = server;
     }
 
     @Override
@@ -33,22 +48,23 @@ class SendQueueTest {
 
     @Override
     public TrafficClass getTrafficClass() {
-      return TrafficClass.LIVE_LOG;
+      return trafficClass;
     }
 
     @Override
     public long getSendableBytes() {
-      return 10 * MIB - sentBytes;
+      return 3 * MIB - sentBytes;
     }
 
     @Override
-    public long getConnectionBacklogBytes() {
-      return sentBytes;
+    public SendQueue.Destination getDestination() {
+      return server;
     }
 
     @Override
     public void sendSlice(int byteCount) {
       sentBytes += byteCount;
+      server.availableBytes -= byteCount;
     }
 
     @Override
@@ -58,15 +74,34 @@ class SendQueueTest {
   }
 
   @Test
-  void laterPartsOfATenantShareCreditOnlyWhenTheFirstConnectionIsBackedUp() {
+  void creditThatOneServerCannotTakeGoesToTheNextRank() {
     priorities.setBacklog("large", 1000 * MIB);
-    List<Part> parts = List.of(new Part("large"), new Part("small"), new Part("small"));
+    SlowServer shared = new SlowServer();
+    List<Part> parts =
+        List.of(
+            new Part("large", TrafficClass.LIVE_LOG, new SlowServer()),
+            new Part("small", TrafficClass.LIVE_LOG, shared),
+            new Part("small", TrafficClass.LIVE_LOG, shared));
     parts.forEach(queue::add);
+    assertThat(queue.listDemands(Lane.LOG))
+        .extracting(SenderReport.Demand::byteCount)
+        .containsExactly(4 * MIB, 3 * MIB);
 
-    queue.spendCredit(Lane.LOG, MIB);
-    assertThat(parts).extracting(part -> part.sentBytes).containsExactly(0L, MIB, 0L);
+    queue.spendCredit(Lane.LOG, 5 * MIB);
+    assertThat(parts).extracting(part -> part.sentBytes).containsExactly(MIB, 3 * MIB, MIB);
+    assertThat(queue.spendCredit(Lane.LOG, 5 * MIB)).isEqualTo(3 * MIB);
+  }
 
-    queue.spendCredit(Lane.LOG, 7 * MIB);
-    assertThat(parts).extracting(part -> part.sentBytes).containsExactly(0L, 4 * MIB, 4 * MIB);
+  @Test
+  void aChunkIsFinishedBeforeTheChunksOfOtherBaselinesStart() {
+    List<Part> chunks =
+        IntStream.range(0, 400)
+            .mapToObj(index -> new Part("t" + index, TrafficClass.BASELINE, new SlowServer()))
+            .toList();
+    chunks.forEach(queue::add);
+    for (int grant = 0; grant < 100; grant++) {
+      queue.spendCredit(Lane.FULL, MIB);
+    }
+    assertThat(chunks).filteredOn(chunk -> chunk.sentBytes > 0 && !chunk.isFinished()).hasSize(1);
   }
 }

@@ -1,11 +1,14 @@
 package dev.tallow.rpc.link;
 
+import com.google.common.collect.DiscreteDomain;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import dev.tallow.common.link.LinkArbiter;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.IoFutures;
-import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import java.io.IOException;
@@ -13,173 +16,209 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * A server's end of one agent's stream. gRPC delivers messages one at a time; responses, grants and
- * keepalives are written from other threads, under this object's lock.
+ * A server's end of a {@link ServerSession}: reassembles requests from the slices of all its
+ * connections. It ends with its control connection. Thread-safe.
  */
-final class AgentSession extends ServerCall.Listener<byte[]> {
-  private static final Logger LOG = LoggerFactory.getLogger(AgentSession.class);
-  private static final long KEEPALIVE_MILLIS = 250;
+final class AgentSession {
+  /** A larger response takes a data connection, so that it delays no grant. */
+  private static final int MAX_CONTROL_RESPONSE_BYTES = 16 << 10;
 
-  private final ServerCall<byte[], byte[]> stream;
   private final LinkListener listener;
   private final InstantSource clock;
-  private final FrameWriter writer = new FrameWriter(this::sendMessage);
-  private final LinkArbiter.Sender sender =
-      new LinkArbiter.Sender((lane, grantedBytes) -> send(new Frame.Grant(lane, grantedBytes)));
-  private final Map<Long, Upload> uploads = new HashMap<>();
+  private final AgentConnection control;
+  private final LinkArbiter.Sender sender;
+
+  /** Oldest first. The agent keeps the oldest for the whole session. */
+  private final Set<AgentConnection> stripes = new LinkedHashSet<>();
+
+  /** The requests that are not whole yet. */
+  private final Map<Long, InboundCall> calls = new HashMap<>();
+
+  /** Keeps a late slice from opening its call again. */
+  private final RangeSet<Long> openedCallIds = TreeRangeSet.create();
+
   private volatile String agentName = "";
   private volatile long receiveTime;
-  private long sendTime;
   private boolean closed;
 
+  private static final class InboundCall {
+    final Upload upload;
+    volatile AgentConnection latestConnection;
+
+    InboundCall(Upload upload, AgentConnection connection) {
+      this.upload = upload;
+      this.latestConnection = connection;
+    }
+  }
+
   AgentSession(ServerCall<byte[], byte[]> stream, LinkListener listener, InstantSource clock) {
-    this.stream = stream;
     this.listener = listener;
     this.clock = clock;
     this.receiveTime = clock.millis();
+    this.control = new AgentConnection(stream, this, clock);
+    this.sender =
+        new LinkArbiter.Sender(
+            (lane, grantedBytes) -> control.send(new Frame.Grant(lane, grantedBytes)));
   }
 
-  void start(String serverName) {
-    stream.sendHeaders(LinkProtocol.buildHeaders());
-    send(new Frame.Hello(serverName));
-    stream.request(1);
+  AgentConnection getControlConnection() {
+    return control;
   }
 
-  @Override
-  public void onMessage(byte[] message) {
+  String getAgentName() {
+    return agentName;
+  }
+
+  /** Adds a data connection that was started. */
+  synchronized void addStripe(AgentConnection stripe) {
+    stripes.add(stripe);
+    if (closed) {
+      closeStripes();
+    }
+  }
+
+  void handleFrames(List<Frame> frames, AgentConnection connection) throws CorruptObjectException {
     receiveTime = clock.millis();
-    send(new Frame.Ack());
-    try {
-      for (Frame frame : FrameCodec.decode(message)) {
-        handleFrame(frame);
+    for (Frame frame : frames) {
+      if (frame instanceof Frame.Hello hello) {
+        agentName = hello.name();
+      } else if (frame instanceof Frame.Report report) {
+        listener.getArbiter().recordReport(sender, report.report());
+      } else if (frame instanceof Frame.Open open) {
+        // A request without bytes is whole already.
+        storeSlice(new Frame.Slice(open, 0, Cell.EMPTY, 0, 0), connection);
+      } else if (frame instanceof Frame.Slice slice) {
+        storeSlice(slice, connection);
+      } else if (frame instanceof Frame.Data data) {
+        appendData(data, connection);
+      } else {
+        throw new CorruptObjectException(
+            "link message", "an agent must not send this " + frame.getClass().getSimpleName());
       }
-      stream.request(1);
-    } catch (CorruptObjectException e) {
-      LOG.warn("closing the stream of agent {}: {}", agentName, e.getMessage());
-      close(Status.INVALID_ARGUMENT.withDescription(e.getMessage()));
     }
   }
 
-  private void handleFrame(Frame frame) throws CorruptObjectException {
-    if (frame instanceof Frame.Hello hello) {
-      agentName = hello.name();
-    } else if (frame instanceof Frame.Report report) {
-      listener.getArbiter().recordReport(sender, report.report());
-    } else if (frame instanceof Frame.Open open && !uploads.containsKey(open.callId())) {
-      openCall(open);
-    } else if (frame instanceof Frame.Data data) {
-      appendData(data);
-    } else {
-      throw new CorruptObjectException(
-          "link message", "an agent must not send this " + frame.getClass().getSimpleName());
+  private synchronized void appendData(Frame.Data data, AgentConnection connection)
+      throws CorruptObjectException {
+    InboundCall call = calls.get(data.callId());
+    if (call != null) {
+      storeSlice(
+          new Frame.Slice(
+              call.upload.getOpen(),
+              call.upload.getContiguousBytes(),
+              data.buffer(),
+              data.offset(),
+              data.length()),
+          connection);
     }
   }
 
-  private void openCall(Frame.Open open) throws CorruptObjectException {
-    Upload upload;
-    try {
-      upload = listener.getUploads().open(this, agentName, open, listener.findLane(open.method()));
-    } catch (IOException e) {
-      respond(open.callId(), null, e);
+  /** A slice of a call that is whole or was rejected is dropped. */
+  private void storeSlice(Frame.Slice slice, AgentConnection connection)
+      throws CorruptObjectException {
+    InboundCall call = findOrOpenCall(slice.open(), connection);
+    if (call == null) {
       return;
     }
-    int offset = upload.assignTo(this);
-    if (open.resume()) {
-      send(new Frame.Offset(open.callId(), offset));
-    }
-    upload.getResponse().whenComplete((bytes, failure) -> respond(open.callId(), bytes, failure));
-    if (offset < upload.getLength() || offset == 0) {
-      uploads.put(open.callId(), upload);
-      // A request without bytes is whole already.
-      appendData(new Frame.Data(open.callId(), Cell.EMPTY, 0, 0));
-    }
-  }
-
-  /** Data of a call that was rejected is dropped. */
-  private void appendData(Frame.Data data) throws CorruptObjectException {
-    Upload upload = uploads.get(data.callId());
-    if (upload != null) {
-      Request request = upload.append(this, data.buffer(), data.offset(), data.length());
-      if (request != null) {
-        uploads.remove(data.callId());
-        listener.dispatch(upload, request);
+    call.latestConnection = connection;
+    Request request = call.upload.storeSlice(this, slice);
+    if (request != null) {
+      synchronized (this) {
+        calls.remove(slice.open().callId());
       }
+      listener.dispatch(call.upload, request);
     }
   }
 
-  private synchronized void respond(
-      long callId, byte @Nullable [] response, @Nullable Throwable failure) {
-    Frame.Outcome outcome = Frame.Outcome.OK;
-    byte[] body = response;
-    if (body == null) {
-      Throwable cause = IoFutures.unwrap(Objects.requireNonNull(failure));
-      boolean refused = cause instanceof RefusedException;
-      outcome = refused ? Frame.Outcome.REFUSED : Frame.Outcome.FAILED;
-      String message = refused ? cause.getMessage() + "" : "the server failed: " + cause;
-      body = message.getBytes(StandardCharsets.UTF_8);
+  private synchronized @Nullable InboundCall findOrOpenCall(
+      Frame.Open open, AgentConnection connection) {
+    long callId = open.callId();
+    if (closed || openedCallIds.contains(callId)) {
+      return calls.get(callId);
     }
-    writer.writeData(callId, body, 0, body.length);
-    send(new Frame.End(callId, outcome));
+    openedCallIds.add(Range.singleton(callId).canonical(DiscreteDomain.longs()));
+    InboundCall call;
+    try {
+      call =
+          new InboundCall(
+              listener.getUploads().open(this, agentName, open, listener.findLane(open.method())),
+              connection);
+    } catch (IOException e) {
+      sendFailure(callId, e);
+      return null;
+    }
+    int offset = call.upload.getContiguousBytes();
+    if (open.resume()) {
+      control.send(new Frame.Offset(callId, offset));
+    }
+    call.upload
+        .getResponse()
+        .whenComplete(
+            (body, failure) -> {
+              if (failure == null) {
+                selectConnection(call, body.length).sendResponse(callId, Frame.Outcome.OK, body);
+              } else {
+                sendFailure(callId, IoFutures.unwrap(failure));
+              }
+            });
+    if (offset < call.upload.getLength() || offset == 0) {
+      calls.put(callId, call);
+    }
+    return calls.get(callId);
   }
 
-  private synchronized void send(Frame frame) {
-    writer.write(frame);
-    writer.sendMessage();
+  private synchronized AgentConnection selectConnection(InboundCall call, int responseBytes) {
+    if (responseBytes <= MAX_CONTROL_RESPONSE_BYTES) {
+      return control;
+    }
+    return stripes.contains(call.latestConnection)
+        ? call.latestConnection
+        : stripes.stream().findFirst().orElse(control);
   }
 
-  private synchronized void sendMessage(byte[] message) {
-    if (!closed) {
-      sendTime = clock.millis();
-      stream.sendMessage(message);
+  private void sendFailure(long callId, Throwable cause) {
+    boolean refused = cause instanceof RefusedException;
+    String message = refused ? cause.getMessage() + "" : "the server failed: " + cause;
+    control.sendResponse(
+        callId,
+        refused ? Frame.Outcome.REFUSED : Frame.Outcome.FAILED,
+        message.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Shows the agent that this server is alive, or ends the session of a silent agent. */
+  void maintainSession(Duration timeout) {
+    if (hasReceivedWithin(timeout)) {
+      control.maybeSendKeepalive();
+    } else {
+      control.close(
+          Status.UNAVAILABLE.withDescription("the server received nothing for " + timeout));
     }
   }
 
-  /** Shows the agent that this server is alive, or closes the stream of a silent agent. */
-  synchronized void maintainStream(Duration timeout) {
-    long now = clock.millis();
-    if (now - receiveTime > timeout.toMillis()) {
-      close(Status.UNAVAILABLE.withDescription("the server received nothing for " + timeout));
-    } else if (Math.abs(now - sendTime) >= KEEPALIVE_MILLIS) {
-      writer.sendMessage();
-    }
+  boolean hasReceivedWithin(Duration timeout) {
+    return clock.millis() - receiveTime <= timeout.toMillis();
   }
 
-  synchronized boolean hasReceivedWithin(Duration timeout) {
-    return !closed && clock.millis() - receiveTime <= timeout.toMillis();
-  }
-
-  private synchronized void close(Status status) {
-    if (!closed) {
+  synchronized void removeConnection(AgentConnection connection) {
+    stripes.remove(connection);
+    if (connection == control) {
       closed = true;
-      stream.close(status, new Metadata());
+      listener.removeSession(this);
+      listener.getArbiter().removeSender(sender);
+      calls.values().forEach(call -> listener.getUploads().interrupt(this, call.upload));
+      calls.clear();
+      closeStripes();
     }
   }
 
-  @Override
-  public void onHalfClose() {
-    close(Status.OK);
-  }
-
-  @Override
-  public void onCancel() {
-    synchronized (this) {
-      closed = true;
-    }
-    onComplete();
-  }
-
-  @Override
-  public void onComplete() {
-    listener.removeSession(this);
-    listener.getArbiter().removeSender(sender);
-    uploads.values().forEach(upload -> listener.getUploads().interrupt(this, upload));
-    uploads.clear();
+  private void closeStripes() {
+    List.copyOf(stripes).forEach(stripe -> stripe.close(LinkListener.SESSION_ENDED));
   }
 }

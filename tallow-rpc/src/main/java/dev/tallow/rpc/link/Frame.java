@@ -4,15 +4,15 @@ import dev.tallow.common.link.Lane;
 import dev.tallow.common.link.SenderReport;
 
 /**
- * A unit of the link protocol. An agent keeps one stream to each server, and each message of the
- * stream holds any number of frames. A message without frames shows that its sender is alive.
+ * A unit of the link protocol. Each message of a connection holds any number of frames. A message
+ * without frames shows that its sender is alive.
  */
 sealed interface Frame {
   /** The first frame in each direction; {@code name} is the process's {@code node.name}. */
   record Hello(String name) implements Frame {}
 
   /**
-   * Starts a request. Its header and then its payload follow in {@link Data} frames.
+   * Starts a request. Its bytes are its header and then its payload.
    *
    * @param key a checksum of the request if it can be resumed, else zero
    * @param resume whether the agent waits for an {@link Offset}
@@ -21,7 +21,13 @@ sealed interface Frame {
       long callId, String method, int headerLength, int payloadLength, long key, boolean resume)
       implements Frame {}
 
-  /** The next bytes of a request or of a response. */
+  /**
+   * Bytes of a request from {@code position}. Slices arrive in any order, on any connection of a
+   * session and possibly twice, so each repeats the request's {@link Open}.
+   */
+  record Slice(Open open, int position, byte[] buffer, int offset, int length) implements Frame {}
+
+  /** The next bytes of a response, or of a request of an agent older than format 3. */
   record Data(long callId, byte[] buffer, int offset, int length) implements Frame {}
 
   record Report(SenderReport report) implements Frame {}

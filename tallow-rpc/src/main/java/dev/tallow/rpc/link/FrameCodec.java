@@ -22,6 +22,7 @@ final class FrameCodec {
   private static final int GRANT = 7;
   private static final int OFFSET = 8;
   private static final int END = 9;
+  private static final int SLICE = 10;
   private static final int MAX_DEMAND_COUNT = 64;
 
   private FrameCodec() {}
@@ -40,6 +41,11 @@ final class FrameCodec {
     } else if (frame instanceof Frame.Data data) {
       writeFields(output, DATA, data.callId(), data.length());
       output.writeBytes(data.buffer(), data.offset(), data.length());
+    } else if (frame instanceof Frame.Slice slice) {
+      writeFields(output, SLICE, slice.position());
+      encode(slice.open(), output);
+      output.writeUnsigned(slice.length());
+      output.writeBytes(slice.buffer(), slice.offset(), slice.length());
     } else if (frame instanceof Frame.Report report) {
       writeReport(report.report(), output);
     } else if (frame instanceof Frame.Grant grant) {
@@ -94,14 +100,12 @@ final class FrameCodec {
     int type = input.readByte();
     return switch (type) {
       case HELLO -> new Frame.Hello(input.readText());
-      case OPEN, OPEN_RESUMABLE, OPEN_RESUMED -> {
-        long callId = input.readUnsigned();
-        int headerLength = input.readBounded("header length", LinkProtocol.MAX_BODY_BYTES);
-        int payloadLength = input.readBounded("payload length", LinkProtocol.MAX_BODY_BYTES);
-        String method = input.readText();
-        long key = type == OPEN ? 0 : input.readUnsigned();
-        yield new Frame.Open(
-            callId, method, headerLength, payloadLength, key, type == OPEN_RESUMED);
+      case OPEN, OPEN_RESUMABLE, OPEN_RESUMED -> readOpen(input, type);
+      case SLICE -> {
+        int position = input.readBounded("slice position", 2 * LinkProtocol.MAX_BODY_BYTES);
+        Frame.Open open = readOpen(input, input.readByte());
+        int length = input.readBounded("slice length", input.getRemaining());
+        yield new Frame.Slice(open, position, input.getBuffer(), input.skip(length), length);
       }
       case DATA -> {
         long callId = input.readUnsigned();
@@ -116,6 +120,18 @@ final class FrameCodec {
       case END -> new Frame.End(input.readUnsigned(), readConstant(input, Frame.Outcome.values()));
       default -> throw input.newError("frame type " + type + " is unknown");
     };
+  }
+
+  private static Frame.Open readOpen(ByteInput input, int type) throws CorruptObjectException {
+    if (type < OPEN || type > OPEN_RESUMED) {
+      throw input.newError("frame type " + type + " does not open a request");
+    }
+    long callId = input.readUnsigned();
+    int headerLength = input.readBounded("header length", LinkProtocol.MAX_BODY_BYTES);
+    int payloadLength = input.readBounded("payload length", LinkProtocol.MAX_BODY_BYTES);
+    String method = input.readText();
+    long key = type == OPEN ? 0 : input.readUnsigned();
+    return new Frame.Open(callId, method, headerLength, payloadLength, key, type == OPEN_RESUMED);
   }
 
   private static <T> T readConstant(ByteInput input, T[] values) throws CorruptObjectException {

@@ -9,8 +9,11 @@ import dev.tallow.common.link.LinkArbiter;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.work.TaskRunner;
+import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.Closeable;
 import java.io.IOException;
@@ -19,7 +22,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +36,13 @@ public final class LinkListener implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(LinkListener.class);
   private static final Duration ARBITER_INTERVAL = Duration.ofMillis(10);
   private static final Duration SESSION_INTERVAL = Duration.ofMillis(100);
+  static final Status SESSION_ENDED = Status.UNAVAILABLE.withDescription("the session has ended");
+
+  /** It warns, with a stack trace, of each acknowledgement on a connection that was reset. */
+  private static final java.util.logging.Logger GRPC_HANDLER_LOG =
+      java.util.logging.Logger.getLogger(
+          NettyServerBuilder.class.getPackageName() + ".NettyServerHandler");
+
   private static final int HANDLER_THREAD_COUNT = 64;
   private static final long IDLE_CONNECTION_SECONDS = 30;
 
@@ -43,7 +53,7 @@ public final class LinkListener implements Closeable {
   private final UploadTable uploads;
   private final Map<Lane, Executor> executors;
   private final Map<String, Route> routes = new ConcurrentHashMap<>();
-  private final Set<AgentSession> sessions = ConcurrentHashMap.newKeySet();
+  private final Map<String, AgentSession> sessions = new ConcurrentHashMap<>();
   private @Nullable Server server;
 
   /** Serves one method, on many threads at once, and returns the encoded response. */
@@ -75,25 +85,20 @@ public final class LinkListener implements Closeable {
 
   /** Binds {@code link.listen}, and returns the port. */
   public int start() throws IOException {
-    String name = settings.get().get(SiteSettings.NODE_NAME);
+    GRPC_HANDLER_LOG.setLevel(java.util.logging.Level.SEVERE);
+
     HostAndPort address =
         LinkProtocol.parseAddress(LinkSettings.LISTEN, settings.get().get(LinkSettings.LISTEN));
     ServerServiceDefinition service =
         ServerServiceDefinition.builder(LinkProtocol.SERVICE)
-            .addMethod(
-                LinkProtocol.STREAM,
-                (stream, headers) -> {
-                  AgentSession session = new AgentSession(stream, this, clock);
-                  session.start(name);
-                  sessions.add(session);
-                  return session;
-                })
+            .addMethod(LinkProtocol.STREAM, this::acceptConnection)
             .build();
     Server started =
         NettyServerBuilder.forAddress(
                 new InetSocketAddress(address.getHost(), address.getPort()),
                 LinkTls.loadServerCredentials(settings, tasks))
             .addService(service)
+            .directExecutor()
             .flowControlWindow(LinkProtocol.FLOW_CONTROL_BYTES)
             .maxInboundMessageSize(LinkProtocol.MAX_MESSAGE_BYTES)
             .maxConcurrentCallsPerConnection(1)
@@ -107,16 +112,43 @@ public final class LinkListener implements Closeable {
     return started.getPort();
   }
 
+  private ServerCall.Listener<byte[]> acceptConnection(
+      ServerCall<byte[], byte[]> stream, Metadata headers) {
+    String name = settings.get().get(SiteSettings.NODE_NAME);
+    String joinedId = headers.get(LinkProtocol.STRIPE_HEADER);
+    if (joinedId == null) {
+      AgentSession session = new AgentSession(stream, this, clock);
+      synchronized (session.getControlConnection()) {
+        // An agent older than format 3 sends no id, and has no data connections.
+        sessions.put(
+            Objects.requireNonNullElse(
+                headers.get(LinkProtocol.SESSION_HEADER), UUID.randomUUID().toString()),
+            session);
+        session.getControlConnection().start(name);
+      }
+      return session.getControlConnection();
+    }
+    AgentSession session = sessions.get(joinedId);
+    if (session == null) {
+      stream.close(SESSION_ENDED, new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+    AgentConnection stripe = new AgentConnection(stream, session, clock);
+    stripe.start(name);
+    session.addStripe(stripe);
+    return stripe;
+  }
+
   /** An agent's messages may queue behind data, so it gets twice the time that a server gets. */
   private void maintainSessions() {
     Duration timeout = settings.get().get(LinkSettings.TIMEOUT).multipliedBy(2);
-    sessions.forEach(session -> session.maintainStream(timeout));
+    sessions.values().forEach(session -> session.maintainSession(timeout));
   }
 
   /** Whether any agent has sent a message within {@code link.timeout}. */
   public boolean hasActiveAgent() {
     Duration timeout = settings.get().get(LinkSettings.TIMEOUT);
-    return sessions.stream().anyMatch(session -> session.hasReceivedWithin(timeout));
+    return sessions.values().stream().anyMatch(session -> session.hasReceivedWithin(timeout));
   }
 
   LinkArbiter getArbiter() {
@@ -128,7 +160,7 @@ public final class LinkListener implements Closeable {
   }
 
   void removeSession(AgentSession session) {
-    sessions.remove(session);
+    sessions.values().remove(session);
   }
 
   Lane findLane(String method) throws IOException {

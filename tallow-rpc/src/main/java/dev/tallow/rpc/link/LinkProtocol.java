@@ -39,6 +39,14 @@ final class LinkProtocol {
           .setFullMethodName(SERVICE + "/stream")
           .build();
 
+  /** On a control connection: the id of the session that it starts. */
+  static final Metadata.Key<String> SESSION_HEADER =
+      Metadata.Key.of("tallow-session", Metadata.ASCII_STRING_MARSHALLER);
+
+  /** On a data connection: the id of the session that it joins. */
+  static final Metadata.Key<String> STRIPE_HEADER =
+      Metadata.Key.of("tallow-stripe-of", Metadata.ASCII_STRING_MARSHALLER);
+
   private static final Metadata.Key<String> VERSION_HEADER =
       Metadata.Key.of("tallow-version", Metadata.ASCII_STRING_MARSHALLER);
 

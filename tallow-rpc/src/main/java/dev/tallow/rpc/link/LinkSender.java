@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class LinkSender implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(LinkSender.class);
-  private static final long TICK_MILLIS = 10;
+  private static final long TICK_MILLIS = 25;
   private static final long REPORT_MILLIS = 50;
   private static final int MAX_INTERRUPTED_COUNT = 10_000;
 
@@ -58,9 +58,7 @@ public final class LinkSender implements Closeable {
   private final Map<Long, Boolean> interruptedKeys =
       CacheBuilder.newBuilder().maximumSize(MAX_INTERRUPTED_COUNT).<Long, Boolean>build().asMap();
 
-  private long deliveredBytes;
-  private long unscheduledBytes;
-  private long roundTripMillis;
+  private final SendCounters counters = new SendCounters();
   private long reportTime;
   private long reportedOutstandingBytes;
   private volatile boolean up;
@@ -69,8 +67,13 @@ public final class LinkSender implements Closeable {
    * What the agent has sent.
    *
    * @param sendRate bytes per second over the last few seconds
+   * @param acknowledgedBytes of scheduled requests, without framing and repeats
    */
-  public record Totals(Map<TrafficClass, Long> sentBytes, long sendRate) {}
+  public record Totals(
+      Map<TrafficClass, Long> sentBytes,
+      long sendRate,
+      long acknowledgedBytes,
+      int connectionCount) {}
 
   /** Starts connecting, or throws {@link ConfigException}. */
   public LinkSender(Supplier<Settings> settings, InstantSource clock, Priorities priorities) {
@@ -81,7 +84,7 @@ public final class LinkSender implements Closeable {
     this.settings = settings;
     this.clock = clock;
     this.queue = new SendQueue(priorities, clock);
-    this.servers = new ServerSet(settings, clock, this::runCallback, new ConnectionEvents());
+    this.servers = new ServerSet(settings, clock, this::runCallback, new SessionEvents(), counters);
     loop.scheduleWithFixedDelay(this::runTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
@@ -104,7 +107,7 @@ public final class LinkSender implements Closeable {
               "request %s of tenant %s has %d bytes, over the link's limit of %d"
                   .formatted(request.method(), tenant, largestBytes, LinkProtocol.MAX_BODY_BYTES)));
     }
-    OutboundCall call = new OutboundCall(tenant, trafficClass, request);
+    OutboundCall call = new OutboundCall(tenant, trafficClass, request, clock);
     loop.execute(
         () -> {
           try {
@@ -121,9 +124,9 @@ public final class LinkSender implements Closeable {
     return CompletableFuture.supplyAsync(
             () -> {
               List<CompletableFuture<byte[]>> results = new ArrayList<>();
-              for (ServerConnection connection : servers.listResponsiveServers()) {
-                OutboundCall call = new OutboundCall("", TrafficClass.CONTROL, request);
-                startCall(call, connection);
+              for (ServerSession session : servers.listResponsive()) {
+                OutboundCall call = new OutboundCall("", TrafficClass.CONTROL, request, clock);
+                startCall(call, session);
                 results.add(call.getResult());
               }
               return results;
@@ -134,7 +137,13 @@ public final class LinkSender implements Closeable {
 
   public Totals getTotals() {
     return CompletableFuture.supplyAsync(
-            () -> new Totals(queue.getSentBytes(), queue.getSendRate()), loop)
+            () ->
+                new Totals(
+                    queue.getSentBytes(),
+                    queue.getSendRate(),
+                    counters.totalSliceBytes,
+                    servers.getConnectionCount()),
+            loop)
         .join();
   }
 
@@ -147,24 +156,26 @@ public final class LinkSender implements Closeable {
     }
   }
 
-  private void startCall(OutboundCall call, ServerConnection connection) {
-    call.attach(connection, interruptedKeys.remove(call.getResumeKey()) != null);
+  private void startCall(OutboundCall call, ServerSession session) {
+    call.attach(session);
+    if (interruptedKeys.remove(call.getResumeKey()) != null) {
+      call.requestOffset();
+    }
     if (call.getTrafficClass() == TrafficClass.CONTROL
         && call.getLength() <= MAX_UNSCHEDULED_BYTES) {
-      call.sendSlice(call.getLength());
+      call.sendUnscheduled();
       queue.recordSent(TrafficClass.CONTROL, call.getLength());
     } else {
       queue.add(call);
     }
-    connection.flush();
   }
 
   private void runTick() {
     try {
-      servers.maintainConnections();
+      servers.maintainSessions();
       up = !servers.listUp().isEmpty();
       reportIfDue();
-      servers.flushAll();
+
     } catch (RuntimeException e) {
       LOG.error("link maintenance failed and will run again", e);
     }
@@ -175,7 +186,7 @@ public final class LinkSender implements Closeable {
     if (Math.abs(now - reportTime) < REPORT_MILLIS) {
       return;
     }
-    Optional<ServerConnection> arbiter = servers.findArbiter();
+    Optional<ServerSession> arbiter = servers.findArbiter();
     Map<Lane, SenderReport.LaneReport> lanes = new EnumMap<>(Lane.class);
     long demandBytes = 0;
     for (Lane lane : Lane.values()) {
@@ -189,57 +200,47 @@ public final class LinkSender implements Closeable {
     }
     // Bytes that a stalled server has not acknowledged must not block the other servers.
     long inFlightBytes =
-        servers.listResponsive().stream().mapToLong(ServerConnection::getInFlightBytes).sum();
+        servers.listResponsive().stream()
+            .mapToLong(session -> session.getPool().getOutstandingBytes())
+            .sum();
     long bandwidth = settings.get().get(LinkSettings.BANDWIDTH).getRate(clock.millis());
     SenderReport report =
         new SenderReport(
             bandwidth,
-            deliveredBytes,
-            Math.max(0, unscheduledBytes),
+            counters.deliveredBytes,
+            Math.max(0, counters.unscheduledBytes),
             inFlightBytes,
-            roundTripMillis,
+            counters.roundTripMillis,
             lanes);
-    deliveredBytes = 0;
-    unscheduledBytes = 0;
+    counters.deliveredBytes = 0;
+    counters.unscheduledBytes = 0;
     reportTime = now;
     reportedOutstandingBytes = demandBytes + inFlightBytes;
-    arbiter.get().getWriter().write(new Frame.Report(report));
+    arbiter.get().sendControl(List.of(new Frame.Report(report)));
   }
 
-  private final class ConnectionEvents implements ServerConnection.Events {
+  private final class SessionEvents implements ServerSession.Events {
     @Override
-    public void onHello(ServerConnection connection) {
-      servers.recordHello(connection);
-    }
-
-    @Override
-    public void onSend(int byteCount) {
-      unscheduledBytes += byteCount + LinkProtocol.MESSAGE_OVERHEAD_BYTES;
-    }
-
-    @Override
-    public void onAck(int byteCount, long latestRoundTripMillis) {
-      deliveredBytes += byteCount;
-      roundTripMillis = latestRoundTripMillis;
+    public void onHello(ServerSession session) {
+      servers.recordHello(session);
     }
 
     @Override
     public void onCredit(Lane lane, long creditBytes) {
-      queue.spendCredit(lane, creditBytes);
-      servers.flushAll();
-      unscheduledBytes -= creditBytes;
+      counters.unscheduledBytes -= queue.spendCredit(lane, creditBytes);
+      servers.fillStripes();
     }
 
     @Override
-    public void onClose(ServerConnection connection, Collection<OutboundCall> calls, String cause) {
-      servers.recordFailure(connection.getAddress(), cause);
+    public void onClose(ServerSession session, Collection<OutboundCall> calls, String cause) {
+      servers.recordFailure(session.getAddress(), cause);
       for (OutboundCall call : calls) {
         if (call.isOpened() && call.getResumeKey() != 0) {
           interruptedKeys.put(call.getResumeKey(), true);
         }
         call.getResult()
             .completeExceptionally(
-                new LinkDownException("lost server " + connection.getAddress() + ": " + cause));
+                new LinkDownException("lost server " + session.getAddress() + ": " + cause));
       }
     }
   }

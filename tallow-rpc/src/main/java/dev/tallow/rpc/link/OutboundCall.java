@@ -6,11 +6,14 @@ import dev.tallow.common.model.RefusedException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** One request on one connection, from its first slice to its response. Not thread-safe. */
+/** One request in one session, from its first slice to its response. Not thread-safe. */
 final class OutboundCall implements SendQueue.Transfer {
   /** A smaller request is sent again instead of resumed. */
   private static final int MIN_RESUMABLE_BYTES = 32 << 10;
@@ -21,13 +24,17 @@ final class OutboundCall implements SendQueue.Transfer {
   private final long key;
   private final CompletableFuture<byte[]> result = new CompletableFuture<>();
   private final ByteArrayOutputStream response = new ByteArrayOutputStream();
-  private @Nullable ServerConnection connection;
+  private final InstantSource clock;
+  private @Nullable ServerSession session;
   private long callId;
+  private long firstSendTime = Long.MAX_VALUE;
+  private long lastSendTime = Long.MAX_VALUE;
   private boolean opened;
   private boolean awaitingOffset;
   private int offset;
 
-  OutboundCall(String tenant, TrafficClass trafficClass, Request request) {
+  OutboundCall(String tenant, TrafficClass trafficClass, Request request, InstantSource clock) {
+    this.clock = clock;
     this.tenant = tenant;
     this.trafficClass = trafficClass;
     this.request = request;
@@ -53,32 +60,71 @@ final class OutboundCall implements SendQueue.Transfer {
     return request.getLength();
   }
 
-  /** Assigns the call to a connection, and with {@code resume} asks where to continue. */
-  void attach(ServerConnection target, boolean resume) {
-    connection = target;
-    callId = target.registerCall(this);
-    awaitingOffset = resume;
-    if (resume) {
-      open(target);
-    }
+  /** Returns when the first slice was credited, or the maximum value before that. */
+  long getFirstSendTime() {
+    return firstSendTime;
   }
 
-  private void open(ServerConnection target) {
+  /** Returns when the last slice was credited, or the maximum value before that. */
+  long getLastSendTime() {
+    return lastSendTime;
+  }
+
+  /** Assigns the call to a session. */
+  void attach(ServerSession target) {
+    session = target;
+    callId = target.registerCall(this);
+  }
+
+  /** Asks the server where to continue, and sends nothing until {@link #resumeAt}. */
+  void requestOffset() {
+    awaitingOffset = true;
     opened = true;
-    target
-        .getWriter()
-        .write(
-            new Frame.Open(
-                callId,
-                request.method(),
-                request.header().length,
-                request.payload().length,
-                key,
-                awaitingOffset));
+    getDestination().sendControl(List.of(buildOpen()));
+  }
+
+  /** Sends the whole request on the control connection. */
+  void sendUnscheduled() {
+    getDestination().sendControl(buildFrames(0, getLength()));
+    advanceOffset(getLength());
+  }
+
+  private Frame.Open buildOpen() {
+    return new Frame.Open(
+        callId,
+        request.method(),
+        request.header().length,
+        request.payload().length,
+        key,
+        awaitingOffset);
+  }
+
+  /** Returns the frames of a range, which is split where the header ends. */
+  List<Frame> buildFrames(int position, int length) {
+    int headerLength = request.header().length;
+    int headerBytes = Math.max(0, Math.min(length, headerLength - position));
+    List<Frame> frames = new ArrayList<>();
+    if (headerBytes > 0) {
+      frames.add(new Frame.Slice(buildOpen(), position, request.header(), position, headerBytes));
+    }
+    if (headerBytes < length || length == 0) {
+      int start = position + headerBytes;
+      frames.add(
+          new Frame.Slice(
+              buildOpen(), start, request.payload(), start - headerLength, length - headerBytes));
+    }
+    return frames;
+  }
+
+  private void advanceOffset(int byteCount) {
+    opened = true;
+    offset += byteCount;
+    firstSendTime = Math.min(firstSendTime, clock.millis());
+    lastSendTime = offset >= getLength() ? clock.millis() : lastSendTime;
   }
 
   void resumeAt(int serverOffset) {
-    offset = serverOffset;
+    advanceOffset(serverOffset);
     awaitingOffset = false;
   }
 
@@ -94,33 +140,18 @@ final class OutboundCall implements SendQueue.Transfer {
 
   @Override
   public long getSendableBytes() {
-    return connection == null || awaitingOffset || !connection.isResponsive()
-        ? 0
-        : getLength() - offset;
+    return awaitingOffset ? 0 : getLength() - offset;
   }
 
   @Override
-  public long getConnectionBacklogBytes() {
-    return Objects.requireNonNull(connection).getInFlightBytes();
+  public ServerSession getDestination() {
+    return Objects.requireNonNull(session, "the call has no session");
   }
 
   @Override
   public void sendSlice(int byteCount) {
-    ServerConnection target = Objects.requireNonNull(connection);
-    if (!opened) {
-      open(target);
-    }
-    int headerLength = request.header().length;
-    int headerBytes = Math.max(0, Math.min(byteCount, headerLength - offset));
-    target.getWriter().writeData(callId, request.header(), offset, headerBytes);
-    target
-        .getWriter()
-        .writeData(
-            callId,
-            request.payload(),
-            offset + headerBytes - headerLength,
-            byteCount - headerBytes);
-    offset += byteCount;
+    getDestination().getPool().addSlice(new OutboundSlice(this, offset, byteCount));
+    advanceOffset(byteCount);
   }
 
   @Override

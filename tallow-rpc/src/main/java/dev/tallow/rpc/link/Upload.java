@@ -1,5 +1,8 @@
 package dev.tallow.rpc.link;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import dev.tallow.common.store.CorruptObjectException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -10,12 +13,16 @@ final class Upload {
   private final CompletableFuture<byte[]> response = new CompletableFuture<>();
   private @Nullable Request request;
   private @Nullable AgentSession receiver;
-  private int offset;
+  private final RangeSet<Integer> received = TreeRangeSet.create();
 
   Upload(Frame.Open open) {
     this.open = open;
     this.request =
         new Request(open.method(), new byte[open.headerLength()], new byte[open.payloadLength()]);
+  }
+
+  Frame.Open getOpen() {
+    return open;
   }
 
   String getMethod() {
@@ -34,10 +41,15 @@ final class Upload {
     return response;
   }
 
-  /** Accepts data only from {@code session} from now on, and returns the next offset. */
-  synchronized int assignTo(AgentSession session) {
+  /** Accepts data only from {@code session} from now on. */
+  synchronized void assignTo(AgentSession session) {
     receiver = session;
-    return offset;
+  }
+
+  /** Returns the position of the first missing byte. */
+  synchronized int getContiguousBytes() {
+    Range<Integer> prefix = received.rangeContaining(0);
+    return prefix == null ? 0 : prefix.upperEndpoint();
   }
 
   /** Returns whether {@code session} was still receiving this upload. */
@@ -49,21 +61,22 @@ final class Upload {
     return true;
   }
 
-  /** Appends a slice, and returns the request once, when it is whole. */
-  synchronized @Nullable Request append(AgentSession session, byte[] buffer, int start, int length)
+  /** Stores a slice, and returns the request once, when it is whole. */
+  synchronized @Nullable Request storeSlice(AgentSession session, Frame.Slice slice)
       throws CorruptObjectException {
     Request partial = request;
     if (receiver != session || partial == null) {
       return null;
     }
-    byte[] target = offset < open.headerLength() ? partial.header() : partial.payload();
-    int targetOffset = offset < open.headerLength() ? offset : offset - open.headerLength();
-    if (length > target.length - targetOffset) {
+    int position = slice.position();
+    byte[] target = position < open.headerLength() ? partial.header() : partial.payload();
+    int targetOffset = position < open.headerLength() ? position : position - open.headerLength();
+    if (slice.length() > target.length - targetOffset) {
       throw new CorruptObjectException("request " + open.method(), "it exceeds its stated length");
     }
-    System.arraycopy(buffer, start, target, targetOffset, length);
-    offset += length;
-    if (offset < getLength()) {
+    System.arraycopy(slice.buffer(), slice.offset(), target, targetOffset, slice.length());
+    received.add(Range.closedOpen(position, position + slice.length()));
+    if (getContiguousBytes() < getLength()) {
       return null;
     }
     request = null;

@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * ones until their agent resumes them or their memory is needed. Thread-safe.
  */
 final class UploadTable {
+  /** Requests up to this size may use a reserve beyond the buffer, which bulk data cannot fill. */
+  private static final int MAX_SMALL_REQUEST_BYTES = 256 << 10;
+
+  private static final long SMALL_REQUEST_RESERVE_BYTES = 32 << 20;
   private static final int MAX_RESPONSE_COUNT = 4096;
   private static final int MAX_KEPT_RESPONSE_BYTES = 4096;
 
@@ -65,7 +69,11 @@ final class UploadTable {
   }
 
   private void reserve(long byteCount, Lane lane) throws IOException {
-    long limitBytes = settings.get().get(LinkSettings.RECEIVE_BUFFER) / (lane == Lane.LOG ? 1 : 2);
+    long bufferBytes = settings.get().get(LinkSettings.RECEIVE_BUFFER);
+    long limitBytes =
+        byteCount <= MAX_SMALL_REQUEST_BYTES
+            ? bufferBytes + SMALL_REQUEST_RESERVE_BYTES
+            : bufferBytes / (lane == Lane.LOG ? 1 : 2);
     while (usedBytes + byteCount > limitBytes && !interrupted.isEmpty()) {
       release(interrupted.iterator().next());
     }

@@ -35,6 +35,8 @@ public final class LinkFuzzTarget extends SelectingFuzzTarget {
       Frame frame = records.create(Frame.class);
       if (frame instanceof Frame.Data) {
         frame = new Frame.Data(1, new byte[3], 0, 3);
+      } else if (frame instanceof Frame.Slice slice) {
+        frame = new Frame.Slice(slice.open(), 2, new byte[3], 0, 3);
       } else if (frame instanceof Frame.Report) {
         Map<Lane, SenderReport.LaneReport> lanes = new HashMap<>();
         for (Lane lane : Lane.values()) {

@@ -24,10 +24,7 @@ import java.util.stream.IntStream;
  * smallest tenant first, and holds parts in three quarters of {@code link.send-buffer}.
  */
 final class BacklogLoad {
-  private static final int MAX_PART_BYTES = 4 << 20;
-
-  /** Goodput counts whole parts, so a part is a small fraction of a second on the link. */
-  private static final int MIN_PARTS_PER_SECOND = 20;
+  private static final int PART_BYTES = 8 << 20;
 
   private static final double BACKLOG_MARGIN = 1.2;
   private static final long PROBE_INTERVAL_MILLIS = 100;
@@ -38,7 +35,7 @@ final class BacklogLoad {
   private final TrafficClass trafficClass;
   private final Semaphore bufferBytes;
   private final byte[] content;
-  private final AtomicLong deliveredBytes = new AtomicLong();
+
   private final AtomicLong failedCount = new AtomicLong();
   private final AtomicLong requestCount = new AtomicLong();
   private final AtomicLong maxControlMillis = new AtomicLong();
@@ -50,7 +47,11 @@ final class BacklogLoad {
    * @param maxControlMillis the longest time from a small request to its response
    */
   record Result(
-      double goodputMbps, long failedRequestCount, long maxControlMillis, double cpuCores) {}
+      double goodputMbps,
+      long failedRequestCount,
+      long maxControlMillis,
+      double cpuCores,
+      int connectionCount) {}
 
   BacklogLoad(
       LinkSender sender,
@@ -62,8 +63,7 @@ final class BacklogLoad {
     this.priorities = priorities;
     this.options = options;
     this.trafficClass = trafficClass;
-    content =
-        new byte[(int) Math.min(MAX_PART_BYTES, options.linkMbps * 125_000 / MIN_PARTS_PER_SECOND)];
+    content = new byte[PART_BYTES];
     ThreadLocalRandom.current().nextBytes(content);
     bufferBytes =
         new Semaphore(
@@ -93,7 +93,6 @@ final class BacklogLoad {
       bufferBytes.acquire(part.length);
       priorities.setBacklog(tenant, backlogBytes);
       sendRequest(tenant, trafficClass, part)
-          .thenRun(() -> deliveredBytes.addAndGet(part.length))
           .whenComplete((ignored, failure) -> bufferBytes.release(part.length));
     }
   }
@@ -110,11 +109,12 @@ final class BacklogLoad {
   }
 
   /** Waits for the warm-up, then measures while it sends small requests. */
-  Result measureGoodput() throws InterruptedException {
-    TimeUnit.SECONDS.sleep(options.warmUpSeconds);
-    long startBytes = deliveredBytes.get();
+  Result measureGoodput(long startTime) throws InterruptedException {
+    TimeUnit.MILLISECONDS.sleep(
+        startTime + options.warmUpSeconds * 1000L - System.currentTimeMillis());
+    long startBytes = sender.getTotals().acknowledgedBytes();
     long startCpuMillis = getCpuMillis();
-    long end = System.currentTimeMillis() + options.seconds * 1000L;
+    long end = startTime + (options.warmUpSeconds + options.seconds) * 1000L;
     for (long now = System.currentTimeMillis(); now < end; now = System.currentTimeMillis()) {
       long sendTime = now;
       sendRequest("probe" + now, TrafficClass.CONTROL, Cell.EMPTY)
@@ -125,10 +125,11 @@ final class BacklogLoad {
       Thread.sleep(Math.min(PROBE_INTERVAL_MILLIS, end - now));
     }
     return new Result(
-        options.computeMbps(deliveredBytes.get() - startBytes),
+        options.computeMbps(sender.getTotals().acknowledgedBytes() - startBytes),
         failedCount.get(),
         maxControlMillis.get(),
-        (getCpuMillis() - startCpuMillis) / 1000.0 / options.seconds);
+        (getCpuMillis() - startCpuMillis) / 1000.0 / options.seconds,
+        sender.getTotals().connectionCount());
   }
 
   private static long getCpuMillis() {

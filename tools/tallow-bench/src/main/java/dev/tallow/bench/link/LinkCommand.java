@@ -128,6 +128,10 @@ public final class LinkCommand implements Callable<Integer> {
             .mapToLong(result -> result.path("max_control_millis").asLong())
             .max()
             .orElseThrow());
+    addResult(
+        "connection_count",
+        "Data connections at the end",
+        (long) sumField(results, "connection_count"));
     addResult("agent_cpu_cores", "CPU of all agents, cores", sumField(results, "cpu_cores"));
     return failedCount;
   }

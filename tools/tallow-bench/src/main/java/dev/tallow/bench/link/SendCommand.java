@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -118,7 +119,7 @@ final class SendCommand implements Callable<Integer> {
     Settings settings = end.buildSettings(values);
     Priorities priorities = new Priorities(() -> settings, InstantSource.system());
     try (LinkSender sender = new LinkSender(() -> settings, InstantSource.system(), priorities)) {
-      waitForStart(CONNECT_MILLIS);
+      long start = waitForStart(CONNECT_MILLIS);
       if (!sender.isUp()) {
         throw new IOException(
             "none of "
@@ -128,12 +129,13 @@ final class SendCommand implements Callable<Integer> {
       BacklogLoad backlog = new BacklogLoad(sender, priorities, settings, load, trafficClass);
       IoFutures.run(
           () -> backlog.sendBacklogs(agentIndex, agentCount), tasks.newExecutor("backlog", 1));
-      return backlog.measureGoodput();
+      return backlog.measureGoodput(start);
     }
   }
 
-  private void waitForStart(long defaultMillis) throws InterruptedException {
-    TimeUnit.MILLISECONDS.sleep(
-        startTime == null ? defaultMillis : startTime - System.currentTimeMillis());
+  private long waitForStart(long defaultMillis) throws InterruptedException {
+    long start = Objects.requireNonNullElse(startTime, System.currentTimeMillis() + defaultMillis);
+    TimeUnit.MILLISECONDS.sleep(start - System.currentTimeMillis());
+    return start;
   }
 }

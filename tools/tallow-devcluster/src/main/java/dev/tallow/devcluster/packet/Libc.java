@@ -14,6 +14,9 @@ final class Libc {
 
   static native int unshare(int flags) throws LastErrorException;
 
+  /** Returns -1, without an exception, if the caller lacks the privilege. */
+  static native int nice(int increment);
+
   static native int open(String path, int flags) throws LastErrorException;
 
   static native int ioctl(int descriptor, long request, byte[] argument) throws LastErrorException;

@@ -17,6 +17,9 @@ import java.util.concurrent.locks.LockSupport;
 public final class PacketForwarder {
   private static final long QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** On a busy host, a thread that waits for a core would add delay to the link. */
+  private static final int NICE_INCREMENT = -10;
+
   private final BlockingQueue<Packet> inFlight = new LinkedBlockingQueue<>();
   private final AtomicLong deliveredBytes = new AtomicLong();
   private volatile Parameters parameters = new Parameters(1, 0, 1);
@@ -43,6 +46,7 @@ public final class PacketForwarder {
   }
 
   private void readPackets(TunDevice input) {
+    Libc.nice(NICE_INCREMENT);
     long idleAtNanos = System.nanoTime();
     while (true) {
       byte[] packet = input.readPacket();
@@ -57,6 +61,7 @@ public final class PacketForwarder {
   }
 
   private void writePackets(TunDevice output) {
+    Libc.nice(NICE_INCREMENT);
     while (true) {
       Packet packet = Uninterruptibles.takeUninterruptibly(inFlight);
       while (packet.arrivalNanos() - System.nanoTime() > 0) {

@@ -1,0 +1,139 @@
+package dev.tallow.rpc.link;
+
+import com.google.common.primitives.Longs;
+import dev.tallow.common.link.RateMeter;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+
+/**
+ * One data connection of a {@link StripePool}. Its window is what it delivered in about two round
+ * trips, which keeps TCP supplied and little data behind a lost packet. Not thread-safe.
+ */
+final class Stripe implements FrameChannel.Listener {
+  static final int MIN_WINDOW_BYTES = 24 << 10;
+
+  /** Fills one TLS record. */
+  private static final int MIN_SLICE_BYTES = (16 << 10) - 128;
+
+  private static final int SLICES_PER_WINDOW = 4;
+  private static final long HORIZON_SLACK_MILLIS = 100;
+
+  /**
+   * CONNECTING becomes ACTIVE when the server answers. ACTIVE becomes STALLED when its slices are
+   * given to other connections, and STALLED becomes ACTIVE when all of them are acknowledged here.
+   */
+  enum State {
+    CONNECTING,
+    ACTIVE,
+    STALLED
+  }
+
+  private final StripePool pool;
+  private final InstantSource clock;
+  private final FrameChannel channel;
+  private final RateMeter acknowledged;
+  private final Deque<OutboundSlice> unacknowledged = new ArrayDeque<>();
+  private State state = State.CONNECTING;
+  private long inFlightBytes;
+  private long sendTime;
+
+  /** The last acknowledgement, or the send or the connection attempt that ended an idle period. */
+  private long progressTime;
+
+  Stripe(
+      StripePool pool, FrameChannel.Factory channels, long roundTripMillis, InstantSource clock) {
+    this.pool = pool;
+    this.clock = clock;
+    this.acknowledged =
+        new RateMeter(Duration.ofMillis(2 * roundTripMillis + HORIZON_SLACK_MILLIS));
+    this.progressTime = clock.millis();
+    this.sendTime = progressTime;
+    this.channel = channels.openChannel(FrameChannel.Role.DATA, this);
+  }
+
+  State getState() {
+    return state;
+  }
+
+  long getSendTime() {
+    return sendTime;
+  }
+
+  boolean isIdle() {
+    return state == State.ACTIVE && unacknowledged.isEmpty();
+  }
+
+  /** Returns for how long the connection has awaited the server's answer or an acknowledgement. */
+  long getWaitMillis(long now) {
+    return isIdle() ? 0 : now - progressTime;
+  }
+
+  long getWindowBytes(long now) {
+    return state == State.ACTIVE ? MIN_WINDOW_BYTES + (long) acknowledged.getWeightedBytes(now) : 0;
+  }
+
+  /** Returns the size of the next slice, or zero if the window is full. */
+  int getSliceBytes(long now) {
+    long windowBytes = getWindowBytes(now);
+    return inFlightBytes >= windowBytes
+        ? 0
+        : MIN_SLICE_BYTES
+            * (int)
+                Longs.constrainToRange(
+                    windowBytes / SLICES_PER_WINDOW / MIN_SLICE_BYTES,
+                    1,
+                    LinkProtocol.SLICE_BYTES / MIN_SLICE_BYTES);
+  }
+
+  /** Returns the bytes that no credit covers. */
+  int sendSlice(OutboundSlice slice, long now) {
+    progressTime = isIdle() ? now : progressTime;
+    sendTime = now;
+    unacknowledged.addLast(slice);
+    inFlightBytes += slice.getLength();
+    return slice.sendOn(channel);
+  }
+
+  /** Returns the slices to send on other connections. */
+  Collection<OutboundSlice> markStalled() {
+    state = State.STALLED;
+    return unacknowledged;
+  }
+
+  @Override
+  public void onFrame(Frame frame) throws IOException {
+    if (frame instanceof Frame.Hello) {
+      state = State.ACTIVE;
+      pool.fillStripes();
+    } else if (frame instanceof Frame.Ack && !unacknowledged.isEmpty()) {
+      OutboundSlice slice = unacknowledged.removeFirst();
+      progressTime = clock.millis();
+      inFlightBytes -= slice.getLength();
+      acknowledged.add(slice.getLength(), progressTime);
+      state = unacknowledged.isEmpty() ? State.ACTIVE : state;
+      pool.recordAck(this, slice);
+    } else {
+      // Acknowledgements wait behind a response, which is progress too.
+      progressTime = clock.millis();
+      pool.getSession().onFrame(frame);
+    }
+  }
+
+  @Override
+  public void onMessageStart() {
+    pool.getSession().onMessageStart();
+  }
+
+  @Override
+  public void onFailure(String cause) {
+    pool.recordFailure(this, cause);
+  }
+
+  void close() {
+    channel.close();
+  }
+}

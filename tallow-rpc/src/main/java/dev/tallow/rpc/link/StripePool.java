@@ -1,0 +1,244 @@
+package dev.tallow.rpc.link;
+
+import com.google.common.primitives.Ints;
+import dev.tallow.common.link.RateMeter;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Sends one server's credited data over as many connections as {@link StripeLimit} allows. A slice
+ * takes the oldest connection whose window is open, so surplus connections fall idle and are
+ * closed. Not thread-safe.
+ */
+final class StripePool {
+  /** Credit arrives a round trip after its demand, so the pool accepts more than its windows. */
+  private static final int WINDOWS_PER_CAPACITY = 3;
+
+  private static final long STALL_MILLIS = 700;
+  private static final int STALL_ROUND_TRIP_COUNT = 4;
+
+  /** TCP's retransmissions get this many times {@code link.timeout} on one connection. */
+  private static final int RETRANSMISSION_TIMEOUT_COUNT = 12;
+
+  private static final long IDLE_MILLIS = 60_000;
+
+  /** The idle time when the agent is near its limit of connections to all servers. */
+  private static final long SCARCE_IDLE_MILLIS = 1000;
+
+  private static final int SCARCE_SPARE_COUNT = 256;
+  private static final int MAX_CONNECTING_COUNT = 64;
+  private static final int MAX_OPENS_PER_PASS = 16;
+  private static final long REOPEN_MILLIS = 1000;
+  private static final Duration RATE_DECAY = Duration.ofMillis(500);
+
+  private final FrameChannel.Factory channels;
+  private final FrameChannel.Listener session;
+  private final RoundTripEstimator roundTrip;
+  private final SendCounters counters;
+  private final InstantSource clock;
+  private final StripeLimit limit = new StripeLimit();
+  private final RateMeter delivered = new RateMeter(RATE_DECAY);
+
+  /** Oldest first. The first is never closed, because the server may send any response on it. */
+  private final List<Stripe> stripes = new ArrayList<>();
+
+  private final Deque<OutboundSlice> pending = new ArrayDeque<>();
+
+  /** Pending and unacknowledged bytes; a repeated slice counts once. */
+  private long outstandingBytes;
+
+  /** The last time at which the outstanding bytes could be delivered within the timeout. */
+  private long drainableTime;
+
+  private long failureTime;
+
+  /** {@code session} receives responses, and the failures that end the session. */
+  StripePool(
+      FrameChannel.Factory channels,
+      FrameChannel.Listener session,
+      RoundTripEstimator roundTrip,
+      SendCounters counters,
+      InstantSource clock) {
+    this.channels = channels;
+    this.session = session;
+    this.roundTrip = roundTrip;
+    this.counters = counters;
+    this.clock = clock;
+    this.drainableTime = clock.millis();
+  }
+
+  FrameChannel.Listener getSession() {
+    return session;
+  }
+
+  int getConnectionCount() {
+    return stripes.size();
+  }
+
+  long getOutstandingBytes() {
+    return outstandingBytes;
+  }
+
+  /** Returns the credit that the pool can use now. Further credit goes to other servers. */
+  long getAvailableBytes() {
+    long now = clock.millis();
+    long windowBytes = Stripe.MIN_WINDOW_BYTES;
+    for (Stripe stripe : listUsable()) {
+      windowBytes += stripe.getWindowBytes(now);
+    }
+    return Math.max(0, WINDOWS_PER_CAPACITY * windowBytes - outstandingBytes);
+  }
+
+  /** Queues a slice for {@link #fillStripes}. */
+  void addSlice(OutboundSlice slice) {
+    pending.addLast(slice);
+    outstandingBytes += slice.getLength();
+  }
+
+  void fillStripes() {
+    for (Stripe stripe : listUsable()) {
+      if (pending.isEmpty()) {
+        return;
+      }
+      fillStripe(stripe);
+    }
+  }
+
+  private List<Stripe> listUsable() {
+    return stripes.subList(0, Math.min(stripes.size(), limit.getCount()));
+  }
+
+  private void fillStripe(Stripe stripe) {
+    long now = clock.millis();
+    for (int sliceBytes; !pending.isEmpty() && (sliceBytes = stripe.getSliceBytes(now)) > 0; ) {
+      OutboundSlice first = pending.removeFirst();
+      if (first.isNeeded()) {
+        OutboundSlice slice = first.takePrefix(sliceBytes);
+        if (slice != first) {
+          pending.addFirst(first);
+        }
+        counters.unscheduledBytes += stripe.sendSlice(slice, now);
+      } else {
+        outstandingBytes -= first.settle();
+      }
+    }
+  }
+
+  void recordAck(Stripe stripe, OutboundSlice slice) {
+    int byteCount = slice.settle();
+    outstandingBytes -= byteCount;
+    counters.deliveredBytes += byteCount;
+    counters.totalSliceBytes += byteCount;
+    delivered.add(byteCount, clock.millis());
+    if (!pending.isEmpty() && listUsable().contains(stripe)) {
+      fillStripe(stripe);
+    }
+  }
+
+  /** An established connection may have carried a response, so its failure ends the session. */
+  void recordFailure(Stripe stripe, String cause) {
+    if (stripe.getState() != Stripe.State.CONNECTING || stripes.indexOf(stripe) == 0) {
+      session.onFailure(cause);
+    } else {
+      failureTime = clock.millis();
+      removeStripe(stripe);
+    }
+  }
+
+  private void removeStripe(Stripe stripe) {
+    stripe.close();
+    stripes.remove(stripe);
+    limit.lowerTo(stripes.size());
+  }
+
+  /** Repeats the slices of stalled connections, or ends a session that cannot deliver its data. */
+  void checkProgress(long timeoutMillis) {
+    long now = clock.millis();
+    if (outstandingBytes
+        <= LinkProtocol.MAX_MESSAGE_BYTES
+            + delivered.getBytesPerSecond(now) * timeoutMillis / 1000) {
+      drainableTime = now;
+    } else if (now - drainableTime > timeoutMillis) {
+      // Only a reset takes the queued bytes back from the sockets, so that log can overtake them.
+      session.onFailure(
+          "the link slowed, and cannot deliver %d queued bytes in %d ms"
+              .formatted(outstandingBytes, timeoutMillis));
+      return;
+    }
+    for (Stripe stripe : stripes) {
+      long waitMillis = stripe.getWaitMillis(now);
+      if (waitMillis
+          > timeoutMillis
+              * (stripe.getState() == Stripe.State.CONNECTING ? 1 : RETRANSMISSION_TIMEOUT_COUNT)) {
+        recordFailure(stripe, "a data connection was silent for " + waitMillis + " ms");
+        return;
+      }
+      if (stripe.getState() == Stripe.State.ACTIVE
+          && waitMillis > STALL_MILLIS + STALL_ROUND_TRIP_COUNT * roundTrip.getRecentMillis()) {
+        stripe.markStalled().forEach(pending::addFirst);
+      }
+    }
+    fillStripes();
+  }
+
+  /**
+   * Opens and closes connections.
+   *
+   * @param spareCount how many more connections the agent may open
+   * @param oldestCallTime the first send of the oldest unanswered call; a connection that was used
+   *     since then may yet carry a response
+   */
+  void resizePool(long bandwidth, int spareCount, long oldestCallTime) {
+    long now = clock.millis();
+    limit.recordSample(findConstraint(), bandwidth, roundTrip.getBaseMillis(), now);
+    if (stripes.isEmpty()) {
+      openStripes(1);
+    } else if (pending.isEmpty()) {
+      long idleTime =
+          Math.min(
+              oldestCallTime,
+              now - (spareCount < SCARCE_SPARE_COUNT ? SCARCE_IDLE_MILLIS : IDLE_MILLIS));
+      stripes.stream()
+          .skip(1)
+          .filter(stripe -> stripe.isIdle() && stripe.getSendTime() < idleTime)
+          .toList()
+          .forEach(this::removeStripe);
+    } else if (stripes.get(0).getState() != Stripe.State.CONNECTING
+        && Math.abs(now - failureTime) > REOPEN_MILLIS) {
+      int connectingCount =
+          (int)
+              stripes.stream()
+                  .filter(stripe -> stripe.getState() == Stripe.State.CONNECTING)
+                  .count();
+      openStripes(
+          Ints.min(
+              limit.getCount() - stripes.size(),
+              spareCount,
+              MAX_CONNECTING_COUNT - connectingCount,
+              MAX_OPENS_PER_PASS));
+    }
+  }
+
+  private StripeLimit.Constraint findConstraint() {
+    if (outstandingBytes > 0 && roundTrip.hasStandingQueue()) {
+      return StripeLimit.Constraint.NETWORK;
+    }
+    return !pending.isEmpty() && stripes.size() >= limit.getCount() * 3 / 4
+        ? StripeLimit.Constraint.CONNECTIONS
+        : StripeLimit.Constraint.CREDIT;
+  }
+
+  private void openStripes(int count) {
+    for (int index = 0; index < count; index++) {
+      stripes.add(new Stripe(this, channels, roundTrip.getBaseMillis(), clock));
+    }
+  }
+
+  void close() {
+    stripes.forEach(Stripe::close);
+  }
+}

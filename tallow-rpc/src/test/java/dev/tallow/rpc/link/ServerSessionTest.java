@@ -1,0 +1,170 @@
+package dev.tallow.rpc.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.link.Lane;
+import dev.tallow.common.link.Priorities;
+import dev.tallow.common.link.SendQueue;
+import dev.tallow.common.link.TrafficClass;
+import dev.tallow.common.model.Cell;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A session in simulated time, over connections that each carry a limited rate. */
+class ServerSessionTest implements ServerSession.Events {
+  private static final long BANDWIDTH = 100_000_000;
+  private static final int ROUND_TRIP_MILLIS = 60;
+  private static final int TICK_MILLIS = 25;
+  private static final byte[] PAYLOAD = new byte[4 << 20];
+
+  private long now = 1_000_000;
+  private long connectionRate = 1_000_000;
+  private long queueMillis;
+  private final InstantSource clock = () -> Instant.ofEpochMilli(now);
+  private final Settings settings = new Settings(Map.of("link.bandwidth", "800Mbps"));
+  private final SendQueue queue = new SendQueue(new Priorities(() -> settings, clock), clock);
+  private final SendCounters counters = new SendCounters();
+  private final List<FakeChannel> channels = new ArrayList<>();
+  private final List<String> closeCauses = new ArrayList<>();
+  private final ServerSession session =
+      new ServerSession("server:1", "agent", FakeChannel::new, this, counters, clock);
+
+  private record Reply(double time, Frame frame) {}
+
+  private final class FakeChannel implements FrameChannel {
+    final FrameChannel.Role role;
+    final FrameChannel.Listener listener;
+    final Deque<Reply> replies = new ArrayDeque<>();
+    double idleTime;
+    boolean silent;
+
+    FakeChannel(FrameChannel.Role role, FrameChannel.Listener listener) {
+      this.role = role;
+      this.listener = listener;
+      channels.add(this);
+      replies.add(new Reply(now + 3.0 * ROUND_TRIP_MILLIS, new Frame.Hello("server")));
+    }
+
+    @Override
+    public int sendMessage(List<Frame> frames) {
+      int byteCount =
+          frames.stream()
+              .mapToInt(frame -> frame instanceof Frame.Slice slice ? slice.length() : 0)
+              .sum();
+      idleTime = Math.max(idleTime, (double) now) + byteCount * 1000.0 / connectionRate;
+      replies.add(new Reply(idleTime + ROUND_TRIP_MILLIS + queueMillis, new Frame.Ack()));
+      return byteCount;
+    }
+
+    @Override
+    public void close() {
+      channels.remove(this);
+    }
+  }
+
+  @Override
+  public void onHello(ServerSession started) {}
+
+  @Override
+  public void onCredit(Lane lane, long creditBytes) {}
+
+  @Override
+  public void onClose(ServerSession closed, Collection<OutboundCall> calls, String cause) {
+    closeCauses.add(cause);
+  }
+
+  private void addCalls(int count) {
+    for (int index = 0; index < count; index++) {
+      OutboundCall call =
+          new OutboundCall(
+              "acme", TrafficClass.CONTROL, new Request("log", Cell.EMPTY, PAYLOAD), clock);
+      call.attach(session);
+      queue.add(call);
+    }
+  }
+
+  /** Grants the whole bandwidth for {@code seconds}, and returns the delivered bytes per second. */
+  private long measureRate(int seconds) throws IOException {
+    long startBytes = counters.deliveredBytes;
+    for (long end = now + seconds * 1000L; now < end; now += 5) {
+      for (FakeChannel channel : List.copyOf(channels)) {
+        while (!channel.silent
+            && !channel.replies.isEmpty()
+            && channel.replies.getFirst().time() <= now) {
+          channel.listener.onMessageStart();
+          channel.listener.onFrame(channel.replies.removeFirst().frame());
+        }
+      }
+      if (now % TICK_MILLIS == 0 && !session.isClosed()) {
+        session.maintainSession(settings, 1024 - channels.size());
+        queue.spendCredit(Lane.LOG, BANDWIDTH * TICK_MILLIS / 1000);
+        session.getPool().fillStripes();
+      }
+    }
+    return (counters.deliveredBytes - startBytes) / seconds;
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_500_000, 1_000_000, 250_000})
+  void oneTenantFillsTheLinkOverSlowConnectionsWhichCloseWhenIdle(long rate) throws IOException {
+    connectionRate = rate;
+    addCalls(400);
+    measureRate(8);
+    assertThat(measureRate(5)).isGreaterThan(BANDWIDTH * 98 / 100);
+    assertThat((long) channels.size()).isLessThan(3 * BANDWIDTH / rate);
+
+    measureRate(400);
+    assertThat(counters.deliveredBytes).isEqualTo(400L * PAYLOAD.length);
+    assertThat(counters.unscheduledBytes).as("repeated bytes").isZero();
+    assertThat(channels)
+        .extracting(channel -> channel.role)
+        .containsExactly(FrameChannel.Role.CONTROL, FrameChannel.Role.DATA);
+    assertThat(closeCauses).isEmpty();
+  }
+
+  @Test
+  void slicesOfASilentConnectionTakeOthersWithoutAReset() throws IOException {
+    addCalls(50);
+    measureRate(2);
+    channels.get(3).silent = true;
+    measureRate(20);
+    assertThat(counters.deliveredBytes).isEqualTo(50L * PAYLOAD.length);
+    assertThat(counters.unscheduledBytes).as("repeated bytes").isBetween(1L, 500_000L);
+
+    channels.get(3).silent = false;
+    measureRate(1);
+    assertThat(session.getPool().getOutstandingBytes()).isZero();
+    assertThat(closeCauses).isEmpty();
+  }
+
+  @Test
+  void aStandingQueueReturnsTheLimitToItsInitialValue() throws IOException {
+    addCalls(1000);
+    measureRate(8);
+    queueMillis = 40;
+    measureRate(25);
+    assertThat(measureRate(5)).isBetween(15 * connectionRate, 17 * connectionRate);
+  }
+
+  @Test
+  void aLinkThatCollapsesEndsTheSession() throws IOException {
+    connectionRate = 10_000_000;
+    addCalls(1000);
+    measureRate(5);
+    connectionRate = 10_000;
+    queueMillis = 200;
+    measureRate(10);
+    assertThat(closeCauses).singleElement().asString().contains("the link slowed");
+  }
+}
