@@ -10,6 +10,7 @@ import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Role;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.TrafficOptions;
+import dev.tallow.workload.traffic.Mutations;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -113,7 +114,10 @@ final class BenchOptions {
     int mbps =
         TrafficOptions.parseOption("--link-mbps", linkMbps, Units::parseCount, profile.linkMbps);
     return new ScenarioPlan(
-        traffic.buildPlan(profile.tenantCount, mbps * 1_000_000L / Byte.SIZE * 5 / 6),
+        traffic.buildPlan(
+            profile.tenantCount,
+            mbps * 1_000_000L / Byte.SIZE * 5 / 6,
+            peer == Peer.SNAPSHOT ? Mutations.PUTS : Mutations.ALL),
         traffic.getTableBytes(profile.tableBytes),
         mbps,
         TrafficOptions.parseOption("--target", target, Units::parseDuration, profile.target),

@@ -15,12 +15,14 @@ public record Period(
     double walBytesPerSecond,
     double goodput,
     Distribution recoveryPointAge,
-    Distribution standbyLag) {
+    Distribution standbyLag,
+    Cost cost) {
   private static final String HEADER =
       "Period                   s  WAL MB/s  link %   age: worst   p99 median   lag: worst   p99 median";
 
   /** Times and bytes count from {@code previous}, the last sample before the period. */
-  static Period compute(String name, ScenarioPlan plan, Sample previous, List<Sample> samples) {
+  static Period compute(
+      String name, ScenarioPlan plan, Sample previous, List<Sample> samples, Cost cost) {
     Sample last = samples.get(samples.size() - 1);
     double seconds = last.getSecondsSince(previous);
     return new Period(
@@ -29,7 +31,8 @@ public record Period(
         (last.walBytes() - previous.walBytes()) / seconds,
         plan.computeGoodput(previous, last),
         Distribution.fromMillis(samples.stream().flatMapToLong(Sample::streamAges)),
-        Distribution.fromMillis(samples.stream().flatMapToLong(Sample::streamLags)));
+        Distribution.fromMillis(samples.stream().flatMapToLong(Sample::streamLags)),
+        cost);
   }
 
   static String formatTable(List<Period> periods) {
@@ -39,7 +42,7 @@ public record Period(
   private String formatRow() {
     return String.format(
         Locale.ROOT,
-        "\n%-20s %5.0f %9.1f %7.1f %12.1f %5.1f %6.1f %12.1f %5.1f %6.1f",
+        "\n%-20s %5.0f %9.1f %7.1f %12.1f %5.1f %6.1f %12.1f %5.1f %6.1f   %s",
         name,
         seconds,
         walBytesPerSecond / 1e6,
@@ -49,6 +52,7 @@ public record Period(
         recoveryPointAge.median(),
         standbyLag.worst(),
         standbyLag.p99(),
-        standbyLag.median());
+        standbyLag.median(),
+        cost.formatLine());
   }
 }

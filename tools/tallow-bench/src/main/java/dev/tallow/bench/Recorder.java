@@ -85,10 +85,15 @@ final class Recorder {
   boolean recordPeriod(Phase phase, String name, Duration timeout, Condition condition)
       throws IOException, InterruptedException {
     int firstIndex = samples.size();
+    CostCounters counters = CostCounters.read(testbed.cluster());
     boolean isMet = recordUntil(phase, name, timeout, condition);
     Period period =
         Period.compute(
-            name, plan, samples.get(firstIndex - 1), samples.subList(firstIndex, samples.size()));
+            name,
+            plan,
+            samples.get(firstIndex - 1),
+            samples.subList(firstIndex, samples.size()),
+            CostCounters.read(testbed.cluster()).computeCostSince(counters));
     periods.add(period);
     System.err.println(Period.formatTable(List.of(period)));
     return isMet;
@@ -149,7 +154,7 @@ final class Recorder {
             phase,
             progress,
             traffic.getWalBytes(),
-            testbed.getLinkBytes(),
+            testbed.isLinkEmulated() ? testbed.getLinkBytes() : system.getReportedLinkBytes(),
             system.measureRetention());
     samples.add(sample);
     if (phase != Phase.SETUP) {

@@ -4,12 +4,15 @@ import com.google.common.util.concurrent.Futures;
 import dev.tallow.common.config.Units;
 import dev.tallow.devcluster.Site;
 import dev.tallow.workload.CheckResult;
+import dev.tallow.workload.traffic.Mutations;
+import dev.tallow.workload.traffic.RegionChurn;
 import dev.tallow.workload.traffic.Shape;
 import dev.tallow.workload.traffic.TrafficPlan;
 import dev.tallow.workload.traffic.TrafficWorkload;
 import java.io.IOException;
 import java.io.Writer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -43,7 +46,8 @@ public final class Scenario {
             + " tenants and loading "
             + Units.formatSize(system.hasBackups() ? plan.tableBytes() : 0));
     try (TrafficWorkload traffic =
-        new TrafficWorkload(testbed.getConnection(Site.SOURCE), plan.traffic())) {
+            new TrafficWorkload(testbed.getConnection(Site.SOURCE), plan.traffic());
+        RegionChurn churn = new RegionChurn(testbed.source(), plan.traffic())) {
       Recorder recorder = new Recorder(plan, testbed, system, traffic, csv);
       system.addTables(plan.traffic());
       if (system.hasBackups()) {
@@ -51,9 +55,17 @@ public final class Scenario {
       }
       recorder.waitUntilCurrent();
       testbed.setLinkMbps(plan.linkMbps());
+      if (plan.traffic().mutations() == Mutations.ALL) {
+        churn.start();
+      }
       double linkRatio = measureLinkRatio(recorder, traffic, plan.steadyDuration());
 
       traffic.start();
+      if (!testbed.isLinkEmulated()) {
+        Instant outageStart = Instant.now().plus(plan.fullWindow());
+        System.err.println(
+            "Cut the link from " + outageStart + " to " + outageStart.plus(plan.outage()));
+      }
       FullRunner fulls = new FullRunner(plan, system);
       PeakFaults.Result faults = null;
       if (system.hasBackups()) {
@@ -80,6 +92,8 @@ public final class Scenario {
       testbed.setLinkUp(true);
       recordCatchUp(recorder);
       traffic.stop();
+      churn.close();
+      System.err.println("Region changes: " + churn.getCounts());
 
       List<CheckResult> results =
           new ArrayList<>(Futures.getChecked(outageChecks, IOException.class));

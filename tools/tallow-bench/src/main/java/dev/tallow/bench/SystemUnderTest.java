@@ -48,6 +48,11 @@ public interface SystemUnderTest extends Closeable {
     return Map.of();
   }
 
+  /** Returns the link bytes that the system had counted itself at the last {@link #getProgress}. */
+  default long getReportedLinkBytes() {
+    throw new UnsupportedOperationException("only the emulator counts a peer's link bytes");
+  }
+
   Retention measureRetention() throws IOException;
 
   /** Returns the limit on {@link Retention#ownBytes}. */

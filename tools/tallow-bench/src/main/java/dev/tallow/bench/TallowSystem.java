@@ -6,6 +6,7 @@ import dev.tallow.common.config.SettingsFile;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
+import dev.tallow.operations.status.RemoteReport;
 import dev.tallow.operations.status.RemoteTenant;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.rpc.api.ApiClient;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.HConstants;
@@ -32,6 +34,7 @@ final class TallowSystem implements SystemUnderTest {
   private final Configuration sourceConfiguration;
   private final Path spool;
   private final long capBytes;
+  private final AtomicLong reportedLinkBytes = new AtomicLong();
   private String fullId = "";
 
   TallowSystem(DevCluster cluster, long capBytes) {
@@ -44,8 +47,11 @@ final class TallowSystem implements SystemUnderTest {
 
   @Override
   public List<Progress> getProgress(List<String> tenants) throws IOException, InterruptedException {
-    Map<String, RemoteTenant> status =
-        HttpSiteReader.ofRemote(settings).readReport(null).selectCurrentTenants();
+    RemoteReport report = HttpSiteReader.ofRemote(settings).readReport(null);
+    // The agents' counts expire during an outage.
+    reportedLinkBytes.accumulateAndGet(
+        report.link().sentBytes().values().stream().mapToLong(Long::longValue).sum(), Math::max);
+    Map<String, RemoteTenant> status = report.selectCurrentTenants();
     return tenants.stream()
         .map(status::get)
         .map(
@@ -67,6 +73,11 @@ final class TallowSystem implements SystemUnderTest {
           .forEach(event -> counts.merge(event.type().toString(), 1, Integer::sum));
     }
     return counts;
+  }
+
+  @Override
+  public long getReportedLinkBytes() {
+    return reportedLinkBytes.get();
   }
 
   @Override

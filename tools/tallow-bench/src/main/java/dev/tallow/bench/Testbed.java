@@ -18,6 +18,11 @@ public record Testbed(
     return site == Site.SOURCE ? source : remote;
   }
 
+  /** Whether agents use the emulator, and not a real network that {@code link.servers} names. */
+  boolean isLinkEmulated() {
+    return !cluster.getSpec().getSettings().containsKey("link.servers");
+  }
+
   public void setLinkUp(boolean up) throws IOException {
     cluster.setLinkUp(up);
   }

@@ -92,7 +92,9 @@ class ReportTest {
 
   @Test
   void takesAPeriodsRatesButNotItsAgesFromThePreviousSample() {
-    Period period = Period.compute("catch-up", PLAN, SAMPLES.get(5), SAMPLES.subList(6, 9));
+    Period period =
+        Period.compute(
+            "catch-up", PLAN, SAMPLES.get(5), SAMPLES.subList(6, 9), new Cost(Map.of(), Map.of()));
     assertThat(period.seconds()).isEqualTo(70);
     assertThat(period.walBytesPerSecond()).isEqualTo(1e6);
     assertThat(period.goodput()).isEqualTo(1);

@@ -275,7 +275,7 @@ public final class ClusterSpec {
     return Objects.requireNonNull(siteProperties.get(site));
   }
 
-  Map<String, String> getSettings() {
+  public Map<String, String> getSettings() {
     return settings;
   }
 }

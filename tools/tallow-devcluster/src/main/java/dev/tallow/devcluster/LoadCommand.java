@@ -1,6 +1,7 @@
 package dev.tallow.devcluster;
 
 import dev.tallow.common.config.Units;
+import dev.tallow.workload.traffic.Mutations;
 import dev.tallow.workload.traffic.TrafficPlan;
 import dev.tallow.workload.traffic.TrafficWorkload;
 import java.io.IOException;
@@ -37,7 +38,7 @@ final class LoadCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    TrafficPlan plan = traffic.buildPlan(20, 1_000_000);
+    TrafficPlan plan = traffic.buildPlan(20, 1_000_000, Mutations.PUTS);
     long tableBytes = traffic.getTableBytes(0);
     Duration duration =
         TrafficOptions.parseOption(

@@ -2,6 +2,7 @@ package dev.tallow.devcluster;
 
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.Units;
+import dev.tallow.workload.traffic.Mutations;
 import dev.tallow.workload.traffic.Shape;
 import dev.tallow.workload.traffic.TrafficPlan;
 import java.util.List;
@@ -36,6 +37,13 @@ public final class TrafficOptions {
   @Nullable List<Shape> shapes;
 
   @Option(
+      names = "--mutations",
+      paramLabel = "KIND",
+      description =
+          "inserts; puts, which adds overwrites; or all, which adds deletes, increments, versions and large values.")
+  @Nullable Mutations mutations;
+
+  @Option(
       names = "--table-size",
       paramLabel = "SIZE",
       description = "Data loaded into the busiest tenant's table first, such as 500MB.")
@@ -57,16 +65,18 @@ public final class TrafficOptions {
     }
   }
 
-  public TrafficPlan buildPlan(int defaultTenantCount, long defaultBytesPerSecond) {
+  public TrafficPlan buildPlan(
+      int defaultTenantCount, long defaultBytesPerSecond, Mutations defaultMutations) {
     int count = Objects.requireNonNullElse(tenantCount, defaultTenantCount);
     if (count < 1 || count > MAX_TENANT_COUNT) {
       throw new ConfigException("--tenants is " + count + "; expected 1 to " + MAX_TENANT_COUNT);
     }
     return TrafficPlan.of(
-        count,
-        Objects.requireNonNullElse(shapes, Shape.MIX),
-        parseOption("--rate", rate, Units::parseBandwidth, defaultBytesPerSecond),
-        seed);
+            count,
+            Objects.requireNonNullElse(shapes, Shape.MIX),
+            parseOption("--rate", rate, Units::parseBandwidth, defaultBytesPerSecond),
+            seed)
+        .withMutations(Objects.requireNonNullElse(mutations, defaultMutations));
   }
 
   public long getTableBytes(long defaultBytes) {

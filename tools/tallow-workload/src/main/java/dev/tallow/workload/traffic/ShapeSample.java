@@ -16,7 +16,7 @@ public final class ShapeSample {
     random = new Random(seed);
     streams =
         IntStream.range(0, TrafficWorkload.WRITER_COUNT)
-            .mapToObj(writer -> new RowStream(shape, seed, writer, rowsPerBatch, true))
+            .mapToObj(writer -> new RowStream(shape, seed, writer, rowsPerBatch, Mutations.PUTS))
             .toList();
   }
 
@@ -24,7 +24,7 @@ public final class ShapeSample {
   public List<Put> generateBatch(long time) {
     RowStream stream = streams.get(random.nextInt(streams.size()));
     List<RowStream.Row> rows = stream.generateRows(stream.beginBatch(time));
-    stream.acknowledgeBatch(time);
+    stream.acknowledgeBatch(time, 0);
     return rows.stream().map(RowStream.Row::put).toList();
   }
 }

@@ -19,7 +19,18 @@ import java.util.stream.IntStream;
  * @param walBytesPerSecond the target for the sum of the cell sizes in the WAL
  */
 public record TrafficPlan(
-    List<String> tenants, String table, List<Shape> shapes, long walBytesPerSecond, long seed) {
+    List<String> tenants,
+    String table,
+    List<Shape> shapes,
+    long walBytesPerSecond,
+    long seed,
+    Mutations mutations) {
+  /** Plans traffic of {@link Mutations#PUTS}. */
+  public TrafficPlan(
+      List<String> tenants, String table, List<Shape> shapes, long walBytesPerSecond, long seed) {
+    this(tenants, table, shapes, walBytesPerSecond, seed, Mutations.PUTS);
+  }
+
   public TrafficPlan {
     if (tenants.isEmpty() || shapes.isEmpty() || walBytesPerSecond <= 0) {
       throw new IllegalArgumentException(
@@ -44,6 +55,10 @@ public record TrafficPlan(
         shapes,
         walBytesPerSecond,
         seed);
+  }
+
+  public TrafficPlan withMutations(Mutations value) {
+    return new TrafficPlan(tenants, table, shapes, walBytesPerSecond, seed, value);
   }
 
   /** Returns each tenant's shape: in order, the one with the smallest share so far. */

@@ -9,6 +9,7 @@ import dev.tallow.workload.Workload;
 import dev.tallow.workload.Writers;
 import dev.tallow.workload.Zipf;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -25,29 +26,30 @@ import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Increment;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
+import org.apache.hadoop.hbase.client.Row;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.util.Bytes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Writes batches of puts at a target WAL rate, and checks copies at any cut by regenerating them.
- */
+/** Writes batches at a target WAL rate, and checks copies at any cut by regenerating them. */
 public final class TrafficWorkload implements Workload {
   private static final Logger LOG = LoggerFactory.getLogger(TrafficWorkload.class);
   static final int WRITER_COUNT = 16;
-  private static final int MAX_WRITER_COUNT = 64;
-  private static final long WRITER_BYTES_PER_SECOND = 1_250_000;
+  private static final int MAX_WRITER_COUNT = 128;
+  private static final long WRITER_BYTES_PER_SECOND = 650_000;
   private static final int BATCHES_PER_SECOND = 200;
   private static final int MAX_BATCH_BYTES = 256 * 1024;
   private static final int PRELOAD_BATCH_BYTES = 1024 * 1024;
-  private static final int MAX_REGION_COUNT = 32;
+  private static final int MAX_REGION_COUNT = 64;
   private static final int MAX_REGION_COUNT_BY_SHARE = 8;
-  private static final long BYTES_PER_SECOND_PER_REGION = 800_000;
+  private static final long BYTES_PER_SECOND_PER_REGION = 250_000;
   private static final double SHARE_PER_REGION = 0.04;
   private static final int SCAN_RANGE_COUNT = 16;
 
@@ -143,7 +145,13 @@ public final class TrafficWorkload implements Workload {
     for (int index = 0; index < WRITER_COUNT; index++) {
       table
           .streams()
-          .add(new RowStream(table.shape(), table.seed(), firstIndex + index, rowsPerBatch, false));
+          .add(
+              new RowStream(
+                  table.shape(),
+                  table.seed(),
+                  firstIndex + index,
+                  rowsPerBatch,
+                  Mutations.INSERTS));
     }
     runConcurrently(
         WRITER_COUNT,
@@ -254,11 +262,22 @@ public final class TrafficWorkload implements Workload {
 
   private long writeBatch(TenantTable table, int streamIndex) throws IOException {
     RowStream stream = table.streams().get(streamIndex);
-    List<RowStream.Row> rows = stream.generateRows(stream.beginBatch(System.currentTimeMillis()));
+    RowStream.Batch batch = stream.beginBatch(System.currentTimeMillis());
+    List<RowStream.Row> rows = stream.generateRows(batch);
+    List<Row> requests = stream.buildRequests(batch, rows);
+    Object[] results = new Object[requests.size()];
     try (Table client = source.getTable(table.table().getName())) {
-      client.put(rows.stream().map(RowStream.Row::put).toList());
+      client.batch(requests, results);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted in a batch for " + table.table().getName());
     }
-    stream.acknowledgeBatch(System.currentTimeMillis());
+    int lastIndex = results.length - 1;
+    stream.acknowledgeBatch(
+        System.currentTimeMillis(),
+        requests.get(lastIndex) instanceof Increment
+            ? Bytes.toLong(((Result) results[lastIndex]).value())
+            : 0);
     long byteCount = RowStream.countWalBytes(rows);
     walBytes.add(byteCount);
     return byteCount;
@@ -286,7 +305,10 @@ public final class TrafficWorkload implements Workload {
     TableDescriptor descriptor =
         TableDescriptorBuilder.newBuilder(
                 TableName.valueOf(plan.tenants().get(index), plan.table()))
-            .setColumnFamily(ColumnFamilyDescriptorBuilder.of(RowStream.FAMILY))
+            .setColumnFamily(
+                ColumnFamilyDescriptorBuilder.newBuilder(RowStream.FAMILY)
+                    .setMaxVersions(plan.mutations().getVersionCount())
+                    .build())
             .build();
     RecordedTable table = RecordedTable.create(source, descriptor, getRegionCount(plan, share));
     double rowBytes = RowStream.estimateRowBytes(shape);
@@ -298,7 +320,7 @@ public final class TrafficWorkload implements Workload {
                     / rowBytes);
     List<RowStream> streams =
         IntStream.range(0, getWriterCount(plan))
-            .mapToObj(writer -> new RowStream(shape, seed, writer, rowsPerBatch, true))
+            .mapToObj(writer -> new RowStream(shape, seed, writer, rowsPerBatch, plan.mutations()))
             .toList();
     return new TenantTable(
         table, shape, seed, rowsPerBatch * rowBytes, new CopyOnWriteArrayList<>(streams));

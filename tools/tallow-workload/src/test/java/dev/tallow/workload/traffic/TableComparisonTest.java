@@ -2,6 +2,7 @@ package dev.tallow.workload.traffic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import dev.tallow.workload.CheckResult;
 import dev.tallow.workload.Cut;
 import java.io.IOException;
@@ -11,6 +12,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.KeyValue;
+import org.apache.hadoop.hbase.client.Increment;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Row;
+import org.apache.hadoop.hbase.client.RowMutations;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +25,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class TableComparisonTest {
   private static final int BATCH_COUNT = 10;
   private final List<RowStream> streams = new ArrayList<>();
+  private Mutations mutations;
 
   @ParameterizedTest
   @EnumSource
@@ -69,27 +75,100 @@ class TableComparisonTest {
     assertThat(check(rows, Cut.at(1000)).toString()).contains("row " + stale.getKey() + " has");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void checksDeletesVersionsAndCountersAtACut(Shape shape) throws IOException {
+    createStreams(shape, Mutations.ALL);
+    for (int count = 3; count <= BATCH_COUNT; count++) {
+      assertThat(check(applyBatches(count), Cut.at(152)).isValid())
+          .as("restore with %d batches", count)
+          .isEqualTo(count == 5 || count == 6);
+      assertThat(check(applyBatches(count), Cut.atLeast(152)).isValid())
+          .as("standby with %d batches", count)
+          .isEqualTo(count >= 5);
+    }
+  }
+
+  @Test
+  void rejectsEveryRowThatLacksItsLastChange() throws IOException {
+    createStreams(Shape.SERIES, Mutations.ALL);
+    TreeMap<String, List<Cell>> older = applyBatches(BATCH_COUNT - 1);
+    TreeMap<String, List<Cell>> newer = applyBatches(BATCH_COUNT);
+    List<String> changedKeys =
+        Sets.union(older.keySet(), newer.keySet()).stream()
+            .filter(key -> !String.valueOf(older.get(key)).equals(String.valueOf(newer.get(key))))
+            .toList();
+    assertThat(changedKeys)
+        .contains(streams.get(0).getCounterKey())
+        .anyMatch(key -> !newer.containsKey(key));
+    for (String key : changedKeys) {
+      TreeMap<String, List<Cell>> rows = new TreeMap<>(newer);
+      rows.compute(key, (unused, cells) -> older.get(key));
+      assertThat(check(rows, Cut.at(1000)).isValid()).as(key).isFalse();
+    }
+  }
+
+  @Test
+  void namesAMissingOlderVersion() throws IOException {
+    createStreams(Shape.YCSB, Mutations.ALL);
+    TreeMap<String, List<Cell>> rows = applyBatches(BATCH_COUNT);
+    List<Cell> cells =
+        rows.values().stream().filter(row -> row.size() == 30).findAny().orElseThrow();
+    cells.subList(20, 30).clear();
+    assertThat(check(rows, Cut.at(1000)).toString()).contains("is missing");
+  }
+
   private void createStreams(Shape shape) {
+    createStreams(shape, Mutations.PUTS);
+  }
+
+  private void createStreams(Shape shape, Mutations kind) {
+    mutations = kind;
     for (int streamIndex = 0; streamIndex < 2; streamIndex++) {
-      RowStream stream = new RowStream(shape, 7, streamIndex, 20, true);
+      RowStream stream = new RowStream(shape, 7, streamIndex, 20, mutations);
       for (int index = 0; index < BATCH_COUNT; index++) {
         stream.beginBatch(100 + 10 * index);
-        stream.acknowledgeBatch(105 + 10 * index);
+        stream.acknowledgeBatch(105 + 10 * index, mutations == Mutations.ALL ? index + 1 : 0);
       }
       streams.add(stream);
     }
   }
 
-  private TreeMap<String, List<Cell>> applyBatches(int batchCount) {
+  private TreeMap<String, List<Cell>> applyBatches(int batchCount) throws IOException {
     TreeMap<String, List<Cell>> rows = new TreeMap<>();
     for (RowStream stream : streams) {
       for (int index = 0; index < batchCount; index++) {
+        RowStream.Batch batch = stream.getBatch(index);
         stream
-            .generateRows(stream.getBatch(index))
-            .forEach(row -> rows.put(Bytes.toString(row.put().getRow()), row.getCells()));
+            .buildRequests(batch, stream.generateRows(batch))
+            .forEach(request -> applyRequest(rows, batch, request));
       }
     }
     return rows;
+  }
+
+  private void applyRequest(Map<String, List<Cell>> rows, RowStream.Batch batch, Row request) {
+    String key = Bytes.toString(request.getRow());
+    if (request instanceof RowMutations group) {
+      group.getMutations().forEach(mutation -> applyRequest(rows, batch, mutation));
+    } else if (request instanceof Put put) {
+      List<Cell> cells = new ArrayList<>(put.getFamilyCellMap().get(RowStream.FAMILY));
+      int maxCellCount = cells.size() * mutations.getVersionCount();
+      cells.addAll(rows.getOrDefault(key, List.of()));
+      rows.put(key, cells.subList(0, Math.min(maxCellCount, cells.size())));
+    } else if (request instanceof Increment) {
+      rows.put(
+          key,
+          List.of(
+              new KeyValue(
+                  request.getRow(),
+                  RowStream.FAMILY,
+                  RowStream.FAMILY,
+                  batch.timestamp(),
+                  Bytes.toBytes(batch.counter()))));
+    } else {
+      rows.remove(key);
+    }
   }
 
   private CheckResult check(Map<String, List<Cell>> rows, Cut cut) throws IOException {

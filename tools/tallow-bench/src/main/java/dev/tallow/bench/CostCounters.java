@@ -1,0 +1,69 @@
+package dev.tallow.bench;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tallow.devcluster.ClusterStatus;
+import dev.tallow.devcluster.DevCluster;
+import dev.tallow.devcluster.Node;
+import dev.tallow.devcluster.Role;
+import dev.tallow.devcluster.Site;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The cumulative counters of a {@link Cost}, read from the operating system and the NameNodes. */
+record CostCounters(long nanoTime, Map<String, Double> cpuSeconds, Map<String, Double> callCounts) {
+  static CostCounters read(DevCluster cluster) throws IOException {
+    Map<String, Double> cpuSeconds = new TreeMap<>();
+    for (ClusterStatus.NodeStatus node : cluster.listNodes()) {
+      Role role = cluster.getNode(node.name()).role();
+      if (role == Role.AGENT || role == Role.SERVER) {
+        cluster
+            .findProcess(node.name())
+            .flatMap(process -> process.info().totalCpuDuration())
+            .ifPresent(time -> cpuSeconds.put(node.name(), time.toMillis() / 1e3));
+      }
+    }
+    Map<String, Double> callCounts = new TreeMap<>();
+    for (Site site : Site.values()) {
+      callCounts.put(
+          site.toString(), readCallCount(cluster.getSpec().listNodes(site, Role.NAMENODE).get(0)));
+    }
+    return new CostCounters(System.nanoTime(), cpuSeconds, callCounts);
+  }
+
+  private static double readCallCount(Node nameNode) throws IOException {
+    URI uri =
+        URI.create(
+            "http://%s:%s/jmx?qry=Hadoop:service=NameNode,name=RpcActivityForPort%s"
+                .formatted(nameNode.host(), nameNode.port() + 1, nameNode.port()));
+    try (InputStream input = uri.toURL().openStream()) {
+      return new ObjectMapper()
+          .readTree(input)
+          .requiredAt("/beans/0/RpcProcessingTimeNumOps")
+          .asDouble();
+    }
+  }
+
+  Cost computeCostSince(CostCounters start) {
+    double seconds = (nanoTime - start.nanoTime) / 1e9;
+    return new Cost(
+        computeRates(start.cpuSeconds, cpuSeconds, seconds),
+        computeRates(start.callCounts, callCounts, seconds));
+  }
+
+  /** Leaves out a counter that decreased, because its process was restarted. */
+  private static Map<String, Double> computeRates(
+      Map<String, Double> before, Map<String, Double> after, double seconds) {
+    Map<String, Double> rates = new TreeMap<>();
+    after.forEach(
+        (name, value) -> {
+          Double previous = before.get(name);
+          if (previous != null && previous <= value) {
+            rates.put(name, (value - previous) / seconds);
+          }
+        });
+    return rates;
+  }
+}
