@@ -1,6 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- Builds target/tallow-VERSION.tar.gz. Each module keeps the classpath that Maven resolved for
-     it, which one assembly descriptor could not do. -->
+<!-- Builds target/tallow-VERSION.tar.gz, and tallow-VERSION-tools.tar.gz, which unpacks over it.
+     Each module keeps the classpath that Maven resolved for it, which one assembly descriptor
+     could not do. -->
 <project default="archive">
   <property name="checkout" location=".."/>
   <property name="home" location="target/tallow-${version}"/>
@@ -26,14 +27,11 @@
   <target name="archive">
     <delete dir="${home}"/>
     <add-module name="cli"/>
-    <add-module name="devcluster" parent="${checkout}/tools"/>
-    <add-module name="bench" parent="${checkout}/tools"/>
-    <add-module name="plugin"/>
     <copy file="${home}/lib/tallow-plugin.jar" todir="${home}/plugin"/>
     <copy todir="${home}">
       <fileset dir="${checkout}"
           includes="bin/tallow config/** docs/** LICENSE README.md CHANGELOG.md"
-          excludes="config/checkstyle.xml"/>
+          excludes="config/checkstyle.xml config/prometheus/*-test.yaml docs/data/**"/>
       <fileset dir="." includes="systemd/**"/>
     </copy>
     <mkdir dir="${home}/completion"/>
@@ -44,6 +42,14 @@
     <tar destfile="${home}.tar.gz" compression="gzip" longfile="posix">
       <tarfileset dir="${home}" prefix="tallow-${version}" includes="bin/*" filemode="755"/>
       <tarfileset dir="${home}" prefix="tallow-${version}" excludes="bin/*"/>
+    </tar>
+    <delete dir="${home}"/>
+
+    <add-module name="devcluster" parent="${checkout}/tools"/>
+    <add-module name="bench" parent="${checkout}/tools"/>
+    <add-module name="plugin"/>
+    <tar destfile="${home}-tools.tar.gz" compression="gzip" longfile="posix">
+      <tarfileset dir="${home}" prefix="tallow-${version}"/>
     </tar>
     <delete dir="${home}"/>
   </target>

@@ -1,4 +1,5 @@
 package dev.tallow.cli;
+import dev.tallow.common.store.DocumentFormat;
 
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.SettingsFile;
@@ -23,7 +24,7 @@ import picocli.CommandLine.ScopeType;
 
 /** The {@code tallow} command: its common options and exit codes. */
 @Command(
-    name = "tallow",
+    name = "tallow", versionProvider = TallowCommand.VersionProvider.class,
     description = "Backup and site sync for multi-tenant Apache HBase.",
     footer = {
       "",
@@ -59,9 +60,16 @@ public final class TallowCommand {
       description = "Show this help.")
   boolean help;
 
+@Option(names = {"-V", "--version"}, versionHelp = true, description = "Show the version.")
+boolean version;
+
   private @Nullable SettingsFile settingsFile;
 
-  public static void main(String[] arguments) {
+  /** Reads the version from the jar's manifest. */
+static final class VersionProvider implements CommandLine.IVersionProvider {
+@Override public String[] getVersion() { return new String[] {"tallow " + TallowCommand.class.getPackage().getImplementationVersion() + " (format " + DocumentFormat.VERSION + ")"}; } }
+
+public static void main(String[] arguments) {
     System.exit(buildCommandLine(arguments).execute(arguments));
   }
 

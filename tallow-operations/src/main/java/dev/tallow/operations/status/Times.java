@@ -1,4 +1,6 @@
 package dev.tallow.operations.status;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
 
 import dev.tallow.common.config.Units;
 import java.time.Duration;
@@ -16,7 +18,9 @@ public final class Times {
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSS'Z'", Locale.ROOT)
           .withZone(ZoneOffset.UTC);
 
-  private Times() {}
+  private static final DateTimeFormatter INPUT_FORMAT = new DateTimeFormatterBuilder().parseCaseInsensitive().append(DateTimeFormatter.ISO_LOCAL_DATE_TIME).appendPattern("[ ]").parseLenient().appendOffset("+HH", "Z").toFormatter(Locale.ROOT).withResolverStyle(ResolverStyle.STRICT);
+
+private Times() {}
 
   public static String formatTime(Instant time) {
     return FORMAT.format(time);
@@ -57,8 +61,8 @@ public final class Times {
       return offset.startsWith("-") ? nowMillis.minus(distance) : nowMillis.plus(distance);
     }
     try {
-      return Instant.ofEpochMilli(
-          OffsetDateTime.parse(text.replaceFirst(" ", "T")).toInstant().toEpochMilli());
+      String normalized = text.replaceFirst("^([-\\d]+) ", "$1T").replaceFirst("(?i)(UTC|GMT)$", "Z");
+return Instant.ofEpochMilli(OffsetDateTime.parse(normalized, INPUT_FORMAT).toInstant().toEpochMilli());
     } catch (DateTimeParseException | ArithmeticException e) {
       throw new IllegalArgumentException(
           "'"

@@ -15,7 +15,7 @@ class TimesTest {
       strings = {
         "2026-03-01T12:00:00Z",
         "2026-03-01t12:00:00.000z",
-        "2026-03-01 14:00:00+02:00",
+        "2026-03-01 14:00:00+02:00", "2026-03-01T17:30:00+0530", "2026-03-01 17:30:00 +0530", "2026-03-01 07:00-05", "2026-03-01 12:00:00 UTC", "2026-03-01T12:00:00 gmt",
         " 1772366400000 ",
         "-15m",
         "now - 15 min"
@@ -26,7 +26,7 @@ class TimesTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"", "2026-03-01T12:00:00", "2026-03-01", "1772366400", "-15", "15m", "yesterday"})
+      strings = {"", "2026-03-01T12:00:00", "2026-03-01", "1772366400", "-15", "15m", "yesterday", "2026-03-01 12:00:00 IST", "2026-02-30T12:00:00Z"})
   void refusesAmbiguousTimes(String text) {
     assertThatIllegalArgumentException().isThrownBy(() -> Times.parseTime(text, NOW));
   }
