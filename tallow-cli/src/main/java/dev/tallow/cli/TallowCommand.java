@@ -1,10 +1,10 @@
 package dev.tallow.cli;
-import dev.tallow.common.store.DocumentFormat;
 
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.SettingsFile;
 import dev.tallow.common.config.Units;
 import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.store.DocumentFormat;
 import dev.tallow.operations.status.Times;
 import dev.tallow.rpc.api.ApiException;
 import java.io.IOException;
@@ -24,7 +24,8 @@ import picocli.CommandLine.ScopeType;
 
 /** The {@code tallow} command: its common options and exit codes. */
 @Command(
-    name = "tallow", versionProvider = TallowCommand.VersionProvider.class,
+    name = "tallow",
+    versionProvider = TallowCommand.VersionProvider.class,
     description = "Backup and site sync for multi-tenant Apache HBase.",
     footer = {
       "",
@@ -60,16 +61,29 @@ public final class TallowCommand {
       description = "Show this help.")
   boolean help;
 
-@Option(names = {"-V", "--version"}, versionHelp = true, description = "Show the version.")
-boolean version;
+  @Option(
+      names = {"-V", "--version"},
+      versionHelp = true,
+      description = "Show the version.")
+  boolean version;
 
   private @Nullable SettingsFile settingsFile;
 
   /** Reads the version from the jar's manifest. */
-static final class VersionProvider implements CommandLine.IVersionProvider {
-@Override public String[] getVersion() { return new String[] {"tallow " + TallowCommand.class.getPackage().getImplementationVersion() + " (format " + DocumentFormat.VERSION + ")"}; } }
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {
+        "tallow "
+            + TallowCommand.class.getPackage().getImplementationVersion()
+            + " (format "
+            + DocumentFormat.VERSION
+            + ")"
+      };
+    }
+  }
 
-public static void main(String[] arguments) {
+  public static void main(String[] arguments) {
     System.exit(buildCommandLine(arguments).execute(arguments));
   }
 

@@ -1,6 +1,4 @@
 package dev.tallow.operations.status;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.ResolverStyle;
 
 import dev.tallow.common.config.Units;
 import java.time.Duration;
@@ -8,7 +6,9 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +18,17 @@ public final class Times {
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSS'Z'", Locale.ROOT)
           .withZone(ZoneOffset.UTC);
 
-  private static final DateTimeFormatter INPUT_FORMAT = new DateTimeFormatterBuilder().parseCaseInsensitive().append(DateTimeFormatter.ISO_LOCAL_DATE_TIME).appendPattern("[ ]").parseLenient().appendOffset("+HH", "Z").toFormatter(Locale.ROOT).withResolverStyle(ResolverStyle.STRICT);
+  private static final DateTimeFormatter INPUT_FORMAT =
+      new DateTimeFormatterBuilder()
+          .parseCaseInsensitive()
+          .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+          .appendPattern("[ ]")
+          .parseLenient()
+          .appendOffset("+HH", "Z")
+          .toFormatter(Locale.ROOT)
+          .withResolverStyle(ResolverStyle.STRICT);
 
-private Times() {}
+  private Times() {}
 
   public static String formatTime(Instant time) {
     return FORMAT.format(time);
@@ -61,8 +69,10 @@ private Times() {}
       return offset.startsWith("-") ? nowMillis.minus(distance) : nowMillis.plus(distance);
     }
     try {
-      String normalized = text.replaceFirst("^([-\\d]+) ", "$1T").replaceFirst("(?i)(UTC|GMT)$", "Z");
-return Instant.ofEpochMilli(OffsetDateTime.parse(normalized, INPUT_FORMAT).toInstant().toEpochMilli());
+      String normalized =
+          text.replaceFirst("^([-\\d]+) ", "$1T").replaceFirst("(?i)(UTC|GMT)$", "Z");
+      return Instant.ofEpochMilli(
+          OffsetDateTime.parse(normalized, INPUT_FORMAT).toInstant().toEpochMilli());
     } catch (DateTimeParseException | ArithmeticException e) {
       throw new IllegalArgumentException(
           "'"

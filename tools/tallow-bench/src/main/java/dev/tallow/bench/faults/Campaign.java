@@ -1,6 +1,5 @@
 package dev.tallow.bench.faults;
 
-import dev.tallow.devcluster.Role;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
 import dev.tallow.workload.CheckResult;
@@ -28,6 +27,7 @@ final class Campaign {
   private final SplittableRandom random;
   private final EventAudit events;
   private final CopyAudit copies;
+  private final StatusAudit statuses;
 
   Campaign(Rig rig, FaultsCommand options) {
     this.rig = rig;
@@ -36,6 +36,7 @@ final class Campaign {
     capBytes = rig.cluster().getCapBytes();
     random = new SplittableRandom(options.seed);
     events = new EventAudit(log);
+    statuses = new StatusAudit(rig.cli(), log, rig.clockUncertainty());
     copies = new CopyAudit(rig, events, random.split());
   }
 
@@ -102,20 +103,17 @@ final class Campaign {
     SplittableRandom standbyRandom = random.split();
     SplittableRandom backupRandom = random.split();
     loops.start("events", Duration.ofSeconds(10), () -> events.pollEvents(rig.cli()));
+    loops.start("status", Duration.ofSeconds(3), statuses::sampleStatus);
     loops.start("backups", Duration.ofSeconds(8), copies::queueNewBackups);
     loops.start("times", Duration.ofSeconds(15), copies::queueSampledTime);
     loops.start(
         "sync points",
         Duration.ofSeconds(2),
-        () -> copies.checkSyncPoint(drawTenant(standbyRandom)));
+        () -> copies.checkSyncPoint(rig.drawTenant(standbyRandom)));
     loops.start(
         "fulls",
         Duration.ofSeconds(30),
-        () -> rig.cli().startResendingFull(drawTenant(backupRandom)));
-  }
-
-  private String drawTenant(SplittableRandom generator) {
-    return rig.tenants().get(generator.nextInt(rig.tenants().size()));
+        () -> rig.cli().startResendingFull(rig.drawTenant(backupRandom)));
   }
 
   /**
@@ -127,21 +125,24 @@ final class Campaign {
     if (round % 3 != 0) {
       kinds.removeAll(Set.of(FaultKind.SPOOL_FULL, FaultKind.NAMENODE_KILL));
     }
-    boolean hasRollback = round % 3 == 2 && kinds.contains(FaultKind.REPOSITORY_ROLLBACK);
+    StorageSwaps swaps = new StorageSwaps(rig);
+    FaultKind swap = StorageSwaps.KINDS.get((round - 1 - round / 3) % StorageSwaps.KINDS.size());
+    boolean hasSwap = round % 3 != 0 && kinds.contains(swap);
     long roundMillis = options.getRoundDuration().toMillis();
     try (Loops injectors = new Loops(log)) {
-      new FaultInjector(rig, random.split(), kinds, injectors).start();
+      new FaultInjector(rig, random.split(), kinds, injectors, copies).start();
       Thread.sleep(roundMillis * 3 / 4);
-      if (hasRollback) {
-        rig.repository().createSnapshot();
+      if (hasSwap) {
+        swaps.prepareSwap(swap);
       }
       Thread.sleep(roundMillis / 4);
     }
     waitForRecovery();
-    if (hasRollback) {
+    if (hasSwap) {
       // The rollback takes away backups that are still to be checked.
       copies.waitUntilDrained(options.getRoundDuration().dividedBy(4));
-      copies.runExclusively(this::rollBackRepository);
+      events.pollEvents(rig.cli());
+      copies.runExclusively(() -> swaps.runSwap(swap));
       waitForRecovery();
     }
     log.increment("rounds");
@@ -152,14 +153,6 @@ final class Campaign {
             + copies.getPendingCount()
             + " restores pending; "
             + log.getCounters());
-  }
-
-  private void rollBackRepository() throws IOException, InterruptedException {
-    events.pollEvents(rig.cli());
-    CampaignLog.Fault fault = log.addFault(FaultKind.REPOSITORY_ROLLBACK, "", "");
-    rig.processes()
-        .runWhileKilled(rig.listNodes(Site.REMOTE, Role.SERVER), rig.repository()::restoreSnapshot);
-    fault.markHealed();
   }
 
   private void runOverloadPhases() throws IOException, InterruptedException {
@@ -193,6 +186,7 @@ final class Campaign {
       verifyTenant(tenant);
     }
     waitForRecovery();
+    statuses.waitUntilHealthy(RECOVERY_TIMEOUT);
     for (TallowCli.TenantStatus status : rig.cli().getStatus().values()) {
       String tenant = status.name();
       if (rig.tenants().contains(tenant)) {

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -34,6 +35,7 @@ final class CopyAudit {
   private final Set<String> seenBackups = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> firstCuts = new ConcurrentHashMap<>();
   private final Queue<Check> queue = new ConcurrentLinkedQueue<>();
+  private final Queue<Check> checkedBackups = new ConcurrentLinkedQueue<>();
   private final AtomicInteger pendingCount = new AtomicInteger();
   private final ReadWriteLock rollbackLock = new ReentrantReadWriteLock(true);
 
@@ -88,7 +90,7 @@ final class CopyAudit {
 
   /** Queues a random time shortly before a random tenant's recovery point. */
   void queueSampledTime() throws IOException, InterruptedException {
-    String tenant = rig.tenants().get(random.nextInt(rig.tenants().size()));
+    String tenant = rig.drawTenant(random);
     long time = System.currentTimeMillis();
     TallowCli.TenantStatus status = rig.cli().getStatus().get(tenant);
     long firstCut = firstCuts.getOrDefault(tenant, Long.MAX_VALUE);
@@ -96,6 +98,19 @@ final class CopyAudit {
       long offset = random.nextBoolean() ? 0 : random.nextLong(SAMPLE_RANGE_MILLIS);
       addCheck(
           new Check(tenant, null, Math.max(firstCut, status.restorableTo() - offset), time, 1));
+    }
+  }
+
+  /** Expires the oldest checked backup, once it is well before every cut still to be checked. */
+  void expireCheckedBackup() throws IOException, InterruptedException {
+    Check oldest = checkedBackups.peek();
+    long firstPendingCut =
+        queue.stream().mapToLong(Check::cut).min().orElse(System.currentTimeMillis());
+    if (oldest != null && oldest.cut() < firstPendingCut - 2 * SAMPLE_RANGE_MILLIS) {
+      checkedBackups.remove();
+      String id = Objects.requireNonNull(oldest.backup()).id();
+      rig.cli().runJson("backup", "expire", id);
+      log.addFault(FaultKind.BACKUP_EXPIRY, "", id).markHealed();
     }
   }
 
@@ -153,6 +168,9 @@ final class CopyAudit {
     log.increment(subject + " restored and checked");
     if (result.isValid()) {
       deleteNamespace(namespace);
+      if (backup != null) {
+        checkedBackups.add(check);
+      }
     } else {
       log.addFinding("wrong restore of " + check + ": " + result);
     }

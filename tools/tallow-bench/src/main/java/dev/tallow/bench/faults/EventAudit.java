@@ -107,7 +107,9 @@ final class EventAudit {
           event.type().equals("cap_breach") && event.tenant().equals(fault.target());
       case SPOOL_BIT_FLIP, REPOSITORY_BIT_FLIP ->
           event.type().equals("corruption") && event.tenant().equals(fault.target());
-      case REPOSITORY_ROLLBACK ->
+      case SPOOL_ROLLBACK, SPOOL_EMPTIED ->
+          event.type().equals("capture_loss") && fault.overlaps(event.gapFrom(), event.time());
+      case REPOSITORY_ROLLBACK, REPOSITORY_EMPTIED ->
           event.type().equals("repository_loss") && fault.overlaps(event.gapFrom(), event.time());
       default -> false;
     };

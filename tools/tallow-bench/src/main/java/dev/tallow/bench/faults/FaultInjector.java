@@ -9,6 +9,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.RegionInfo;
 
 /**
  * Injects overlapping faults. Each thread owns one group of targets and has one fault active at a
@@ -31,13 +34,16 @@ final class FaultInjector {
   private final SplittableRandom seeds;
   private final Set<FaultKind> kinds;
   private final Loops loops;
+  private final CopyAudit copies;
 
   private interface Injection {
     void inject(FaultKind kind, SplittableRandom random) throws IOException, InterruptedException;
   }
 
   /** Faults of {@code kinds} are injected until {@code loops} is closed, which heals them. */
-  FaultInjector(Rig rig, SplittableRandom seeds, Set<FaultKind> kinds, Loops loops) {
+  FaultInjector(
+      Rig rig, SplittableRandom seeds, Set<FaultKind> kinds, Loops loops, CopyAudit copies) {
+    this.copies = copies;
     this.rig = rig;
     this.seeds = seeds;
     this.kinds = kinds;
@@ -50,7 +56,7 @@ final class FaultInjector {
     for (Site site : Site.values()) {
       // Restores advance only while the remote HBase is available.
       startProcessGroup(site, site == Site.SOURCE ? 12 : 30, Role.REGIONSERVER, Role.MASTER);
-      startProcessGroup(site, 10, Role.DATANODE, Role.ZOOKEEPER);
+      startStorageGroup(site);
       startGroup(
           site + " regions",
           site == Site.SOURCE ? 1 : 4,
@@ -63,6 +69,18 @@ final class FaultInjector {
           List.of(FaultKind.NAMENODE_KILL),
           (kind, random) -> rig.processes().injectFault(kind, nameNodes, random, loops));
     }
+    startGroup("offline regions", 90, List.of(FaultKind.REGION_OFFLINE), this::unassignRegion);
+    startGroup(
+        "table changes",
+        12,
+        List.of(FaultKind.BULK_LOAD, FaultKind.BULK_LOAD, FaultKind.SCHEMA_CHANGE),
+        this::changeTable);
+    startGroup(
+        "expiry",
+        20,
+        List.of(FaultKind.BACKUP_EXPIRY),
+        (kind, random) -> copies.expireCheckedBackup());
+    startGroup("holds", 60, List.of(FaultKind.HOLD), this::holdTenant);
     startGroup(
         "link",
         8,
@@ -87,6 +105,21 @@ final class FaultInjector {
         (kind, random) -> rig.processes().injectFault(kind, nodes, random, loops));
   }
 
+  private void startStorageGroup(Site site) {
+    List<Node> nodes = rig.listNodes(site, Role.DATANODE, Role.ZOOKEEPER);
+    startGroup(
+        site + " storage",
+        10,
+        PROCESS_FAULTS,
+        (kind, random) -> {
+          if (kinds.contains(FaultKind.SILENT_HOST_LOSS) && random.nextInt(40) == 0) {
+            rig.processes().loseHost(site, random, loops);
+          } else {
+            rig.processes().injectFault(kind, nodes, random, loops);
+          }
+        });
+  }
+
   private void startGroup(
       String name, int maxDelaySeconds, List<FaultKind> candidates, Injection injection) {
     List<FaultKind> enabled = candidates.stream().filter(kinds::contains).toList();
@@ -100,6 +133,47 @@ final class FaultInjector {
               injection.inject(enabled.get(random.nextInt(enabled.size())), random);
             }
           });
+    }
+  }
+
+  private void unassignRegion(FaultKind kind, SplittableRandom random)
+      throws IOException, InterruptedException {
+    String tenant = rig.drawTenant(random);
+    try (Admin admin = rig.source().getAdmin()) {
+      List<RegionInfo> regions = admin.getRegions(TableName.valueOf(tenant, "data"));
+      RegionInfo region = regions.get(random.nextInt(regions.size()));
+      try {
+        admin.unassign(region.getRegionName());
+        CampaignLog.Fault fault = rig.log().addFault(kind, "", region.getEncodedName());
+        rig.cli().startResendingFull(tenant);
+        loops.sleep(random.nextInt(5_000, 20_000));
+        fault.markHealed();
+      } finally {
+        admin.assign(region.getRegionName());
+      }
+    }
+  }
+
+  private void changeTable(FaultKind kind, SplittableRandom random) throws IOException {
+    String tenant = rig.drawTenant(random);
+    if (kind == FaultKind.BULK_LOAD) {
+      rig.getLoadedTable(tenant).loadRows();
+    } else {
+      rig.getLoadedTable(tenant).changeSchema();
+    }
+    rig.log().addFault(kind, "", tenant + ":" + LoadedTable.NAME).markHealed();
+  }
+
+  private void holdTenant(FaultKind kind, SplittableRandom random)
+      throws IOException, InterruptedException {
+    String tenant = rig.drawTenant(random);
+    try {
+      rig.cli().runJson("hold", tenant, "--reason", "fault campaign");
+      CampaignLog.Fault fault = rig.log().addFault(kind, "", "hold of " + tenant);
+      loops.sleep(random.nextInt(30_000));
+      fault.markHealed();
+    } finally {
+      rig.cli().runJson("release", tenant);
     }
   }
 

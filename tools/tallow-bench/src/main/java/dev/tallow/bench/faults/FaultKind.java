@@ -10,7 +10,14 @@ enum FaultKind {
   RESTART,
   /** A NameNode without a standby is killed and started. */
   NAMENODE_KILL,
+  /** A DataNode and a RegionServer stop answering for longer than the HDFS timeouts, then die. */
+  SILENT_HOST_LOSS,
   REGION_MOVE,
+  REGION_OFFLINE,
+  BULK_LOAD,
+  SCHEMA_CHANGE,
+  BACKUP_EXPIRY,
+  HOLD,
   REGION_SPLIT,
   REGION_MERGE,
   FLUSH,
@@ -25,6 +32,9 @@ enum FaultKind {
   REPOSITORY_BIT_FLIP,
   CATALOG_BIT_FLIP,
   REPOSITORY_ROLLBACK,
+  REPOSITORY_EMPTIED,
+  SPOOL_ROLLBACK,
+  SPOOL_EMPTIED,
   /** A link outage in which one tenant writes more than {@code log.cap}. */
   OUTAGE_OVER_CAP,
   /** Every agent and server is dead and the spool is full. */

@@ -4,10 +4,12 @@ import dev.tallow.devcluster.ClusterStatus;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Node;
 import dev.tallow.devcluster.Role;
+import dev.tallow.devcluster.Site;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -20,6 +22,7 @@ final class ProcessFaults {
   private static final int MAX_PAUSE_MILLIS = 11_000;
 
   private static final int MAX_DOWNTIME_MILLIS = 5_000;
+  private static final int HOST_LOSS_MILLIS = 75_000;
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(20);
 
   private final DevCluster cluster;
@@ -63,6 +66,39 @@ final class ProcessFaults {
     } finally {
       lockedNodes.remove(name);
     }
+  }
+
+  /** Pauses a DataNode and a RegionServer of {@code site}, then replaces both processes. */
+  void loseHost(Site site, SplittableRandom random, Loops loops)
+      throws IOException, InterruptedException {
+    List<String> names = new ArrayList<>();
+    for (Role role : List.of(Role.DATANODE, Role.REGIONSERVER)) {
+      List<Node> nodes = cluster.getSpec().listNodes(site, role);
+      String name = nodes.get(random.nextInt(nodes.size())).getName();
+      if (cluster.findProcess(name).isPresent() && lockedNodes.add(name)) {
+        names.add(name);
+      }
+    }
+    CampaignLog.Fault fault =
+        log.addFault(FaultKind.SILENT_HOST_LOSS, site.toString(), names.toString());
+    try {
+      for (String name : names) {
+        cluster.pauseNode(name);
+      }
+      loops.sleep(HOST_LOSS_MILLIS);
+    } finally {
+      for (String name : names) {
+        cluster.killNode(name);
+      }
+      try {
+        for (String name : names) {
+          cluster.startNode(name);
+        }
+      } finally {
+        names.forEach(lockedNodes::remove);
+      }
+    }
+    fault.markHealed();
   }
 
   private void terminate(String name, ProcessHandle process)

@@ -15,9 +15,11 @@ import dev.tallow.workload.traffic.TrafficWorkload;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.HConstants;
@@ -40,6 +42,7 @@ record Rig(
     List<String> tenants,
     HistoryWorkload history,
     TrafficWorkload traffic,
+    Map<String, LoadedTable> loadedTables,
     Map<Site, Connection> adminConnections,
     SiteStorage spool,
     SiteStorage repository,
@@ -59,7 +62,9 @@ record Rig(
     TrafficPlan plan = TrafficPlan.of(TENANT_COUNT, Shape.MIX, WAL_BYTES_PER_SECOND, seed);
     TrafficWorkload traffic = new TrafficWorkload(source, plan);
     HistoryWorkload history = new HistoryWorkload(source, seed, REQUESTS_PER_SECOND);
+    Map<String, LoadedTable> loadedTables = new HashMap<>();
     for (String tenant : plan.tenants()) {
+      loadedTables.put(tenant, new LoadedTable(source, tenant));
       history.addTable(tenant, "history");
     }
     traffic.preload(plan.tenants().get(0), PRELOAD_BYTES);
@@ -74,6 +79,7 @@ record Rig(
         plan.tenants(),
         history,
         traffic,
+        loadedTables,
         Map.of(
             Site.SOURCE,
             connectAdmin(cluster, Site.SOURCE),
@@ -107,19 +113,26 @@ record Rig(
             .flatMap(
                 tenant ->
                     Stream.of(
-                        TableName.valueOf(tenant, "history"), TableName.valueOf(tenant, "data")))
+                        TableName.valueOf(tenant, "history"),
+                        TableName.valueOf(tenant, "data"),
+                        TableName.valueOf(tenant, LoadedTable.NAME)))
             .toList();
     return new RegionFaults(site, Objects.requireNonNull(adminConnections.get(site)), tables, log);
   }
 
   /** Compares a namespace of the remote site with what the clients of {@code tenant} recorded. */
   CheckResult checkCopy(String tenant, String namespace, Cut cut) throws IOException {
-    return Workload.checkAll(
-        List.of(history, traffic),
-        tenant,
-        remote,
-        namespace,
-        cut.withClockUncertainty(clockUncertainty));
+    Cut bounds = cut.withClockUncertainty(clockUncertainty);
+    return Workload.checkAll(List.of(history, traffic), tenant, remote, namespace, bounds)
+        .merge(getLoadedTable(tenant).checkCopy(remote, namespace, bounds));
+  }
+
+  LoadedTable getLoadedTable(String tenant) {
+    return Objects.requireNonNull(loadedTables.get(tenant));
+  }
+
+  String drawTenant(SplittableRandom random) {
+    return tenants.get(random.nextInt(tenants.size()));
   }
 
   @Override

@@ -91,6 +91,12 @@ final class SiteStorage implements Closeable {
     fileSystem.deleteSnapshot(root, SNAPSHOT);
   }
 
+  void deleteContent() throws IOException {
+    for (FileStatus status : fileSystem.listStatus(root)) {
+      fileSystem.delete(status.getPath(), true);
+    }
+  }
+
   private void restoreDirectory(Path source, Path target) throws IOException {
     fileSystem.mkdirs(target);
     Map<String, FileStatus> current = new ConcurrentHashMap<>();
