@@ -61,11 +61,7 @@ public final class Scenario {
       double linkRatio = measureLinkRatio(recorder, traffic, plan.steadyDuration());
 
       traffic.start();
-      if (!testbed.isLinkEmulated()) {
-        Instant outageStart = Instant.now().plus(plan.fullWindow());
-        System.err.println(
-            "Cut the link from " + outageStart + " to " + outageStart.plus(plan.outage()));
-      }
+      announceOutage();
       FullRunner fulls = new FullRunner(plan, system);
       PeakFaults.Result faults = null;
       if (system.hasBackups()) {
@@ -117,6 +113,14 @@ public final class Scenario {
               recorder.getPeriods(),
               faults,
               system.countEvents()));
+    }
+  }
+
+  /** Prints when the operator must cut a link that is not emulated. */
+  private void announceOutage() {
+    if (!testbed.isLinkEmulated()) {
+      Instant start = Instant.now().plus(plan.fullWindow());
+      System.err.println("Cut the link from " + start + " to " + start.plus(plan.outage()));
     }
   }
 

@@ -51,7 +51,7 @@ public final class TrafficWorkload implements Workload {
   private static final int MAX_REGION_COUNT_BY_SHARE = 8;
   private static final long BYTES_PER_SECOND_PER_REGION = 250_000;
   private static final double SHARE_PER_REGION = 0.04;
-  private static final int SCAN_RANGE_COUNT = 16;
+  private static final int SCAN_RANGE_COUNT = 32;
 
   /** A tenant's table. The first streams belong to the writers and the others to preloads. */
   private record TenantTable(
@@ -90,6 +90,7 @@ public final class TrafficWorkload implements Workload {
     tables =
         runConcurrently(
             shares.length,
+            WRITER_COUNT,
             index ->
                 createTable(
                     source, plan, index, shapes.get(index), shares[index], tableSeeds[index]));
@@ -134,7 +135,8 @@ public final class TrafficWorkload implements Workload {
    */
   public synchronized void preload(String tenant, long byteCount) throws IOException {
     TenantTable table = findTable(tenant);
-    long streamBytes = byteCount / WRITER_COUNT;
+    int streamCount = getWriterCount(plan);
+    long streamBytes = byteCount / streamCount;
     int rowsPerBatch =
         (int)
             Math.max(
@@ -142,7 +144,7 @@ public final class TrafficWorkload implements Workload {
                 Math.min(PRELOAD_BATCH_BYTES, streamBytes / 8)
                     / RowStream.estimateRowBytes(table.shape()));
     int firstIndex = table.streams().size();
-    for (int index = 0; index < WRITER_COUNT; index++) {
+    for (int index = 0; index < streamCount; index++) {
       table
           .streams()
           .add(
@@ -154,7 +156,8 @@ public final class TrafficWorkload implements Workload {
                   Mutations.INSERTS));
     }
     runConcurrently(
-        WRITER_COUNT,
+        streamCount,
+        streamCount,
         index -> {
           long writtenBytes = 0;
           while (writtenBytes < streamBytes) {
@@ -214,7 +217,9 @@ public final class TrafficWorkload implements Workload {
   public CheckResult checkAllTenants(Connection connection, Cut cut) throws IOException {
     List<String> tenants = plan.tenants();
     return runConcurrently(
-            tenants.size(), index -> check(tenants.get(index), connection, tenants.get(index), cut))
+            tenants.size(),
+            WRITER_COUNT / 2,
+            index -> check(tenants.get(index), connection, tenants.get(index), cut))
         .stream()
         .reduce(CheckResult.EMPTY, CheckResult::merge);
   }
@@ -224,6 +229,7 @@ public final class TrafficWorkload implements Workload {
       Connection connection, TableName name, Consumer<List<Cell>> consumer) throws IOException {
     byte[][] splitKeys = RecordedTable.computeSplitKeys(SCAN_RANGE_COUNT);
     runConcurrently(
+        SCAN_RANGE_COUNT,
         SCAN_RANGE_COUNT,
         index -> {
           Scan scan = RecordedTable.createScan();
@@ -326,9 +332,9 @@ public final class TrafficWorkload implements Workload {
         table, shape, seed, rowsPerBatch * rowBytes, new CopyOnWriteArrayList<>(streams));
   }
 
-  private static <T> List<T> runConcurrently(int taskCount, IndexedTask<T> task)
+  private static <T> List<T> runConcurrently(int taskCount, int threadCount, IndexedTask<T> task)
       throws IOException {
-    ExecutorService executor = Executors.newFixedThreadPool(WRITER_COUNT);
+    ExecutorService executor = Executors.newFixedThreadPool(threadCount);
     try {
       List<T> results = new ArrayList<>();
       for (Future<T> future :
