@@ -160,7 +160,7 @@ final class RowStream {
     return rows;
   }
 
-  /** Returns the requests of a batch with {@code rows}. The increment, if any, is the last. */
+  /** Returns the puts and deletes of a batch with {@code rows}. */
   List<org.apache.hadoop.hbase.client.Row> buildRequests(Batch batch, List<Row> rows)
       throws IOException {
     List<org.apache.hadoop.hbase.client.Row> requests = new ArrayList<>();
@@ -171,12 +171,7 @@ final class RowStream {
               ? RowMutations.of(List.of(new Delete(key, batch.timestamp() - 1), row.put()))
               : row.put());
     }
-    if (mutations == Mutations.ALL) {
-      requests.addAll(buildDeletes(batch));
-      requests.add(
-          new Increment(Bytes.toBytes(getCounterKey()))
-              .addColumn(FAMILY, Bytes.toBytes("count"), 1));
-    }
+    requests.addAll(buildDeletes(batch));
     return requests;
   }
 
@@ -205,6 +200,15 @@ final class RowStream {
 
   static boolean isTemporaryKey(String key) {
     return key.endsWith(TEMPORARY_SUFFIX);
+  }
+
+  boolean hasCounter() {
+    return mutations == Mutations.ALL;
+  }
+
+  Increment buildIncrement() {
+    return new Increment(Bytes.toBytes(getCounterKey()))
+        .addColumn(FAMILY, Bytes.toBytes("count"), 1);
   }
 
   String getCounterKey() {

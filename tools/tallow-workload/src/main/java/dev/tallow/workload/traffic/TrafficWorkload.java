@@ -26,7 +26,6 @@ import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Connection;
-import org.apache.hadoop.hbase.client.Increment;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
 import org.apache.hadoop.hbase.client.Row;
@@ -271,19 +270,18 @@ public final class TrafficWorkload implements Workload {
     RowStream.Batch batch = stream.beginBatch(System.currentTimeMillis());
     List<RowStream.Row> rows = stream.generateRows(batch);
     List<Row> requests = stream.buildRequests(batch, rows);
-    Object[] results = new Object[requests.size()];
+    long counter = 0;
     try (Table client = source.getTable(table.table().getName())) {
-      client.batch(requests, results);
+      client.batch(requests, new Object[requests.size()]);
+      // In a batch with other requests, an increment can return an empty result.
+      if (stream.hasCounter()) {
+        counter = Bytes.toLong(client.increment(stream.buildIncrement()).value());
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted in a batch for " + table.table().getName());
     }
-    int lastIndex = results.length - 1;
-    stream.acknowledgeBatch(
-        System.currentTimeMillis(),
-        requests.get(lastIndex) instanceof Increment
-            ? Bytes.toLong(((Result) results[lastIndex]).value())
-            : 0);
+    stream.acknowledgeBatch(System.currentTimeMillis(), counter);
     long byteCount = RowStream.countWalBytes(rows);
     walBytes.add(byteCount);
     return byteCount;

@@ -142,6 +142,9 @@ class TableComparisonTest {
         stream
             .buildRequests(batch, stream.generateRows(batch))
             .forEach(request -> applyRequest(rows, batch, request));
+        if (stream.hasCounter()) {
+          applyRequest(rows, batch, stream.buildIncrement());
+        }
       }
     }
     return rows;
