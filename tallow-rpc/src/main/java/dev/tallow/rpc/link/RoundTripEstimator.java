@@ -16,11 +16,15 @@ final class RoundTripEstimator {
   /** About 1.5 s of samples. Jitter and retransmissions delay some, and a standing queue all. */
   private static final int RECENT_SAMPLE_COUNT = 24;
 
+  /** More samples than one retransmission delays. */
+  private static final int QUEUE_SAMPLE_COUNT = 4;
+
   private final Queue<Long> recentSamples = EvictingQueue.create(RECENT_SAMPLE_COUNT);
   private long periodStart;
   private long periodMinimumMillis = Long.MAX_VALUE;
   private long baseMillis;
   private long recentMillis;
+  private long delayedSampleCount;
 
   void recordSample(long roundTripMillis, long now) {
     periodMinimumMillis = Math.min(periodMinimumMillis, roundTripMillis);
@@ -30,6 +34,10 @@ final class RoundTripEstimator {
       periodStart = now;
     }
     baseMillis = Math.min(baseMillis, roundTripMillis);
+    delayedSampleCount =
+        roundTripMillis > baseMillis + SenderReport.STANDING_QUEUE_MILLIS
+            ? delayedSampleCount + 1
+            : 0;
     recentSamples.add(roundTripMillis);
     recentMillis = Collections.min(recentSamples);
   }
@@ -46,7 +54,11 @@ final class RoundTripEstimator {
     return recentMillis;
   }
 
+  boolean hasQueue() {
+    return delayedSampleCount >= QUEUE_SAMPLE_COUNT;
+  }
+
   boolean hasStandingQueue() {
-    return recentMillis > baseMillis + SenderReport.STANDING_QUEUE_MILLIS;
+    return delayedSampleCount >= RECENT_SAMPLE_COUNT;
   }
 }

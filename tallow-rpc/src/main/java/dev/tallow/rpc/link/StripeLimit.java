@@ -35,9 +35,10 @@ final class StripeLimit {
 
   /** What limits a server's data at one moment. */
   enum Constraint {
-    CREDIT,
     CONNECTIONS,
-    NETWORK
+    NETWORK,
+    /** Credit, demand, or a queue that may be jitter. */
+    OTHER
   }
 
   int getCount() {

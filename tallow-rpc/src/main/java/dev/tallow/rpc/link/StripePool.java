@@ -227,9 +227,9 @@ final class StripePool {
     if (outstandingBytes > 0 && roundTrip.hasStandingQueue()) {
       return StripeLimit.Constraint.NETWORK;
     }
-    return !pending.isEmpty() && stripes.size() >= limit.getCount() * 3 / 4
+    return !pending.isEmpty() && !roundTrip.hasQueue() && stripes.size() >= limit.getCount() * 3 / 4
         ? StripeLimit.Constraint.CONNECTIONS
-        : StripeLimit.Constraint.CREDIT;
+        : StripeLimit.Constraint.OTHER;
   }
 
   private void openStripes(int count) {

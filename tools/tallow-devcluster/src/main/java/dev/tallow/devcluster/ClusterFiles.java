@@ -2,6 +2,7 @@ package dev.tallow.devcluster;
 
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.crypto.MasterKeys;
+import dev.tallow.devcluster.packet.TunDevice;
 import dev.tallow.operations.access.Tokens;
 import dev.tallow.rpc.link.Certificates;
 import java.io.IOException;
@@ -123,7 +124,7 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
                 .toList());
       }
     }
-    JsonFiles.writeJson(getLinkFile(), new LinkConditions(true, true, spec.getLinkMbps(), 0));
+    JsonFiles.writeJson(getLinkFile(), spec.buildLinkConditions());
     JsonFiles.writeJson(
         directory.resolve("cluster.json"),
         new TreeMap<>(
@@ -154,7 +155,13 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
         BigDecimal.valueOf(spec.getLinkMbps()).stripTrailingZeros().toPlainString() + "Mbps");
     values.put(
         "link.servers",
-        joinAddresses(Site.REMOTE, "", node -> getProxyAddress(node.getProxiedLinkPort())));
+        joinAddresses(
+            Site.REMOTE,
+            "",
+            node ->
+                spec.hasPacketLink()
+                    ? TunDevice.REMOTE_ALIAS + ":" + node.getLinkPort()
+                    : getProxyAddress(node.getProxiedLinkPort())));
     values.put("link.tls-directory", getTlsDirectory().toString());
     values.put("api.source", joinAddresses(Site.SOURCE, getApiScheme(), Node::getAddress));
     values.put("api.remote", joinAddresses(Site.REMOTE, getApiScheme(), Node::getAddress));

@@ -2,6 +2,7 @@ package dev.tallow.devcluster;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tallow.common.config.ConfigException;
+import dev.tallow.devcluster.packet.NetworkNamespace;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,15 +11,18 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The shape of a dev cluster. Setters return this object. Stored as {@code spec.json}. */
 public final class ClusterSpec {
   public static final int PORT_COUNT = 200;
   static final int DEFAULT_PORT_BASE = 17000;
+  private static final long PACKET_LINK_RTT_MS = 60;
   private static final int SMALL_HOST_CORE_COUNT = 4;
 
   private int portBase = DEFAULT_PORT_BASE;
   private double linkMbps = 800;
+  private @Nullable Double lossPercent;
   private boolean pluginEnabled = true;
   private boolean hbaseProxied;
   private boolean c2Disabled;
@@ -101,8 +105,31 @@ public final class ClusterSpec {
 
   /** Sets the emulated rate and the default of {@code link.bandwidth}. */
   public ClusterSpec withLinkMbps(double mbps) {
-    linkMbps = new LinkConditions(true, true, mbps, 0).mbps();
+    linkMbps = new LinkConditions(true, true, mbps, 0, 0).mbps();
     return this;
+  }
+
+  /**
+   * Connects agents to servers with the kernel's TCP over a link of packets, initially with a round
+   * trip of 60 ms. The cluster must run in a network namespace of its own.
+   */
+  public ClusterSpec withPacketLink(double initialLossPercent) {
+    if (isMultiHost() || hbaseProxied) {
+      throw new ConfigException("--loss-percent needs a cluster with Tallow on one machine");
+    }
+    lossPercent = buildLinkConditions().withLossPercent(initialLossPercent).lossPercent();
+    NetworkNamespace.requirePrivate();
+    return this;
+  }
+
+  boolean hasPacketLink() {
+    return lossPercent != null;
+  }
+
+  LinkConditions buildLinkConditions() {
+    return lossPercent == null
+        ? new LinkConditions(true, true, linkMbps, 0, 0)
+        : new LinkConditions(true, true, linkMbps, PACKET_LINK_RTT_MS, lossPercent);
   }
 
   /** Runs HBase without Tallow's coprocessors and cleaners. */

@@ -1,5 +1,6 @@
 package dev.tallow.devcluster;
 
+import dev.tallow.common.config.ConfigException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -16,6 +17,11 @@ record LinkControl(ClusterFiles files) {
   /** Returns when the change is in effect. A stopped local emulator applies it when it starts. */
   ClusterStatus.LinkStatus updateConditions(UnaryOperator<LinkConditions> change)
       throws IOException {
+    if (!files.spec().hasPacketLink()
+        && change.apply(files.spec().buildLinkConditions()).lossPercent() > 0) {
+      throw new ConfigException(
+          "this cluster's link relays streams and cannot lose packets; start a cluster with --loss-percent");
+    }
     if (isLocal()) {
       JsonFiles.writeJson(files.getLinkFile(), change.apply(readLocalConditions()));
     } else {

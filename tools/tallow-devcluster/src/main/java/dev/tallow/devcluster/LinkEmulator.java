@@ -2,10 +2,14 @@ package dev.tallow.devcluster;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.tallow.devcluster.packet.NetworkNamespace;
+import dev.tallow.devcluster.packet.PacketLink;
+import dev.tallow.devcluster.packet.TunDevice;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The process that carries all traffic between the sites. Each request to its control port applies
@@ -17,16 +21,23 @@ public final class LinkEmulator {
   private final Bottleneck toSource = new Bottleneck();
   private final ClusterFiles files;
 
+  /** Carries the agents' connections, if the cluster has one. The HTTP API always takes a relay. */
+  private @Nullable PacketLink packets;
+
   private LinkEmulator(ClusterFiles files) {
     this.files = files;
   }
 
   /** Takes the cluster's directory. */
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments) throws IOException, InterruptedException {
     new LinkEmulator(DevCluster.open(Path.of(arguments[0])).getFiles()).start();
   }
 
-  private void start() throws IOException {
+  private void start() throws IOException, InterruptedException {
+    if (files.spec().hasPacketLink()) {
+      NetworkNamespace.requirePrivate();
+      packets = PacketLink.connectDevices(new TunDevice(Site.SOURCE), new TunDevice(Site.REMOTE));
+    }
     applyConditions();
     for (Node server : files.spec().listNodes(Site.REMOTE, Role.SERVER)) {
       new LinkProxy(
@@ -92,11 +103,16 @@ public final class LinkEmulator {
         JsonFiles.MAPPER.readValue(files.getLinkFile().toFile(), LinkConditions.class);
     toRemote.configure(conditions.upToRemote(), conditions.mbps(), conditions.rttMs());
     toSource.configure(conditions.upToSource(), conditions.mbps(), conditions.rttMs());
+    if (packets != null) {
+      packets.applyConditions(conditions);
+    }
     return new ClusterStatus.LinkStatus(
         conditions.upToRemote() && conditions.upToSource(),
         conditions.mbps(),
         conditions.rttMs(),
-        toRemote.getDeliveredBytes(),
-        toSource.getDeliveredBytes());
+        toRemote.getDeliveredBytes()
+            + (packets == null ? 0 : packets.toRemote().getDeliveredBytes()),
+        toSource.getDeliveredBytes()
+            + (packets == null ? 0 : packets.toSource().getDeliveredBytes()));
   }
 }

@@ -26,16 +26,24 @@ final class LinkOptions {
   @Option(names = "--rtt-ms", paramLabel = "N", description = "Set the round-trip time.")
   @Nullable Long rttMs;
 
+  @Option(
+      names = "--loss-percent",
+      paramLabel = "P",
+      description = "Set the packet loss of each direction.")
+  @Nullable Double lossPercent;
+
   LinkConditions applyTo(LinkConditions current) {
     long stateOptionCount =
         Stream.of(down, up, unreachableSite != null).filter(given -> given).count();
-    if (stateOptionCount > 1 || (stateOptionCount == 0 && mbps == null && rttMs == null)) {
+    if (stateOptionCount > 1
+        || (stateOptionCount == 0 && mbps == null && rttMs == null && lossPercent == null)) {
       throw new ConfigException(
-          "expected one of --down, --down-to and --up, or --mbps or --rtt-ms");
+          "expected one of --down, --down-to and --up, or --mbps, --rtt-ms or --loss-percent");
     }
     LinkConditions conditions =
         current
             .withMbps(Objects.requireNonNullElse(mbps, current.mbps()))
+            .withLossPercent(Objects.requireNonNullElse(lossPercent, current.lossPercent()))
             .withRttMs(Objects.requireNonNullElse(rttMs, current.rttMs()));
     return stateOptionCount == 0
         ? conditions

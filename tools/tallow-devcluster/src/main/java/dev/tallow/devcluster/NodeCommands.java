@@ -146,7 +146,10 @@ record NodeCommands(Installation installation, ClusterFiles files) {
         "--config=" + files.getConfigFile(),
         "--set=node.name=" + node.getName(),
         "--set=api.listen=" + files.spec().getBindAddress() + ":" + node.port(),
-        "--set=link.listen=" + files.spec().getBindAddress() + ":" + node.getLinkPort(),
+        "--set=link.listen="
+            + (files.spec().hasPacketLink() ? "0.0.0.0" : files.spec().getBindAddress())
+            + ":"
+            + node.getLinkPort(),
         "--set=api."
             + otherSite
             + "="

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of {@code dev up}. */
@@ -79,6 +80,8 @@ final class SpecOptions {
       description = "This machine's name in --hosts. Only its nodes are started.")
   @Nullable String localHost;
 
+  @Mixin PacketLinkOption packetLink = new PacketLinkOption();
+
   ClusterSpec buildSpec() {
     ClusterSpec spec =
         new ClusterSpec()
@@ -100,7 +103,7 @@ final class SpecOptions {
     if (!hosts.isEmpty() || localHost != null) {
       assignHosts(spec);
     }
-    return noPlugin ? spec.withoutPlugin() : spec;
+    return packetLink.applyTo(noPlugin ? spec.withoutPlugin() : spec);
   }
 
   private void assignHosts(ClusterSpec spec) {

@@ -4,6 +4,7 @@ import dev.tallow.common.config.Units;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Where a command runs its {@link TemporaryCluster}. */
@@ -20,6 +21,8 @@ public final class TemporaryClusterOptions {
       description = "First of 200 ports (default ${DEFAULT-VALUE}).")
   int portBase = ClusterSpec.DEFAULT_PORT_BASE + ClusterSpec.PORT_COUNT;
 
+  @Mixin PacketLinkOption packetLink = new PacketLinkOption();
+
   public void requireFreeSpace(long byteCount, String nextStep) throws IOException {
     long freeBytes = Files.getFileStore(Files.createDirectories(parent)).getUsableSpace();
     if (freeBytes < byteCount) {
@@ -35,6 +38,6 @@ public final class TemporaryClusterOptions {
   }
 
   public TemporaryCluster startCluster(ClusterSpec spec) throws IOException, InterruptedException {
-    return new TemporaryCluster(parent, spec.withPortBase(portBase));
+    return new TemporaryCluster(parent, packetLink.applyTo(spec).withPortBase(portBase));
   }
 }

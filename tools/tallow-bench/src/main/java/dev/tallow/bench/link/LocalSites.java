@@ -6,9 +6,10 @@ import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tallow.bench.BenchMain;
+import dev.tallow.devcluster.LinkConditions;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.packet.NetworkNamespace;
-import dev.tallow.devcluster.packet.PacketForwarder;
+import dev.tallow.devcluster.packet.PacketLink;
 import dev.tallow.devcluster.packet.TunDevice;
 import dev.tallow.rpc.link.Certificates;
 import java.io.Closeable;
@@ -27,8 +28,7 @@ final class LocalSites implements Closeable {
   private final NetworkNamespace remote = new NetworkNamespace();
   private final TunDevice sourceDevice = source.callInside(() -> new TunDevice(Site.SOURCE));
   private final TunDevice remoteDevice = remote.callInside(() -> new TunDevice(Site.REMOTE));
-  private final PacketForwarder toRemote = new PacketForwarder(sourceDevice, remoteDevice);
-  private final PacketForwarder toSource = new PacketForwarder(remoteDevice, sourceDevice);
+  private final PacketLink link = PacketLink.connectDevices(sourceDevice, remoteDevice);
   private final Path tlsDirectory = Files.createTempDirectory("tallow-link");
   private final List<Process> processes = new ArrayList<>();
   private final List<String> serverAddresses = new ArrayList<>();
@@ -38,8 +38,7 @@ final class LocalSites implements Closeable {
   }
 
   void setConditions(double mbps, long rttMs, double lossPercent) {
-    toRemote.configure(mbps, rttMs, lossPercent);
-    toSource.configure(mbps, rttMs, lossPercent);
+    link.applyConditions(new LinkConditions(true, true, mbps, rttMs, lossPercent));
   }
 
   /** Throws {@link IOException} if the kernel lacks {@code algorithm}. */

@@ -12,9 +12,12 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * One direction of a link under the kernel's TCP: independent packet loss, then a tail-drop queue
- * that drains at the link's rate, then a delay. Rates and counts include IP and TCP headers.
+ * that drains at the link's rate, then a delay. The rate includes IP and TCP headers.
  */
 public final class PacketForwarder {
+  private static final int PROTOCOL_OFFSET = 9;
+  private static final int TCP_PROTOCOL = 6;
+  private static final int TCP_LENGTH_OFFSET = 12;
   private static final long QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** On a busy host, a thread that waits for a core would add delay to the link. */
@@ -41,6 +44,7 @@ public final class PacketForwarder {
         new Parameters(mbps / 8000, TimeUnit.MILLISECONDS.toNanos(rttMs) / 2, lossPercent / 100);
   }
 
+  /** Returns the bytes of TCP payload, which compare with those of a relay of streams. */
   public long getDeliveredBytes() {
     return deliveredBytes.get();
   }
@@ -68,7 +72,18 @@ public final class PacketForwarder {
         LockSupport.parkNanos(packet.arrivalNanos() - System.nanoTime());
       }
       output.writePacket(packet.content());
-      deliveredBytes.addAndGet(packet.content().length);
+      deliveredBytes.addAndGet(computePayloadBytes(packet.content()));
     }
+  }
+
+  /** The IP and the TCP header each state their length, in units of four bytes. */
+  private static int computePayloadBytes(byte[] packet) {
+    if (packet[PROTOCOL_OFFSET] != TCP_PROTOCOL) {
+      return 0;
+    }
+    int ipHeaderBytes = 4 * (packet[0] & 0xf);
+    return packet.length
+        - ipHeaderBytes
+        - 4 * ((packet[ipHeaderBytes + TCP_LENGTH_OFFSET] >> 4) & 0xf);
   }
 }
