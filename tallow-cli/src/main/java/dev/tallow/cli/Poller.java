@@ -30,6 +30,14 @@ final class Poller {
   /** Returns the first result, or throws with {@code timeoutMessage} or the last failure. */
   <T> T poll(Attempt<T> attempt, Supplier<String> timeoutMessage)
       throws IOException, InterruptedException {
+    try (ProgressLine outage = new ProgressLine()) {
+      return pollReporting(attempt, timeoutMessage, outage);
+    }
+  }
+
+  private <T> T pollReporting(
+      Attempt<T> attempt, Supplier<String> timeoutMessage, ProgressLine outage)
+      throws IOException, InterruptedException {
     long answeredNanos = System.nanoTime();
     while (true) {
       String failure = "";
@@ -45,6 +53,7 @@ final class Poller {
           throw e;
         }
         failure = "; " + e.getMessage();
+        outage.update("retrying" + failure);
       }
       Duration elapsed = getElapsed(startNanos);
       if (timeout != null && elapsed.compareTo(timeout) >= 0) {

@@ -4,16 +4,28 @@ import dev.tallow.common.config.Units;
 import dev.tallow.operations.status.Times;
 import org.jspecify.annotations.Nullable;
 
-/** One line on standard error that is rewritten in place. Without a terminal it prints nothing. */
+/**
+ * One line on standard error that is rewritten in place. Without a terminal, it is repeated at
+ * intervals.
+ */
 final class ProgressLine implements AutoCloseable {
   private static final String ERASE_LINE = "\r\u001b[K";
+
+  private static final int REPEAT_INTERVAL_SECONDS = 10;
 
   private final boolean isTerminal = System.console() != null;
   private final long startNanos = System.nanoTime();
 
+  private double printedAtSeconds;
+
   void update(String text) {
+    double seconds = getElapsedSeconds();
+    String line = "[" + Times.formatDuration(seconds) + "] " + text;
     if (isTerminal) {
-      System.err.print(ERASE_LINE + "[" + Times.formatDuration(getElapsedSeconds()) + "] " + text);
+      System.err.print(ERASE_LINE + line);
+    } else if (seconds - printedAtSeconds >= REPEAT_INTERVAL_SECONDS) {
+      System.err.println(line);
+      printedAtSeconds = seconds;
     }
   }
 

@@ -68,6 +68,11 @@ final class RestoreCommand extends Subcommand {
   @Option(names = "--keep-ttl", description = "Keep TTLs in force in the new tables.")
   boolean keepTtl;
 
+  @Option(
+      names = "--allow-other-tenant",
+      description = "Restore into a namespace that belongs to another tenant.")
+  boolean allowOtherTenant;
+
   @Option(names = "--site", paramLabel = "SITE", description = "remote (default) or source.")
   RestoreView.TargetSite site = RestoreView.TargetSite.REMOTE;
 
@@ -100,7 +105,8 @@ final class RestoreCommand extends Subcommand {
             rowPrefix,
             keepTtl,
             site,
-            allowSuspect);
+            allowSuspect,
+            allowOtherTenant);
     RestoreView job =
         getRemoteApi().post("/v1/restores", request, SUBMIT_TIMEOUT, RestoreView.class);
     return RestoresCommand.reportJob(

@@ -65,11 +65,12 @@ final class StandbyCommand {
       try (TaskRunner tasks = new TaskRunner();
           ProgressLine progress = new ProgressLine()) {
         ExecutorService executor = tasks.newExecutor("promote", CONCURRENCY);
-        new Poller(timeout)
+        new Poller(dryRun.isSet ? Duration.ZERO : timeout)
             .poll(
                 () -> {
                   requestPromotions(pending, executor);
-                  progress.update(pending.size() + " tenants are applying their last log");
+                  progress.update(
+                      pending.size() + " tenants are applying their last log" + describeErrors());
                   return pending.isEmpty() ? Optional.of(promotions) : Optional.empty();
                 },
                 () -> describePending(pending));
@@ -84,6 +85,9 @@ final class StandbyCommand {
             loss == null ? null : Times.formatDuration(loss));
       }
       print(promotions.values(), () -> dryRun.getPrefix() + table);
+      promotions.values().stream()
+          .flatMap(promotion -> promotion.warnings().stream())
+          .forEach(warning -> System.err.println("tallow: warning: " + warning));
       refusals.forEach(refusal -> System.err.println("tallow: " + refusal));
       return refusals.isEmpty() ? 0 : TallowCommand.FAILURE;
     }
@@ -134,10 +138,14 @@ final class StandbyCommand {
 
     private String describePending(List<String> pending) {
       return "the promotion of %s goes on; run this command again to wait for it".formatted(pending)
-          + promotions.values().stream()
-              .filter(promotion -> promotion.error() != null)
-              .map(promotion -> "; " + promotion.tenant() + ": " + promotion.error())
-              .collect(Collectors.joining());
+          + describeErrors();
+    }
+
+    private String describeErrors() {
+      return promotions.values().stream()
+          .filter(promotion -> promotion.error() != null && !promotion.promoted())
+          .map(promotion -> "; " + promotion.tenant() + ": " + promotion.error())
+          .collect(Collectors.joining());
     }
   }
 }

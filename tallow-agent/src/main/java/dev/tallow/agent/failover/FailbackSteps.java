@@ -25,8 +25,10 @@ import dev.tallow.source.spool.TenantSpool;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -45,6 +47,9 @@ final class FailbackSteps {
   private final SnapshotSource snapshots;
   private final ExecutorService ddlExecutor;
 
+  /** Each poll repeats these, so a tenant that waits for its re-baseline occupies no thread. */
+  private final Map<TenantId, FailoverMethods.Report> pendingReports = new ConcurrentHashMap<>();
+
   FailbackSteps(
       AgentContext context, LinkClient link, CaptureClock captureClock, SourceFences sourceFences) {
     this.context = context;
@@ -59,6 +64,10 @@ final class FailbackSteps {
   /** Returns whether the step has ended. */
   boolean runStep(TenantId branch, Failover step) throws IOException, InterruptedException {
     try {
+      FailoverMethods.Report pending = pendingReports.get(branch);
+      if (pending != null && pending.step().isSameStep(step)) {
+        return sendReport(pending);
+      }
       return switch (step.phase()) {
         case REQUESTED -> reportWhenRestorable(branch, step);
         case SENDING -> {
@@ -152,13 +161,8 @@ final class FailbackSteps {
       }
     }
     var report = new FailoverMethods.Report(branch, step, source, time, null);
-    while (!sendReport(report)) {
-      if (!context.ownership().owns(tenant)) {
-        return false;
-      }
-      Thread.sleep(WAIT_INTERVAL.multipliedBy(2).toMillis());
-    }
-    return true;
+    pendingReports.put(branch, report);
+    return sendReport(report);
   }
 
   private long waitForBarrier(String tenant) throws IOException, InterruptedException {

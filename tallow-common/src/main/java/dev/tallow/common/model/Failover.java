@@ -1,6 +1,7 @@
 package dev.tallow.common.model;
 
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,10 +23,7 @@ public record Failover(
     long protectedFrom,
     @Nullable String error) {
 
-  /**
-   * From PROMOTED on, each phase leads to the next. A promotion leads from any phase between
-   * REQUESTED and REPLACED to REVERTING. The source is fenced before PROTECTED.
-   */
+  /** {@link #TRANSITIONS} has the legal changes. The source is fenced before PROTECTED. */
   public enum Phase {
     /** A server makes the copy writable again. */
     REVERTING,
@@ -57,6 +55,40 @@ public record Failover(
     }
   }
 
+  /** What changes a phase. */
+  public enum Trigger {
+    /** The server or agent that the phase names has done its work. */
+    STEP_ENDED,
+    FAILBACK_REQUESTED,
+    PROMOTION_REQUESTED
+  }
+
+  private static final Map<Trigger, Map<Phase, Phase>> TRANSITIONS =
+      Map.of(
+          Trigger.STEP_ENDED,
+              Map.of(
+                  Phase.REVERTING, Phase.PROMOTED,
+                  Phase.REQUESTED, Phase.FREEZING,
+                  Phase.FREEZING, Phase.FROZEN,
+                  Phase.FROZEN, Phase.SENDING,
+                  Phase.SENDING, Phase.STAGED,
+                  Phase.STAGED, Phase.REPLACED,
+                  Phase.REPLACED, Phase.PROTECTED,
+                  Phase.PROTECTED, Phase.COMPLETE),
+          Trigger.FAILBACK_REQUESTED, Map.of(Phase.PROMOTED, Phase.REQUESTED),
+          Trigger.PROMOTION_REQUESTED,
+              Map.of(
+                  Phase.REQUESTED, Phase.REVERTING,
+                  Phase.FREEZING, Phase.REVERTING,
+                  Phase.FROZEN, Phase.REVERTING,
+                  Phase.SENDING, Phase.REVERTING,
+                  Phase.STAGED, Phase.REVERTING,
+                  Phase.REPLACED, Phase.REVERTING));
+
+  public boolean allowsTrigger(Trigger trigger) {
+    return TRANSITIONS.getOrDefault(trigger, Map.of()).containsKey(phase);
+  }
+
   public boolean isActive() {
     return phase.isBefore(Phase.PROTECTED);
   }
@@ -66,7 +98,13 @@ public record Failover(
     return phase == other.phase && phaseTime == other.phaseTime;
   }
 
-  public Failover withPhase(Phase newPhase, long now) {
+  /** Returns the state after {@code trigger}, which the current phase must allow. */
+  public Failover applyTrigger(Trigger trigger, long now) {
+    Phase newPhase = TRANSITIONS.getOrDefault(trigger, Map.of()).get(phase);
+    if (newPhase == null) {
+      throw new IllegalStateException(
+          "failover phase %s does not allow %s".formatted(phase, trigger));
+    }
     return new Failover(
         origin, syncPoint, newPhase, Math.max(now, phaseTime + 1), backupId, protectedFrom, null);
   }

@@ -1,11 +1,14 @@
 package dev.tallow.hbase.adapt;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.util.Bytes;
 
 /** Derives the properties that a namespace can have at one site. Every change is reversible. */
 public record NamespaceAdapter(Connection connection) {
@@ -31,6 +34,18 @@ public record NamespaceAdapter(Connection connection) {
       attributes.suspendKey(SERVER_GROUP_KEY);
     }
     return attributes.toMap();
+  }
+
+  /** Returns a warning for each suspended attribute of {@code namespace} and of its tables. */
+  public List<String> readWarnings(String namespace) throws IOException {
+    try (Admin admin = connection.getAdmin()) {
+      List<String> warnings =
+          new ArrayList<>(listWarnings(admin.getNamespaceDescriptor(namespace)));
+      admin
+          .listTableDescriptorsByNamespace(Bytes.toBytes(namespace))
+          .forEach(table -> warnings.addAll(TableAdapter.listWarnings(table)));
+      return warnings;
+    }
   }
 
   /** Returns a warning for each suspended property of {@code namespace}. */

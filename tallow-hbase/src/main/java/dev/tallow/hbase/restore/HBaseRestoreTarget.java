@@ -137,8 +137,12 @@ public final class HBaseRestoreTarget implements RestoreTarget {
 
   @Override
   public Totals load(RestoreSpec spec, int tableIndex, CellCursor cells) throws IOException {
-    try {
-      TableName staging = getStagingName(spec, tableIndex);
+    try (cells;
+        Admin admin = site.getConnection().getAdmin()) {
+      TableName staging = requireStaging(admin, spec, tableIndex);
+      if (admin.isTableDisabled(staging)) {
+        throw refuseRevivedJob(spec, staging + " is already sealed");
+      }
       TableLoader.Totals totals =
           canCloneFiles(spec, tableIndex)
               ? loader.load(staging, cells)
@@ -161,7 +165,7 @@ public final class HBaseRestoreTarget implements RestoreTarget {
     forEachTable(
         spec,
         (admin, index) -> {
-          TableName staging = getStagingName(spec, index);
+          TableName staging = requireStaging(admin, spec, index);
           if (!hasSnapshot(admin, spec, index)) {
             if (!admin.isTableDisabled(staging)) {
               // Closing a region on an unknown server never ends.
@@ -189,6 +193,9 @@ public final class HBaseRestoreTarget implements RestoreTarget {
       throws IOException {
     String namespace = spec.request().toNamespace();
     try (Admin admin = site.getConnection().getAdmin()) {
+      for (int index = 0; index < tables.size(); index++) {
+        requireStaging(admin, spec, index);
+      }
       NamespaceAdapter adapter = new NamespaceAdapter(site.getConnection());
       NamespaceSettingsConverter.createNamespace(
           admin, namespace, adapter.adaptForLoading(settings.properties()));
@@ -388,6 +395,21 @@ public final class HBaseRestoreTarget implements RestoreTarget {
       }
     }
     return builder.build();
+  }
+
+  private static TableName requireStaging(Admin admin, RestoreSpec spec, int index)
+      throws IOException {
+    TableName staging = getStagingName(spec, index);
+    if (!admin.tableExists(staging)) {
+      throw refuseRevivedJob(spec, staging + " is missing");
+    }
+    return staging;
+  }
+
+  private static RefusedException refuseRevivedJob(RestoreSpec spec, String evidence) {
+    return new RefusedException(
+        "staging table %s, as after a return to an older copy of the repository; the job may have ended before, so check namespace %s, and restore again if it lacks a table"
+            .formatted(evidence, spec.request().toNamespace()));
   }
 
   private static RefusedException refuseOverwrite(TableName name) {

@@ -22,6 +22,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.LocatedFileStatus;
@@ -53,6 +54,7 @@ public final class HBaseCutSource implements CutSource {
   private final HBaseSite site;
   private final Supplier<Settings> settings;
   private final InstantSource clock;
+  private final Consumer<String> progressListener;
   private final HBaseSnapshotSource snapshots;
 
   /**
@@ -66,6 +68,18 @@ public final class HBaseCutSource implements CutSource {
   private record NamespaceState(long directoryTime, List<String> tables) {}
 
   public HBaseCutSource(HBaseSite site, Supplier<Settings> settings, InstantSource clock) {
+    this(site, settings, clock, tenant -> {});
+  }
+
+  /**
+   * Passes the tenant to {@code progressListener} each time that one of its key ranges is opened.
+   */
+  public HBaseCutSource(
+      HBaseSite site,
+      Supplier<Settings> settings,
+      InstantSource clock,
+      Consumer<String> progressListener) {
+    this.progressListener = progressListener;
     this.site = site;
     this.settings = settings;
     this.clock = clock;
@@ -196,14 +210,16 @@ public final class HBaseCutSource implements CutSource {
       }
       return new Table(
           snapshot,
-          keys ->
-              snapshots.readSnapshot(
-                  snapshot.name(),
-                  keys,
-                  time,
-                  readPoints.isEmpty()
-                      ? Long.MAX_VALUE
-                      : readPoints.floorEntry(keys.start()).getValue()));
+          keys -> {
+            progressListener.accept(tenant);
+            return snapshots.readSnapshot(
+                snapshot.name(),
+                keys,
+                time,
+                readPoints.isEmpty()
+                    ? Long.MAX_VALUE
+                    : readPoints.floorEntry(keys.start()).getValue());
+          });
     }
 
     private NavigableMap<byte[], Long> waitForReadPoints(TableName table)

@@ -91,7 +91,11 @@ final class HBaseReplica implements StandbyReplica {
             "namespace %s exists at the remote site and is not a standby; drop it there, or set tenants.%1$s.standby to false"
                 .formatted(namespace));
       }
-      NamespaceClient.writeDescriptor(admin, current, fence);
+      // A copy that was promoted before has the tenant's limits.
+      Map<String, String> properties =
+          new NamespaceAdapter(site.getConnection()).adaptForLoading(current.getConfiguration());
+      NamespaceClient.writeDescriptor(
+          admin, NamespaceDescriptor.create(namespace).addConfiguration(properties).build(), fence);
       reloadFences(admin);
     }
   }
@@ -131,13 +135,17 @@ final class HBaseReplica implements StandbyReplica {
 
   @Override
   public void applySettings(NamespaceSettings settings) throws IOException {
-    try (Admin admin = openAdmin()) {
-      // A copy that was promoted before has the tenant's quotas.
-      NamespaceSettingsConverter.removeQuotas(admin, namespace);
-    }
+    removeQuotas();
     Map<String, String> properties =
         new NamespaceAdapter(site.getConnection()).adaptForLoading(settings.properties());
     applySettings(new NamespaceSettings(properties, Cell.EMPTY, settings.permissions()), fence);
+  }
+
+  /** A copy that was promoted before has the tenant's quotas. */
+  private void removeQuotas() throws IOException {
+    try (Admin admin = openAdmin()) {
+      NamespaceSettingsConverter.removeQuotas(admin, namespace);
+    }
   }
 
   private void applySettings(NamespaceSettings settings, Fence newFence) throws IOException {
@@ -168,6 +176,7 @@ final class HBaseReplica implements StandbyReplica {
 
   @Override
   public void createTable(TableSchema schema, List<byte[]> splitKeys) throws IOException {
+    removeQuotas();
     dropTable(schema.name());
     loader.createTable(
         createAdapter().adaptNewTable(toDescriptor(schema), TableAdapter.Purpose.LOADING),
@@ -346,14 +355,23 @@ final class HBaseReplica implements StandbyReplica {
         applySettings(
             new NamespaceSettings(properties, settings.quotas(), settings.permissions()), fence);
       }
-      Fence promoted = new Fence(fence.incarnation(), fence.epoch(), fence.session(), true);
-      NamespaceClient.writeDescriptor(
-          admin,
-          NamespaceDescriptor.create(namespace).addConfiguration(properties).build(),
-          promoted);
-      reloadFences(admin);
+      writePromotedFence(
+          admin, NamespaceDescriptor.create(namespace).addConfiguration(properties).build());
     }
     deleteRecords();
+  }
+
+  /** Gives a namespace without a fence that of a promoted copy. */
+  void markPromoted() throws IOException {
+    try (Admin admin = openAdmin()) {
+      writePromotedFence(admin, admin.getNamespaceDescriptor(namespace));
+    }
+  }
+
+  private void writePromotedFence(Admin admin, NamespaceDescriptor descriptor) throws IOException {
+    NamespaceClient.writeDescriptor(
+        admin, descriptor, new Fence(fence.incarnation(), fence.epoch(), fence.session(), true));
+    reloadFences(admin);
   }
 
   @Override

@@ -113,7 +113,7 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
                         .formatted(namespace, Fence.PROPERTY)));
   }
 
-  private synchronized Session acquireSession(String namespace) throws IOException {
+  synchronized Session acquireSession(String namespace) throws IOException {
     while (!session.tryAcquire(namespace)) {
       Session previous = session;
       session = new Session(site);

@@ -51,7 +51,7 @@ public final class NamespaceRows {
     return ProtobufUtil.toProtoNamespaceDescriptor(descriptor).toByteArray();
   }
 
-  static NamespaceDescriptor decodeDescriptor(byte[] descriptor) throws IOException {
+  public static NamespaceDescriptor decodeDescriptor(byte[] descriptor) throws IOException {
     return ProtobufUtil.toNamespaceDescriptor(
         HBaseProtos.NamespaceDescriptor.parseFrom(descriptor));
   }

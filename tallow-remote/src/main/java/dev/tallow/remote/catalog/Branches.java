@@ -5,6 +5,7 @@ import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.Failover.Phase;
+import dev.tallow.common.model.Failover.Trigger;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
@@ -56,6 +57,13 @@ public final class Branches {
     } else if (!failover.isActive()) {
       catalog.commit(update -> closeDivergence(divergence, failover, update));
     }
+  }
+
+  /** Creates the branch of a namespace that began at the remote site. It is its own origin. */
+  public void createOriginlessBranch(TenantId branch) throws IOException {
+    var divergence = new Controls.Divergence(branch, branch.incarnation(), Long.MAX_VALUE);
+    repository.open(branch).commit(update -> createBranch(branch, divergence, update));
+    repository.refreshTenants();
   }
 
   private static boolean isPromotedOrigin(CatalogState state) {
@@ -115,9 +123,10 @@ public final class Branches {
     return changePhase(
         branch,
         (failover, update) -> {
-          if (failover.phase() == Phase.PROMOTED) {
+          if (failover.allowsTrigger(Trigger.FAILBACK_REQUESTED)) {
             update.getState().controls().requireNoHold(branch, "a failback");
-            setFailover(update, failover.withPhase(Phase.REQUESTED, update.getTime()));
+            setFailover(
+                update, failover.applyTrigger(Trigger.FAILBACK_REQUESTED, update.getTime()));
           }
         });
   }
@@ -127,8 +136,9 @@ public final class Branches {
     return changePhase(
         branch,
         (failover, update) -> {
-          if (Phase.PROMOTED.isBefore(failover.phase()) && failover.isActive()) {
-            setFailover(update, failover.withPhase(Phase.REVERTING, update.getTime()));
+          if (failover.allowsTrigger(Trigger.PROMOTION_REQUESTED)) {
+            setFailover(
+                update, failover.applyTrigger(Trigger.PROMOTION_REQUESTED, update.getTime()));
             update.addEvent(
                 Event.Type.FAILBACK_ABANDONED, "the promoted copy becomes writable again");
           }
@@ -144,11 +154,11 @@ public final class Branches {
     changePhase(
         branch,
         (failover, update) -> {
-          if (!failover.isSameStep(step) || failover.phase() == Phase.COMPLETE) {
+          if (!failover.isSameStep(step) || !failover.allowsTrigger(Trigger.STEP_ENDED)) {
             return;
           }
-          Phase next = Phase.values()[failover.phase().ordinal() + 1];
-          Failover advanced = failover.withPhase(next, update.getTime());
+          Failover advanced = failover.applyTrigger(Trigger.STEP_ENDED, update.getTime());
+          Phase next = advanced.phase();
           setFailover(
               update,
               next == Phase.PROTECTED ? advanced.withProtectedFrom(protectedFrom) : advanced);
@@ -194,7 +204,8 @@ public final class Branches {
           }
           if (frozen && last != null && last.state() == Backup.State.COMPLETE) {
             setFailover(
-                update, failover.withPhase(Phase.SENDING, update.getTime()).withBackup(last.id()));
+                update,
+                failover.applyTrigger(Trigger.STEP_ENDED, update.getTime()).withBackup(last.id()));
           } else if (frozen
               || (failover.phase().isBefore(Phase.FROZEN)
                   && (last == null || update.getTime() - last.started() >= interval))) {

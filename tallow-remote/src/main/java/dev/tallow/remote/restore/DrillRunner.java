@@ -30,6 +30,7 @@ import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.image.TenantImage;
 import dev.tallow.remote.image.TenantImages;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -51,6 +52,7 @@ public record DrillRunner(
     Supplier<Settings> settings,
     InstantSource clock) {
   private static final String PIN_ID = "drill";
+  private static final int MAX_NAME_BYTES = 100;
   private static final int DIGEST_PREFIX_LENGTH = 16;
 
   /** Drops a namespace of the remote cluster with its tables, if it exists. */
@@ -81,7 +83,7 @@ public record DrillRunner(
       }
       return;
     }
-    String namespace = "tallow_drill_" + catalog.getTenant().name() + "_" + drill.started();
+    String namespace = formatNamespace(catalog.getTenant().name(), drill.started());
     if (drill.passed() != null) {
       SnapshotReader.deleteSnapshots(snapshots, namespace);
       dropper.dropNamespace(namespace);
@@ -102,6 +104,15 @@ public record DrillRunner(
     } catch (RefusedException | CorruptObjectException e) {
       recordResult(catalog, drill, false, String.valueOf(e.getMessage()));
     }
+  }
+
+  /** A long tenant name is replaced by its hash, because the namespace must fit in a file name. */
+  private static String formatNamespace(String tenant, long started) {
+    byte[] name = tenant.getBytes(StandardCharsets.UTF_8);
+    return "tallow_drill_%s_%d"
+        .formatted(
+            name.length <= MAX_NAME_BYTES ? tenant : Hashing.murmur3_128().hashBytes(name),
+            started);
   }
 
   private boolean isDue(TenantId tenant, CatalogState state) {

@@ -5,15 +5,15 @@ import dev.tallow.common.store.CommitLog;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a restore job.
  *
- * <p>A running job moves through the phases in order, and from PUBLISHING to COMPLETE. It can fail
- * in any phase, and be cancelled in any but PUBLISHING. A finished job never changes, unless it is
- * resumable.
+ * <p>A running job moves through the phases in order, by {@link #ADVANCING_CHANGES}, until it
+ * reaches one of {@link #END_STATES}. A finished job never changes, unless it is resumable.
  *
  * @param loadedRanges indexes into the layout's ranges
  */
@@ -26,6 +26,21 @@ public record RestoreJob(
     long rawBytes,
     @Nullable Finish finish) {
   static final CommitLog.StateMachine<RestoreJob, Change> MACHINE = new Machine();
+
+  /** The change that leads towards the next phase. */
+  private static final Map<Phase, Class<? extends Change>> ADVANCING_CHANGES =
+      Map.of(
+          Phase.PREPARING, Prepare.class,
+          Phase.LOADING, LoadRange.class,
+          Phase.SEALING, Seal.class);
+
+  /** The states in which a running job can end. */
+  private static final Map<Phase, Set<RestoreStatus.State>> END_STATES =
+      Map.of(
+          Phase.PREPARING, Set.of(RestoreStatus.State.FAILED, RestoreStatus.State.CANCELLED),
+          Phase.LOADING, Set.of(RestoreStatus.State.FAILED, RestoreStatus.State.CANCELLED),
+          Phase.SEALING, Set.of(RestoreStatus.State.FAILED, RestoreStatus.State.CANCELLED),
+          Phase.PUBLISHING, Set.of(RestoreStatus.State.FAILED, RestoreStatus.State.COMPLETE));
 
   /** What a running job does. */
   public enum Phase {
@@ -82,16 +97,15 @@ public record RestoreJob(
   }
 
   boolean accepts(Change change) {
-    if (change instanceof LoadRange load) {
-      return isIn(Phase.LOADING) && !loadedRanges.contains(load.index());
-    }
     if (change instanceof Finish end) {
-      return isIn(end.phase());
+      return isIn(end.phase()) && END_STATES.getOrDefault(phase, Set.of()).contains(end.state());
     }
     if (change instanceof Resolve) {
       return isResumable();
     }
-    return isIn(change instanceof Prepare ? Phase.PREPARING : Phase.SEALING);
+    return state == RestoreStatus.State.RUNNING
+        && change.getClass().equals(ADVANCING_CHANGES.get(phase))
+        && !(change instanceof LoadRange load && loadedRanges.contains(load.index()));
   }
 
   RestoreStatus toStatus(RestoreSpec spec, long now) {

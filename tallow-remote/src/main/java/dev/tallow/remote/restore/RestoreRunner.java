@@ -8,11 +8,13 @@ import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.resolve.CellTtl;
 import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.work.Stall;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -35,6 +37,7 @@ public final class RestoreRunner {
   private final RestoreContext context;
   private final RestoreStore store;
   private final Executor readExecutor;
+  private final JobDeadlines deadlines;
   private final Map<String, OpenRestore> openJobs = new ConcurrentHashMap<>();
   private final Map<Step, Failures> failures = new ConcurrentHashMap<>();
 
@@ -53,6 +56,11 @@ public final class RestoreRunner {
     this.readExecutor = readExecutor;
     this.context = context;
     this.store = context.store();
+    this.deadlines = new JobDeadlines("restore", context.clock());
+  }
+
+  public List<Stall> listStalls() {
+    return deadlines.listStalls();
   }
 
   /** Whether this server takes part in an active job. */
@@ -61,21 +69,31 @@ public final class RestoreRunner {
   }
 
   public List<String> listOwnedJobs() throws IOException {
-    return store.listActive().stream().filter(context.ownership()::owns).toList();
+    return store.getDirectory().listActive().stream().filter(context.ownership()::owns).toList();
   }
 
   /** Lists the next few ranges of each job, so that a large job does not queue out a small one. */
   public List<Step> listOwnedRanges() throws IOException {
-    List<String> active = store.listActive();
+    List<String> active = store.getDirectory().listActive();
     for (String id : List.copyOf(openJobs.keySet())) {
       if (!active.contains(id)) {
         closeJob(id);
       }
     }
+    deadlines.retainJobs(active);
     int limit = 2 * context.settings().get().get(RestoreSettings.THREADS);
     List<Step> steps = new ArrayList<>();
     for (String id : active) {
-      RestoreJob job = store.readJob(id);
+      RestoreJob job;
+      try {
+        job = store.readRecentJob(id);
+      } catch (IOException e) {
+        // One unreadable job must not stop the others.
+        deadlines.recordStep(id, "reading its state");
+        deadlines.recordFailure(id, e);
+        continue;
+      }
+      trackProgress(id, job);
       if (job.isResumable()) {
         closeJob(id);
       } else if (job.isIn(RestoreJob.Phase.LOADING)) {
@@ -86,6 +104,24 @@ public final class RestoreRunner {
       }
     }
     return steps;
+  }
+
+  /** A server reports the jobs that it owns, and those of which it fails to load a range. */
+  private void trackProgress(String id, RestoreJob job) {
+    if (job.finish() == null
+        && (context.ownership().owns(id)
+            || failures.keySet().stream()
+                .anyMatch(step -> step.id().equals(id) && isPending(job, step)))) {
+      deadlines.recordStep(
+          id,
+          "%s, with %d of %d key ranges loaded"
+              .formatted(
+                  job.phase().name().toLowerCase(Locale.ROOT),
+                  job.loadedRanges().size(),
+                  job.rangeCount()));
+    } else {
+      deadlines.removeJob(id);
+    }
   }
 
   /** Without a readable layout, the load of any range reports the failure to the job. */
@@ -162,14 +198,14 @@ public final class RestoreRunner {
     } catch (IOException e) {
       // An interrupt means that this server stops; another one continues the job.
       if (Thread.currentThread().isInterrupted()
-          || !(e instanceof CorruptObjectException || countFailure(step))) {
+          || !(e instanceof CorruptObjectException || countFailure(step, e))) {
         throw e;
       }
       return failJob(step, e);
     } catch (RefusedException e) {
       return failJob(step, e);
     } catch (RuntimeException e) {
-      if (!countFailure(step)) {
+      if (!countFailure(step, e)) {
         throw e;
       }
       return failJob(step, e);
@@ -178,7 +214,8 @@ public final class RestoreRunner {
   }
 
   /** Returns whether the step has now failed for longer than the retry timeout. */
-  private boolean countFailure(Step step) {
+  private boolean countFailure(Step step, Exception failure) {
+    deadlines.recordFailure(step.id(), failure);
     long now = context.clock().millis();
     Failures total =
         failures.merge(
@@ -214,6 +251,12 @@ public final class RestoreRunner {
   private RestoreJob.Change prepare(OpenRestore restore) throws IOException {
     Settings settings = context.settings().get();
     RestoreSpec spec = restore.getSpec();
+    // An older copy of the repository revives jobs that have published their tables.
+    restore
+        .getTarget()
+        .checkTarget(
+            spec.request().toNamespace(),
+            spec.tables().stream().map(RestoreSpec.Table::target).toList());
     store.createLayout(
         spec.id(),
         RestoreLayout.divide(
@@ -276,6 +319,7 @@ public final class RestoreRunner {
     }
     RestoreSpec spec =
         store
+            .getDirectory()
             .findSpec(id)
             .orElseThrow(() -> new FileNotFoundException("restore " + id + " has no spec"));
     return openJobs.computeIfAbsent(id, key -> new OpenRestore(context, spec, readExecutor));

@@ -18,12 +18,14 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The operator's requests. Any server may answer any of them. */
@@ -31,9 +33,8 @@ public final class Restores {
   /** Long enough for a job to outlast an outage of every server. */
   static final Duration PIN_LEASE = Duration.ofDays(2);
 
-  private static final int MAX_LISTED_JOBS = 200;
-
   private final RestoreContext context;
+  private final Map<String, RestoreRequest> requestsByJob = new HashMap<>();
 
   public Restores(RestoreContext context) {
     this.context = context;
@@ -43,7 +44,7 @@ public final class Restores {
   public RestoreStatus submit(RestoreRequest request) throws IOException {
     TenantCatalog catalog = context.catalog().open(selectTenant(request));
     long started = context.clock().millis();
-    String id = RestoreStore.createId(started);
+    String id = JobDirectory.createId(started);
     CatalogState state = catalog.pin(id, PIN_LEASE);
     RestorePlan plan;
     RestoreSpec spec;
@@ -77,17 +78,41 @@ public final class Restores {
 
   /** Lists the running jobs and the most recent finished ones, oldest first. */
   public List<RestoreStatus> listJobs() throws IOException {
-    List<String> all = context.store().listAll();
-    Set<String> ids = new TreeSet<>(context.store().listActive());
-    ids.addAll(all.subList(Math.max(0, all.size() - MAX_LISTED_JOBS), all.size()));
     List<RestoreStatus> jobs = new ArrayList<>();
-    for (String id : ids) {
-      Optional<RestoreSpec> spec = context.store().findSpec(id);
-      if (spec.isPresent()) {
-        jobs.add(getStatus(spec.get()));
-      }
+    for (RestoreSpec spec : context.store().getDirectory().listRecentSpecs()) {
+      jobs.add(getStatus(spec));
     }
     return jobs;
+  }
+
+  /** Lists the remote site's namespaces into which any job has restored or will restore. */
+  public synchronized Set<String> listRemoteTargets() throws IOException {
+    JobDirectory<RestoreSpec> directory = context.store().getDirectory();
+    for (String id : directory.listStored()) {
+      if (!requestsByJob.containsKey(id)) {
+        directory.findSpec(id).ifPresent(spec -> requestsByJob.put(id, spec.request()));
+      }
+    }
+    return requestsByJob.values().stream()
+        .filter(request -> request.site() == RestoreRequest.Site.REMOTE)
+        .map(RestoreRequest::toNamespace)
+        .collect(Collectors.toSet());
+  }
+
+  /** Refuses a request whose target namespace belongs to a live tenant other than its own. */
+  public void requireOwnNamespace(RestoreRequest request) throws IOException {
+    TenantId owner = context.catalog().findTenant(request.toNamespace()).orElse(null);
+    if (owner == null || context.catalog().open(owner).refresh().dropped()) {
+      return;
+    }
+    TenantId tenant = selectTenant(request);
+    // The name of a dropped namespace may have been given to another customer.
+    if (!owner.name().equals(tenant.name())
+        || context.catalog().open(tenant).getState().dropped()) {
+      throw new RefusedException(
+          "namespace %s belongs to tenant %s, whose users could read the tables of %s; choose another namespace, or pass --allow-other-tenant"
+              .formatted(request.toNamespace(), owner, tenant));
+    }
   }
 
   /**
@@ -109,16 +134,14 @@ public final class Restores {
             .commit(
                 id,
                 current ->
-                    current.phase() == RestoreJob.Phase.PUBLISHING
-                        ? Optional.empty()
-                        : Optional.of(
-                            new RestoreJob.Finish(
-                                current.phase(),
-                                RestoreStatus.State.CANCELLED,
-                                now,
-                                List.of(),
-                                null,
-                                null)));
+                    Optional.of(
+                        new RestoreJob.Finish(
+                            current.phase(),
+                            RestoreStatus.State.CANCELLED,
+                            now,
+                            List.of(),
+                            null,
+                            null)));
     if (job.state() != RestoreStatus.State.CANCELLED) {
       String state = job.finish() == null ? "publishing its tables" : job.state().name();
       throw new RefusedException(
@@ -168,6 +191,7 @@ public final class Restores {
   private RestoreSpec requireSpec(String id) throws IOException {
     return context
         .store()
+        .getDirectory()
         .findSpec(id)
         .orElseThrow(() -> new RefusedException("there is no restore with the id " + id));
   }

@@ -2,6 +2,8 @@ package dev.tallow.rpc.api;
 
 import dev.tallow.operations.status.Times;
 import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param lossSeconds the span from {@code recoveryPoint} to the promotion, whose writes the copy
  *     lacks
  * @param error why the applier's last attempt failed
+ * @param warnings the attributes that the promoted copy lacks
  */
 public record Promotion(
     String tenant,
@@ -19,7 +22,13 @@ public record Promotion(
     @Nullable Instant syncPoint,
     @Nullable Instant recoveryPoint,
     @Nullable Long lossSeconds,
-    @Nullable String error) {
+    @Nullable String error,
+    List<String> warnings) {
+  /** A server of an earlier release sends no warnings. */
+  public Promotion {
+    warnings = Objects.requireNonNullElse(warnings, List.of());
+  }
+
   /** Times are epoch milliseconds; a {@code recoveryPoint} of 0 is unknown. */
   public static Promotion of(
       String tenant,
@@ -36,6 +45,12 @@ public record Promotion(
         recoveryPoint == 0
             ? null
             : Math.max(0, Math.floorDiv(promotionTime - recoveryPoint + 999, 1000)),
-        error);
+        error,
+        List.of());
+  }
+
+  public Promotion withWarnings(List<String> newWarnings) {
+    return new Promotion(
+        tenant, promoted, syncPoint, recoveryPoint, lossSeconds, error, newWarnings);
   }
 }

@@ -49,7 +49,8 @@ public record RestoreView(
       boolean keepTtl,
       @Nullable TargetSite site,
       // A server of an earlier release refuses a field that it does not know.
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allowSuspect) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allowSuspect,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allowOtherTenant) {
     public Request {
       if (tenant == null || toNamespace == null) {
         throw new ConfigException(

@@ -12,19 +12,15 @@ import dev.tallow.remote.restore.RestoreStatus;
 import dev.tallow.rpc.api.ApiRequest;
 import dev.tallow.rpc.api.RestoreView;
 import dev.tallow.rpc.api.Route;
+import dev.tallow.rpc.api.RowKeys;
 import dev.tallow.server.restore.RestoreService;
 import java.io.IOException;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.hadoop.hbase.client.Scan;
-import org.apache.hadoop.hbase.util.Bytes;
-import org.jspecify.annotations.Nullable;
 
 /** Starts, shows and cancels restores. */
 record RestoreRoutes(RestoreService restores, Catalog catalog) {
-  private static final Pattern ROW_KEY =
-      Pattern.compile("(?:[\\x20-\\x5b\\x5d-\\x7e]++|\\\\x[0-9A-F]{2})*+");
 
   List<Route> listRoutes() {
     return Stream.of(
@@ -76,8 +72,12 @@ record RestoreRoutes(RestoreService restores, Catalog catalog) {
   }
 
   private RestoreView startRestore(ApiRequest request) throws IOException {
-    RestoreRequest restore = convertRequest(request.parseBody(RestoreView.Request.class));
+    RestoreView.Request body = request.parseBody(RestoreView.Request.class);
+    RestoreRequest restore = convertRequest(body);
     TenantId scope = request.findScope().orElse(null);
+    if (scope == null && !body.allowOtherTenant()) {
+      restores.getRestores().requireOwnNamespace(restore);
+    }
     return RestoreView.of(
         restores.submit(scope == null ? restore : confineRestore(restore, scope)));
   }
@@ -111,10 +111,10 @@ record RestoreRoutes(RestoreService restores, Catalog catalog) {
   private static RestoreRequest convertRequest(RestoreView.Request body) {
     Scan rows =
         body.rowPrefix() != null
-            ? new Scan().setStartStopRowForPrefixScan(parseRow(body.rowPrefix()))
+            ? new Scan().setStartStopRowForPrefixScan(RowKeys.parseRow(body.rowPrefix()))
             : new Scan()
-                .withStartRow(parseRow(body.startRow()))
-                .withStopRow(parseRow(body.stopRow()));
+                .withStartRow(RowKeys.parseRow(body.startRow()))
+                .withStopRow(RowKeys.parseRow(body.stopRow()));
     try {
       return new RestoreRequest(
           body.tenant(),
@@ -132,15 +132,5 @@ record RestoreRoutes(RestoreService restores, Catalog catalog) {
     } catch (IllegalArgumentException e) {
       throw new ConfigException("invalid restore: " + e.getMessage());
     }
-  }
-
-  private static byte[] parseRow(@Nullable String text) {
-    if (text != null && !ROW_KEY.matcher(text).matches()) {
-      throw new ConfigException(
-          "row key '"
-              + text
-              + "' must be printable ASCII, with other bytes and the backslash written as in \\x5C");
-    }
-    return Bytes.toBytesBinary(text == null ? "" : text);
   }
 }

@@ -51,7 +51,7 @@ public final class ServerApi {
                 settings,
                 context.clock())
             .listRoutes());
-    routes.addAll(new StandbyRoutes(repository, context.clock()).listRoutes());
+    routes.addAll(new StandbyRoutes(repository, context.clock(), context.site()).listRoutes());
     routes.addAll(MonitoringRoutes.start(context, reporter).listRoutes());
     routes.addAll(recoveryRoutes);
     return site.start(

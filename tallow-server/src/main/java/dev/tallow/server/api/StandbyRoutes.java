@@ -5,6 +5,8 @@ import static dev.tallow.server.api.TenantParameter.requireTenant;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.adapt.NamespaceAdapter;
 import dev.tallow.remote.catalog.Branches;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
@@ -22,13 +24,21 @@ import java.time.InstantSource;
 import java.util.List;
 
 /** Promotes standby copies. The request is idempotent, so a client polls by repeating it. */
-record StandbyRoutes(Repository catalog, InstantSource clock) {
+record StandbyRoutes(Repository catalog, InstantSource clock, HBaseSite site) {
   List<Route> listRoutes() {
     return List.of(
         Route.ofPost("/v1/tenants/{tenant}/standby/promote", this::promoteTenant, "dry_run"));
   }
 
   private Promotion promoteTenant(ApiRequest request) throws IOException {
+    Promotion promotion = requestPromotion(request);
+    return promotion.promoted()
+        ? promotion.withWarnings(
+            new NamespaceAdapter(site.getConnection()).readWarnings(promotion.tenant()))
+        : promotion;
+  }
+
+  private Promotion requestPromotion(ApiRequest request) throws IOException {
     TenantId tenant = requireTenant(catalog, request);
     TenantCatalog tenantCatalog = catalog.open(tenant);
     Branches branches = new Branches(catalog);

@@ -1,13 +1,14 @@
 package dev.tallow.server.recovery;
 
 import dev.tallow.common.config.FullSettings;
+import dev.tallow.common.full.FailbackRemote;
 import dev.tallow.common.link.ReturnBudget;
+import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.Failover.Phase;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.work.Ownership;
-import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.snapshot.HBaseCutSource;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.remote.catalog.Backup;
@@ -17,7 +18,10 @@ import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.catalog.Window;
+import dev.tallow.remote.failover.FailoverDeadlines;
 import dev.tallow.remote.full.FailbackSource;
+import dev.tallow.remote.full.FullProgress;
+import dev.tallow.remote.full.FullProgressReader;
 import dev.tallow.remote.full.LocalFullWriter;
 import dev.tallow.rpc.LinkHandlers;
 import dev.tallow.rpc.full.FailoverMethods;
@@ -30,7 +34,7 @@ import java.util.TreeMap;
 
 /** Backs up the promoted tenants that this server owns, and runs its side of their failbacks. */
 public final class BranchService {
-  private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final Duration INTERVAL = Duration.ofSeconds(3);
   private static final int THREAD_COUNT = 8;
   private static final int FULL_THREAD_COUNT = 4;
 
@@ -38,15 +42,21 @@ public final class BranchService {
   private final Branches branches;
   private final HBaseStandby standby;
   private final LocalFullWriter fulls;
+  private final FailoverDeadlines deadlines;
+  private final FullProgressReader fullProgress;
 
   private BranchService(ServerContext context, Repository repository, HBaseStandby standby) {
     this.context = context;
     this.branches = new Branches(repository);
     this.standby = standby;
+    this.deadlines = new FailoverDeadlines(context.clock());
+    this.fullProgress =
+        new FullProgressReader(context.storage(), repository, context.settings(), context.clock());
     this.fulls =
         new LocalFullWriter(
             context.storage(),
-            new HBaseCutSource(context.site(), context.settings(), context.clock()),
+            new HBaseCutSource(
+                context.site(), context.settings(), context.clock(), deadlines::recordWork),
             context.settings());
   }
 
@@ -65,22 +75,35 @@ public final class BranchService {
         (full, payload) ->
             source.readPlan(full, context.settings().get().get(FullSettings.CHUNK_SIZE)));
     handlers.register(
-        FailoverMethods.DESCRIBE_RANGE, (range, payload) -> source.describeRange(range));
+        FailoverMethods.DESCRIBE_RANGE,
+        (range, payload) -> {
+          service.recordSending(range);
+          return source.describeRange(range);
+        });
     handlers.register(
         FailoverMethods.READ_SYMBOLS, (request, payload) -> source.readSymbols(request));
-    handlers.register(FailoverMethods.READ_ROWS, (request, payload) -> source.readRows(request));
-    TaskRunner tasks = context.tasks();
-    tasks.repeatForEach(
-        "branch", () -> INTERVAL, THREAD_COUNT, context::listOwnedTenants, service::advancePhase);
-    tasks.repeatForEach(
-        "branch-full",
-        () -> INTERVAL,
-        FULL_THREAD_COUNT,
-        context::listOwnedTenants,
-        service::writeFull);
+    handlers.register(
+        FailoverMethods.READ_ROWS,
+        (request, payload) -> {
+          service.recordSending(request.range());
+          return source.readRows(request);
+        });
+    context.stalls().addSource(() -> service.deadlines.listStalls(context.ownership()::owns));
+    context.repeatForOwnedTenants("branch", () -> INTERVAL, THREAD_COUNT, service::advancePhase);
+    context.repeatForOwnedTenants(
+        "branch-full", () -> INTERVAL, FULL_THREAD_COUNT, service::writeFull);
+  }
+
+  /** A step that has failed starts again, so its requests are no progress. */
+  private void recordSending(FailbackRemote.Range range) throws IOException {
+    Failover failover = context.catalog().findControls(range.full().tenant()).failover();
+    if (failover != null && failover.error() == null) {
+      deadlines.recordWork(range.full().tenant().name());
+    }
   }
 
   private void advancePhase(TenantId tenant) throws IOException, InterruptedException {
+    deadlines.observeState(tenant, context.catalog().open(tenant).getState());
     Failover failover = context.catalog().open(tenant).getState().controls().failover();
     if (failover == null) {
       branches.reconcileOrigin(tenant);
@@ -128,6 +151,28 @@ public final class BranchService {
     return new FailoverMethods.Tasks(tasks);
   }
 
+  private String describeSourceWait(FailoverMethods.Report report) throws IOException {
+    String waiting = "waiting until the source's current content is restorable; ";
+    CatalogState source =
+        report.source() == null ? null : context.catalog().open(report.source()).getState();
+    Backup full = source == null ? null : source.findRunningFull().orElse(null);
+    if (source == null || full == null) {
+      return waiting + "the tenant must not be paused or removed";
+    }
+    FullProgress progress = fullProgress.getProgress().get(full.id());
+    if (progress != null) {
+      deadlines.recordDoneBytes(report.branch(), progress.doneBytes());
+    }
+    return waiting
+        + "full %s is running".formatted(full.id())
+        + source.events().stream()
+            .filter(
+                event ->
+                    event.type() == Event.Type.SNAPSHOT_RESTART && event.time() >= full.started())
+            .map(event -> "; " + event.message())
+            .reduce("", (older, newer) -> newer);
+  }
+
   private FailoverMethods.ReportReply handleReport(FailoverMethods.Report report)
       throws IOException {
     TenantId branch = report.branch();
@@ -146,8 +191,7 @@ public final class BranchService {
     if (error == null
         && (report.source() != null || step.phase() == Phase.REPLACED)
         && (window == null || window.to() < report.time())) {
-      error =
-          "waiting until the source's current content is restorable; the tenant must not be paused or removed";
+      error = describeSourceWait(report);
     }
     if (error != null) {
       branches.recordError(branch, step, error);

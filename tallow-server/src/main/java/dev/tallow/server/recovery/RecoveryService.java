@@ -6,8 +6,10 @@ import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.restore.TableLoader;
 import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
 import dev.tallow.hbase.standby.HBaseStandby;
+import dev.tallow.hbase.standby.UnfencedNamespaces;
 import dev.tallow.remote.catalog.Eraser;
 import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.failover.NamespaceAdopter;
 import dev.tallow.remote.restore.DrillRunner;
 import dev.tallow.remote.restore.Restores;
 import dev.tallow.rpc.api.Route;
@@ -18,6 +20,7 @@ import java.util.List;
 /** Starts the server's share of failover, drills and erasure. */
 public final class RecoveryService {
   private static final Duration DRILL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration ADOPTION_INTERVAL = Duration.ofSeconds(10);
   private static final int DRILL_THREAD_COUNT = 4;
   private static final int HOLD_THREAD_COUNT = 32;
 
@@ -51,6 +54,16 @@ public final class RecoveryService {
         "erasure",
         () -> context.settings().get().get(CatalogSettings.MAINTENANCE_INTERVAL),
         eraser::deleteErasedObjects);
+    NamespaceAdopter adopter =
+        new NamespaceAdopter(
+            repository,
+            new UnfencedNamespaces(context.site(), standby),
+            restores,
+            context.settings());
+    tasks.repeat(
+        "namespace-adoption",
+        () -> ADOPTION_INTERVAL,
+        () -> adopter.adoptNamespaces(context.listOwnedTenants()));
     return new RecoveryRoutes(
             context, repository, eraser, tasks.newExecutor("hold", HOLD_THREAD_COUNT))
         .listRoutes();

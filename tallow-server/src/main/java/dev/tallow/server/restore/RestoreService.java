@@ -3,6 +3,8 @@ package dev.tallow.server.restore;
 import dev.tallow.common.config.RestoreSettings;
 import dev.tallow.common.config.SiteSettings;
 import dev.tallow.common.link.ReturnBudget;
+import dev.tallow.common.work.Job;
+import dev.tallow.common.work.KeyedJob;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.restore.HBaseRestoreTarget;
@@ -23,12 +25,15 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Runs this server's share of the restore jobs, and answers requests about all of them. */
 public final class RestoreService implements Closeable {
-  private static final Duration BUSY_INTERVAL = Duration.ofMillis(50);
-  private static final Duration IDLE_INTERVAL = Duration.ofMillis(250);
+  /** Bounds the delay of a retry, and of taking over the ranges of a server that has died. */
+  private static final Duration BUSY_INTERVAL = Duration.ofSeconds(1);
+
+  /** Shorter than other fallback polls, because an operator waits for a job whose hint is lost. */
+  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(2);
+
   private static final int JOB_THREADS = 16;
   private static final int DDL_THREADS = 32;
   private static final int INDEX_THREADS = 8;
@@ -62,15 +67,22 @@ public final class RestoreService implements Closeable {
                     : new HBaseRestoreTarget(sites.computeIfAbsent(site, loadSource), ddl, budget));
     RestoreRunner runner =
         new RestoreRunner(restoreContext, tasks.newExecutor("restore-index", INDEX_THREADS));
-    Supplier<Duration> interval = () -> runner.isBusy() ? BUSY_INTERVAL : IDLE_INTERVAL;
-    tasks.repeatForEach(
-        "restore", interval, JOB_THREADS, runner::listOwnedJobs, runner::advanceJob);
-    tasks.repeatForEach(
-        "restore-range",
-        interval,
-        context.settings().get().get(RestoreSettings.THREADS),
-        runner::listOwnedRanges,
-        runner::loadRange);
+    KeyedJob<String> jobs = tasks.newKeyedJob("restore", JOB_THREADS, runner::advanceJob);
+    KeyedJob<RestoreRunner.Step> ranges =
+        tasks.newKeyedJob(
+            "restore-range",
+            context.settings().get().get(RestoreSettings.THREADS),
+            runner::loadRange);
+    Job listing =
+        tasks.repeat(
+            "restore-listing",
+            () -> runner.isBusy() ? BUSY_INTERVAL : IDLE_INTERVAL,
+            () -> {
+              runner.listOwnedRanges().forEach(ranges::wake);
+              runner.listOwnedJobs().forEach(jobs::wake);
+            });
+    restoreContext.store().getDirectory().subscribe(listing::wake);
+    context.stalls().addSource(runner::listStalls);
     return new RestoreService(new Restores(restoreContext), sites.values());
   }
 

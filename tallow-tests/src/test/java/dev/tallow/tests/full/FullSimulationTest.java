@@ -8,7 +8,9 @@ import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TableSchema;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.Backup;
+import dev.tallow.remote.catalog.Branches;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.full.FullProgress;
@@ -43,6 +45,25 @@ class FullSimulationTest extends FullSimulationTestBase {
     simulation.step();
     assertThat(simulation.source.snapshots).isEmpty();
     assertThat(listEventTypes()).doesNotContain("chain_mismatch");
+  }
+
+  @Test
+  void fullOfTheSourceKeepsItsSnapshotsWhileItsNameMeansAPromotedCopy() throws Exception {
+    start(1, Map.of("full.chunk-size", "64KB"));
+    putRows(table, 1000, 3, 80);
+    Backup full = startAndStall(1);
+    new Branches(simulation.repository)
+        .createOriginlessBranch(new TenantId("acme", ++simulation.now));
+
+    simulation.chunkBudget = 0;
+    for (int stepCount = 0; stepCount < 5; stepCount++) {
+      simulation.step();
+      assertThat(simulation.source.snapshots).isNotEmpty();
+    }
+
+    simulation.chunkBudget = Integer.MAX_VALUE;
+    assertRestores(simulation.runToEnd(catalog, full));
+    assertThat(listEventTypes()).doesNotContain("snapshot_restart");
   }
 
   @Test

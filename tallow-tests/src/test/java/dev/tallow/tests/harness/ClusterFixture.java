@@ -94,6 +94,11 @@ public final class ClusterFixture
     return connections.get(site);
   }
 
+  /** Closes the site's connection, whose cached regions a rebuilt cluster does not have. */
+  public synchronized void resetConnection(Site site) throws IOException {
+    connections.remove(site).close();
+  }
+
   /** Runs {@code bin/tallow ARGUMENTS --json} against this cluster. */
   public CommandResult runCommand(String... arguments) throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of(arguments));

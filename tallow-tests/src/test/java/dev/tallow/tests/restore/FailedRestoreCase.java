@@ -12,6 +12,7 @@ import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Stall;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.restore.HBaseRestoreTarget;
 import dev.tallow.remote.catalog.Repository;
@@ -31,6 +32,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.commons.io.FileUtils;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.hbase.HConstants;
@@ -74,19 +76,22 @@ final class FailedRestoreCase {
                   List.of(ChainBuilder.createPut("r", "f", "q", 1, Bytes.toBytes(table))))));
     }
     chain.storeFull(NamespaceSettings.DEFAULT);
-    InstantSource clock = () -> Instant.ofEpochMilli(time.get());
-    RestoreContext context =
-        new RestoreContext(
-            () -> new Settings(Map.of()),
-            clock,
-            FixedOwnership.ofSingleMember("test"),
-            storage,
-            new Repository(storage, clock),
-            new RestoreStore(storage),
-            ignored -> createTarget());
+    RestoreContext context = createContext(storage);
     restores = new Restores(context);
     runner = new RestoreRunner(context, Runnable::run);
     id = restores.submit(RestoreClient.createRequest("acme", null, namespace)).id();
+  }
+
+  private RestoreContext createContext(Storage storage) {
+    InstantSource clock = () -> Instant.ofEpochMilli(time.get());
+    return new RestoreContext(
+        () -> new Settings(Map.of()),
+        clock,
+        FixedOwnership.ofSingleMember("test"),
+        storage,
+        new Repository(storage, clock),
+        new RestoreStore(storage),
+        ignored -> createTarget());
   }
 
   void checkResume() throws IOException {
@@ -133,6 +138,28 @@ final class FailedRestoreCase {
     assertThat(restores.getJob(id).error()).contains("marker is missing");
   }
 
+  /** An older copy of the repository has the job as running, after it has ended. */
+  void checkRollback(Path directory, Path copy) throws IOException {
+    assertThatThrownBy(this::runSteps).hasMessage("injected");
+    FileUtils.copyDirectory(directory.toFile(), copy.toFile());
+    failing = false;
+    runSteps();
+    runSteps();
+    assertThat(restores.getJob(id).state()).isEqualTo(RestoreStatus.State.COMPLETE);
+
+    RestoreContext revived = createContext(Storages.open(new FileObjectStore(copy)));
+    RestoreRunner revivedRunner = new RestoreRunner(revived, Runnable::run);
+    revivedRunner.loadRange(revivedRunner.listOwnedRanges().get(0));
+    revivedRunner.advanceJob(id);
+
+    assertThat(new Restores(revived).getJob(id).error()).contains("older copy of the repository");
+    assertThat(revivedRunner.listOwnedJobs()).isEmpty();
+    assertThat(
+            RestoreClient.scanCells(
+                site.getConnection(), TableName.valueOf(namespace, "c"), new Scan()))
+        .hasSize(1);
+  }
+
   void checkCleanUp(boolean cancelled) throws IOException {
     runUntilFailure();
 
@@ -151,6 +178,10 @@ final class FailedRestoreCase {
     for (int attempt = 0; attempt < 2; attempt++) {
       assertThatThrownBy(this::runSteps).hasMessage("injected");
     }
+    time.addAndGet(Duration.ofMinutes(1).toMillis());
+    assertThat(runner.listStalls())
+        .extracting(Stall::cause)
+        .containsExactly("loading, with 2 of 3 key ranges loaded: injected");
     runSteps();
     runSteps();
     assertThat(restores.getJob(id).state()).isEqualTo(RestoreStatus.State.FAILED);

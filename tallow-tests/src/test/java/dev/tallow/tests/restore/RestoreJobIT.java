@@ -374,6 +374,12 @@ class RestoreJobIT {
   }
 
   @Test
+  void jobThatARollbackRevivesEndsAtOnce(@TempDir Path directory, @TempDir Path copy)
+      throws IOException {
+    new FailedRestoreCase(client.getSite(), directory, "revived").checkRollback(directory, copy);
+  }
+
+  @Test
   void jobFailsIfItsKeptFilesWereDeleted(@TempDir Path directory) throws IOException {
     new FailedRestoreCase(client.getSite(), directory, "cleaned").checkDeletedWorkDirectory();
   }

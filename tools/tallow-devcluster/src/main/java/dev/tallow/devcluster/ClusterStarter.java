@@ -78,7 +78,10 @@ record ClusterStarter(DevCluster cluster, NodeCommands commands, ClusterFiles fi
 
   private void startNodes(Role... roles) throws IOException, InterruptedException {
     for (Node node : listNodes(roles)) {
-      new NodeProcess(files, node).start(commands.buildCommand(node));
+      NodeProcess process = new NodeProcess(files, node);
+      if (process.findProcess().isEmpty()) {
+        process.start(commands.buildCommand(node));
+      }
     }
   }
 

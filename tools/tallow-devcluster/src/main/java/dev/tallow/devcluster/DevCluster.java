@@ -1,5 +1,7 @@
 package dev.tallow.devcluster;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.Units;
 import java.io.IOException;
@@ -86,6 +88,26 @@ public final class DevCluster {
   /** Sends SIGKILL, and returns when the process has exited. */
   public void killNode(String name) throws IOException, InterruptedException {
     kill(List.of(getNode(name)));
+  }
+
+  /** Kills every node of {@code site} and deletes its data. */
+  public void destroySite(Site site) throws IOException, InterruptedException {
+    List<Node> nodes =
+        files.spec().listNodes().stream()
+            .filter(node -> node.site() == site && node.role() != Role.LINK)
+            .toList();
+    kill(nodes);
+    for (Node node : nodes) {
+      if (Files.exists(files.getDataDirectory(node))) {
+        MoreFiles.deleteRecursively(
+            files.getDataDirectory(node), RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    }
+  }
+
+  /** Starts the nodes that are not running, after formatting a NameNode that has no data. */
+  public void startStoppedNodes() throws IOException, InterruptedException {
+    new ClusterStarter(this, new NodeCommands(Installation.getCurrent(), files), files).startAll();
   }
 
   public void pauseNode(String name) throws IOException, InterruptedException {

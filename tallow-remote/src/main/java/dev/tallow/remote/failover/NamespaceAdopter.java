@@ -1,0 +1,73 @@
+package dev.tallow.remote.failover;
+
+import dev.tallow.common.config.SelectionSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Failover;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.catalog.Branches;
+import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.restore.Restores;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Protects the namespaces that operators create at the remote site while it serves promoted
+ * tenants. Each becomes a promoted tenant, with fulls and a failback. Any server may run this.
+ */
+public record NamespaceAdopter(
+    Repository repository, Cluster cluster, Restores restores, Supplier<Settings> settings) {
+  private static final String RESERVED_PREFIX = "tallow_";
+
+  /** The remote HBase. */
+  public interface Cluster {
+    /** Lists the namespaces without a fence; an incarnation is the time of the last change. */
+    List<TenantId> listUnfencedNamespaces() throws IOException;
+
+    /** Gives the namespace the fence of a promoted copy, without interrupting its writes. */
+    void markPromoted(TenantId branch) throws IOException;
+  }
+
+  /** Does nothing unless one of {@code tenants} is promoted. */
+  public void adoptNamespaces(List<TenantId> tenants) throws IOException {
+    long promotionTime = Long.MAX_VALUE;
+    for (TenantId tenant : tenants) {
+      Failover failover = repository.findControls(tenant).failover();
+      if (failover != null && failover.isActive()) {
+        // A branch is created just after its copy has become writable.
+        promotionTime =
+            Math.min(promotionTime, Math.min(failover.syncPoint(), tenant.incarnation()));
+      }
+    }
+    if (promotionTime == Long.MAX_VALUE) {
+      return;
+    }
+    List<TenantId> namespaces = cluster.listUnfencedNamespaces();
+    // A restore's job precedes its namespace, so this listing must come second.
+    Set<String> restored = restores.listRemoteTargets();
+    for (TenantId namespace : namespaces) {
+      String name = namespace.name();
+      if (namespace.incarnation() >= promotionTime
+          && !name.startsWith(RESERVED_PREFIX)
+          && !restored.contains(name)
+          && SelectionSettings.isIncluded(settings.get(), name)) {
+        adoptNamespace(namespace);
+      }
+    }
+  }
+
+  private void adoptNamespace(TenantId namespace) throws IOException {
+    TenantId tenant = repository.findTenant(namespace.name()).orElse(null);
+    if (tenant == null || repository.open(tenant).getState().dropped()) {
+      tenant = namespace;
+      new Branches(repository).createOriginlessBranch(tenant);
+    }
+    Failover failover = repository.findControls(tenant).failover();
+    if (failover != null
+        && failover.origin().equals(tenant)
+        && failover.phase().isBefore(Failover.Phase.FROZEN)) {
+      cluster.markPromoted(tenant);
+    }
+  }
+}
