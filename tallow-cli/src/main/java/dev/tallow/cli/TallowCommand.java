@@ -95,6 +95,8 @@ public final class TallowCommand {
     commands.put("backup", BackupCommand.class);
     commands.put("restore", RestoreCommand.class);
     commands.put("restores", RestoresCommand.class);
+    commands.put("revert", RevertCommand.class);
+    commands.put("reverts", RevertsCommand.class);
     commands.put("verify", VerifyCommand.class);
     commands.put("wait", WaitCommand.class);
     commands.put("tenant", TenantCommand.class);

@@ -28,11 +28,13 @@ import dev.tallow.server.link.LinkServer;
 import dev.tallow.server.recovery.BranchService;
 import dev.tallow.server.recovery.RecoveryService;
 import dev.tallow.server.restore.RestoreService;
+import dev.tallow.server.revert.RevertService;
 import dev.tallow.server.standby.StandbyService;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The remote-site process: wires its services together and stops them. */
@@ -84,7 +86,11 @@ public final class Server {
 
     BranchService.start(context, repository, standby, handlers, returnBudget);
     List<Route> recoveryRoutes =
-        RecoveryService.start(context, repository, store.keys(), standby, restores.getRestores());
+        new ArrayList<>(
+            RecoveryService.start(
+                context, repository, store.keys(), standby, restores.getRestores()));
+    recoveryRoutes.addAll(
+        daemon.register(new RevertService(context, returnBudget, seals)).listRoutes());
     daemon.register(ServerApi.start(context, repository, restores, seals, recoveryRoutes));
   }
 }

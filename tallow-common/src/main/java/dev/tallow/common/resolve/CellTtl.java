@@ -2,6 +2,7 @@ package dev.tallow.common.resolve;
 
 import com.google.common.primitives.Bytes;
 import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.TableSchema;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -39,6 +40,30 @@ public final class CellTtl {
                 Arrays.copyOfRange(tags, offset + TAG_SIZE, tags.length)),
             cell.commitTime(),
             cell.sequenceId()));
+  }
+
+  /** Returns {@code put} at the later {@code timestamp}, with a TTL that keeps its expiry time. */
+  public static Cell moveKeepingExpiry(Cell put, long timestamp, TableSchema.Family family) {
+    int offset = findTag(put.tags());
+    long ttlMillis =
+        offset < 0 ? Long.MAX_VALUE : ByteBuffer.wrap(put.tags()).getLong(offset + Short.BYTES + 1);
+    // MIN_VERSIONS exempts a version from its family's TTL, but not from a TTL of its own.
+    if (family.ttlSeconds() != Integer.MAX_VALUE && family.minVersions() == 0) {
+      ttlMillis = Math.min(ttlMillis, family.ttlSeconds() * 1000L);
+    }
+    byte[] tags = put.tags();
+    if (ttlMillis != Long.MAX_VALUE && timestamp != put.timestamp()) {
+      tags =
+          Bytes.concat(
+              removeTtl(put).tags(),
+              ByteBuffer.allocate(TAG_SIZE)
+                  .putShort((short) (TAG_SIZE - Short.BYTES))
+                  .put(TTL_TAG_TYPE)
+                  .putLong(ttlMillis - (timestamp - put.timestamp()))
+                  .array());
+    }
+    return new Cell(
+        put.row(), put.family(), put.qualifier(), timestamp, put.type(), put.value(), tags, 0, 0);
   }
 
   private static int findTag(byte[] tags) {

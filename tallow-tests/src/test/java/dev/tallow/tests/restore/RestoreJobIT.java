@@ -3,6 +3,10 @@ package dev.tallow.tests.restore;
 import static dev.tallow.tests.restore.ChainBuilder.createPut;
 import static dev.tallow.tests.restore.ChainBuilder.toBytes;
 import static dev.tallow.tests.restore.RestoreClient.createRequest;
+import static dev.tallow.tests.restore.SampleTable.ROWS_PER_CHUNK;
+import static dev.tallow.tests.restore.SampleTable.createDescriptor;
+import static dev.tallow.tests.restore.SampleTable.formatRow;
+import static dev.tallow.tests.restore.SampleTable.listCells;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -31,21 +35,16 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
-import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
-import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.io.compress.Compression;
 import org.apache.hadoop.hbase.io.encoding.DataBlockEncoding;
 import org.apache.hadoop.hbase.quotas.QuotaFilter;
@@ -85,7 +84,6 @@ class RestoreJobIT {
                   "hbase.coprocessor.region.classes",
                   AccessController.class.getName()));
 
-  private static final int ROWS_PER_CHUNK = 50;
   private static RestoreClient client;
   private static Connection remote;
   private static Admin admin;
@@ -461,42 +459,11 @@ class RestoreJobIT {
     return new UserPermission(user, scope.withActions(Permission.Action.READ).build());
   }
 
-  private static TableDescriptor createDescriptor(
-      UnaryOperator<ColumnFamilyDescriptorBuilder> options) {
-    return TableDescriptorBuilder.newBuilder(TableName.valueOf("source:t"))
-        .setColumnFamily(
-            options.apply(ColumnFamilyDescriptorBuilder.newBuilder(toBytes("f"))).build())
-        .build();
-  }
-
   private static ChainBuilder buildChain(
       String tenant, TableDescriptor table, int chunkCount, NamespaceSettings settings)
       throws IOException {
-    ChainBuilder chain = new ChainBuilder(client.getContext().storage(), tenant);
-    List<FullManifest.Chunk> chunks = new ArrayList<>();
-    for (int first = 0; first < chunkCount * ROWS_PER_CHUNK; first += ROWS_PER_CHUNK) {
-      int end = first + ROWS_PER_CHUNK;
-      chunks.add(
-          chain.storeChunk(
-              "t",
-              new KeyRange(toBytes(formatRow(first)), toBytes(formatRow(end))),
-              IntStream.range(first, end)
-                  .mapToObj(row -> createPut(formatRow(row), "f", "q", 1, toBytes("v" + row)))
-                  .toList()));
-    }
-    chain.addTable(table, List.of(toBytes(formatRow(75))), chunks);
-    chain.storeFull(settings);
-    return chain;
-  }
-
-  private static String formatRow(int index) {
-    return "row%05d".formatted(index);
-  }
-
-  private static String[] listCells(int from, int to) {
-    return IntStream.range(from, to)
-        .mapToObj(row -> formatRow(row) + "/f:q/1=v" + row)
-        .toArray(String[]::new);
+    return SampleTable.buildChain(
+        client.getContext().storage(), tenant, table, chunkCount, settings);
   }
 
   private static List<String> scanCells(TableName table) throws IOException {

@@ -1,0 +1,241 @@
+package dev.tallow.hbase.revert;
+
+import dev.tallow.common.link.ReturnBudget;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.TableSchema;
+import dev.tallow.hbase.CellConverter;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.NamespaceSettingsConverter;
+import dev.tallow.hbase.SchemaConverter;
+import dev.tallow.hbase.adapt.TableAdapter;
+import dev.tallow.hbase.restore.TableLoader;
+import dev.tallow.remote.restore.JobDeadlines;
+import dev.tallow.remote.revert.RevertSpec;
+import dev.tallow.remote.revert.RevertTarget;
+import dev.tallow.remote.revert.RowHistory;
+import dev.tallow.remote.revert.RowRevert;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.hadoop.hbase.CompoundConfiguration;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.CheckAndMutate;
+import org.apache.hadoop.hbase.client.CheckAndMutateResult;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Result;
+import org.apache.hadoop.hbase.client.ResultScanner;
+import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.codec.KeyValueCodecWithTags;
+import org.apache.hadoop.hbase.filter.FilterList;
+import org.apache.hadoop.hbase.filter.KeyOnlyFilter;
+import org.apache.hadoop.hbase.filter.MultiRowRangeFilter;
+import org.apache.hadoop.hbase.quotas.QuotaExceededException;
+import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.security.AccessDeniedException;
+import org.apache.hadoop.hbase.util.Bytes;
+
+/** Reverts a table through HBase's client API, so its writes are captured like any others. */
+public final class HBaseRevertTarget implements RevertTarget {
+  /** What HBase's size check adds to {@link Cell#rawSize} at most. */
+  private static final int CELL_OVERHEAD_BYTES = 6;
+
+  private final HBaseSite site;
+  private final TableName name;
+  private final ReturnBudget budget;
+
+  /** {@code site} must come from {@link #deriveSite}. */
+  public HBaseRevertTarget(HBaseSite site, RevertSpec spec, ReturnBudget budget) {
+    this.site = site;
+    this.budget = budget;
+    try {
+      this.name = TableName.valueOf(spec.tenant().name(), spec.table());
+    } catch (IllegalArgumentException e) {
+      throw new RefusedException(
+          "'%s' is not a table name: %s".formatted(spec.table(), e.getMessage()));
+    }
+  }
+
+  /** Returns {@code source} with a connection that sends cells' tags, which hold their TTLs. */
+  public static HBaseSite deriveSite(HBaseSite source) {
+    return source.deriveSite(
+        Map.of(
+            HConstants.RPC_CODEC_CONF_KEY,
+            KeyValueCodecWithTags.class.getName(),
+            "hbase.client.keyvalue.maxsize",
+            "0",
+            HConstants.HBASE_CLIENT_RETRIES_NUMBER,
+            "7"),
+        Map.of());
+  }
+
+  @Override
+  public Optional<CurrentTable> findTable() throws IOException {
+    try (Admin admin = site.getConnection().getAdmin()) {
+      if (!admin.tableExists(name)) {
+        return Optional.empty();
+      }
+      if (admin.isTableDisabled(name)) {
+        throw new RefusedException("table %s is disabled; enable it first".formatted(name));
+      }
+      TableDescriptor table = admin.getDescriptor(name);
+      long maxCellBytes =
+          new CompoundConfiguration()
+              .add(site.getConfiguration())
+              .addBytesMap(table.getValues())
+              .getLong(HRegion.HBASE_MAX_CELL_SIZE_KEY, HRegion.DEFAULT_MAX_CELL_SIZE);
+      return Optional.of(
+          new CurrentTable(
+              SchemaConverter.fromHBase(table),
+              maxCellBytes > 0 ? maxCellBytes - CELL_OVERHEAD_BYTES : Long.MAX_VALUE));
+    }
+  }
+
+  @Override
+  public void prepareTable(TableSchema schema, List<byte[]> splitKeys, Set<byte[]> families)
+      throws IOException {
+    TableDescriptor earlier =
+        new TableAdapter(site.getConnection())
+            .adaptNewTable(
+                SchemaConverter.toHBase(schema, name), TableAdapter.Purpose.SOURCE_SERVING);
+    try (Admin admin = site.getConnection().getAdmin()) {
+      if (!admin.tableExists(name)) {
+        new TableLoader(site).createTable(earlier, splitKeys);
+      }
+      TableDescriptor current = admin.getDescriptor(name);
+      TableDescriptorBuilder builder = TableDescriptorBuilder.newBuilder(current);
+      families.stream()
+          .filter(family -> !current.hasColumnFamily(family))
+          .map(earlier::getColumnFamily)
+          .forEach(builder::setColumnFamily);
+      if (earlier.isReadOnly()) {
+        builder.setReadOnly(false);
+      }
+      if (!builder.build().equals(current)) {
+        admin.modifyTable(builder.build());
+      }
+    } catch (QuotaExceededException | AccessDeniedException e) {
+      throw new RefusedException(
+          "HBase refuses table %s: %s".formatted(name, JobDeadlines.describeFailure(e)));
+    }
+  }
+
+  @Override
+  public List<String> finishTable(TableSchema schema) throws IOException {
+    try (Admin admin = site.getConnection().getAdmin()) {
+      TableDescriptor current = admin.getDescriptor(name);
+      if (SchemaConverter.toHBase(schema, name).isReadOnly()) {
+        admin.modifyTable(TableDescriptorBuilder.newBuilder(current).setReadOnly(true).build());
+      }
+      return TableAdapter.listWarnings(current);
+    }
+  }
+
+  @Override
+  public List<String> applyQuotasAndGrants(NamespaceSettings settings) throws IOException {
+    String table = name.getQualifierAsString();
+    try (Admin admin = site.getConnection().getAdmin()) {
+      return NamespaceSettingsConverter.applyQuotasAndGrants(
+          admin,
+          settings,
+          new NamespaceSettingsConverter.Target(
+              name.getNamespaceAsString(), Map.of(table, table), false));
+    }
+  }
+
+  @Override
+  public List<CurrentRow> readRows(List<RowHistory> rows, TableSchema currentSchema)
+      throws IOException {
+    Map<byte[], CurrentRow> current = new TreeMap<>(Bytes.BYTES_COMPARATOR);
+    List<Get> gets = new ArrayList<>();
+    List<MultiRowRangeFilter.RowRange> ranges = new ArrayList<>();
+    Scan scan =
+        new Scan()
+            .setRaw(true)
+            .readAllVersions()
+            .setAllowPartialResults(true)
+            .setReadType(Scan.ReadType.PREAD);
+    for (RowHistory row : rows) {
+      current.put(row.row(), new CurrentRow(new ArrayList<>(), new ArrayList<>()));
+      Get get = new Get(row.row()).readAllVersions();
+      for (RowHistory.Column column : row.columns()) {
+        if (currentSchema.findFamily(column.family()).isPresent()) {
+          get.addColumn(column.family(), column.qualifier());
+          scan.addFamily(column.family());
+        }
+      }
+      if (get.hasFamilies()) {
+        gets.add(get);
+        ranges.add(new MultiRowRangeFilter.RowRange(row.row(), true, row.row(), true));
+      }
+    }
+    if (!gets.isEmpty()) {
+      scan.withStartRow(gets.get(0).getRow())
+          .withStopRow(gets.get(gets.size() - 1).getRow(), true)
+          .setFilter(new FilterList(new MultiRowRangeFilter(ranges), new KeyOnlyFilter()));
+      try (Table table = site.getConnection().getTable(name)) {
+        addCells(Arrays.asList(table.get(gets)), current, CurrentRow::visible);
+        try (ResultScanner scanner = table.getScanner(scan)) {
+          addCells(scanner, current, CurrentRow::stored);
+        } catch (UncheckedIOException e) {
+          throw e.getCause();
+        }
+      }
+    }
+    return List.copyOf(current.values());
+  }
+
+  private static void addCells(
+      Iterable<Result> results,
+      Map<byte[], CurrentRow> rows,
+      Function<CurrentRow, List<Cell>> destination) {
+    for (Result result : results) {
+      if (!result.isEmpty()) {
+        List<Cell> cells = destination.apply(Objects.requireNonNull(rows.get(result.getRow())));
+        result.listCells().forEach(cell -> cells.add(CellConverter.fromHBase(cell, 0)));
+      }
+    }
+  }
+
+  @Override
+  public List<Boolean> writeRows(List<RowRevert> rows) throws IOException {
+    if (rows.isEmpty()) {
+      return List.of();
+    }
+    budget.acquireBytes(rows.stream().mapToLong(RowRevert::getRawBytes).sum());
+    try (Table table = site.getConnection().getTable(name)) {
+      TableDescriptor descriptor = table.getDescriptor();
+      if (descriptor.isReadOnly()) {
+        throw new RefusedException(
+            "table %s has READONLY=true; make it writable first".formatted(name));
+      }
+      List<CheckAndMutate> writes = new ArrayList<>();
+      for (RowRevert row : rows) {
+        writes.add(ConditionalWrites.createWrite(row, descriptor));
+      }
+      // Table.checkAndMutate sends a list of one write without its cells' tags.
+      Object[] results = new Object[writes.size()];
+      table.batch(writes, results);
+      return Stream.of(results).map(result -> ((CheckAndMutateResult) result).isSuccess()).toList();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while writing to table " + name);
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package dev.tallow.remote.revert;
+
+import com.google.common.io.Closer;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellCursors;
+import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.TableSchema;
+import dev.tallow.common.resolve.CellResolver;
+import dev.tallow.common.resolve.LayeredHistory;
+import dev.tallow.common.store.Storage;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.image.LogRange;
+import dev.tallow.remote.image.TenantImage;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Reads the rows that a revert's range changed from the repository, in ascending order. */
+final class ChangedRows implements Closeable {
+  private static final int BATCH_ROW_COUNT = 1000;
+  private static final long BATCH_BYTES = 4 << 20;
+  private static final long PROGRESS_RANGE_BYTES = 4 << 20;
+  private static final long TABLE_PROGRESS_RANGE_BYTES = 64 << 20;
+
+  private final Closer resources = Closer.create();
+  private final Storage storage;
+  private final TenantCatalog catalog;
+  private final RevertSpec spec;
+  private final KeyRange rows;
+  private final Set<byte[]> clearedFamilies;
+  private final long initialLogEnd;
+  private final TenantImage.TableImage table;
+  private final LogRange revertedLog;
+  private final RowReader earlier;
+  private final RowReader reverted;
+  private final RowReader later;
+
+  /** The log after {@code initialLogEnd}. It is apart so that the rest is merged only once. */
+  private RowReader recent;
+
+  private Closer recentResources = Closer.create();
+
+  /**
+   * Reads {@code rows}; {@code table} is the content before the range, and {@code state} is pinned.
+   */
+  ChangedRows(
+      RevertContext context,
+      RevertSpec spec,
+      CatalogState state,
+      TenantImage.TableImage table,
+      Set<byte[]> clearedFamilies,
+      KeyRange rows) {
+    this.storage = context.storage();
+    this.catalog = context.catalog().open(spec.tenant());
+    this.spec = spec;
+    this.rows = rows;
+    this.table = table;
+    this.clearedFamilies = clearedFamilies;
+    initialLogEnd = state.logEnd();
+    revertedLog = new LogRange(storage, catalog, state, spec.from(), spec.to());
+    earlier =
+        resources.register(
+            new RowReader(range -> readVisibleCells(table, range, context.clock().millis()), rows));
+    reverted = openLog(revertedLog, resources);
+    later = openLog(new LogRange(storage, catalog, state, spec.to(), initialLogEnd), resources);
+    recent = new RowReader(range -> CellCursor.of(List.of()), rows);
+  }
+
+  /** Adds the log that has arrived since this object was created. */
+  void extendLog(CatalogState state) throws IOException {
+    recentResources.close();
+    recentResources = Closer.create();
+    recent =
+        openLog(
+            new LogRange(storage, catalog, state, initialLogEnd, state.logEnd()), recentResources);
+  }
+
+  /** Returns the next rows, some of which may have no changed column; none at the end. */
+  List<RowHistory> readBatch() throws IOException {
+    List<RowHistory> batch = new ArrayList<>();
+    for (long bytes = 0; batch.size() < BATCH_ROW_COUNT && bytes < BATCH_BYTES; ) {
+      Optional<byte[]> clearedRow =
+          clearedFamilies.isEmpty() ? Optional.empty() : earlier.findNextRow();
+      byte[] row =
+          Stream.concat(reverted.findNextRow().stream(), clearedRow.stream())
+              .min(Arrays::compareUnsigned)
+              .orElse(null);
+      if (row == null) {
+        break;
+      }
+      List<Cell> earlierCells = earlier.readRow(row);
+      List<Cell> revertedCells = reverted.readRow(row);
+      List<Cell> laterCells = new ArrayList<>(later.readRow(row));
+      laterCells.addAll(recent.readRow(row));
+      batch.add(RowHistory.of(row, earlierCells, revertedCells, laterCells, clearedFamilies));
+      bytes +=
+          Stream.of(earlierCells, revertedCells, laterCells)
+              .flatMap(List::stream)
+              .mapToLong(Cell::rawSize)
+              .sum();
+    }
+    return batch;
+  }
+
+  /** Divides the job's rows into ranges of about equal work. */
+  List<KeyRange> divideRows() throws IOException {
+    return clearedFamilies.isEmpty()
+        ? revertedLog.divideTable(spec.table(), PROGRESS_RANGE_BYTES).stream()
+            .filter(spec.rows()::overlaps)
+            .toList()
+        : table.divide(spec.rows(), TABLE_PROGRESS_RANGE_BYTES, Long.MAX_VALUE);
+  }
+
+  private RowReader openLog(LogRange log, Closer owner) {
+    owner.register(log);
+    return owner.register(new RowReader(range -> log.read(spec.table(), range), rows));
+  }
+
+  /** Canonical cells also hold tombstones, and the deleted versions that a family keeps. */
+  private static CellCursor readVisibleCells(
+      TenantImage.TableImage table, KeyRange range, long ttlTime) throws IOException {
+    TableSchema plain =
+        new TableSchema(
+            "",
+            Cell.EMPTY,
+            table.getSchema().families().stream()
+                .map(
+                    family ->
+                        new TableSchema.Family(
+                            family.name(),
+                            family.maxVersions(),
+                            family.minVersions(),
+                            family.ttlSeconds(),
+                            TableSchema.KeepDeleted.FALSE,
+                            false))
+                .toList());
+    CellCursor lastLayer =
+        CellCursors.filter(table.read(range, ttlTime), cell -> LayeredHistory.getLayer(cell) == 0);
+    return CellCursors.filter(
+        CellResolver.resolve(lastLayer, plain, ttlTime), cell -> cell.type() == CellType.PUT);
+  }
+
+  @Override
+  public void close() throws IOException {
+    resources.register(recentResources);
+    resources.close();
+  }
+}

@@ -1,0 +1,162 @@
+package dev.tallow.remote.revert;
+
+import com.google.common.collect.Sets;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TableSchema;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.model.TimedOperation;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.RestorePlan;
+import dev.tallow.remote.image.TenantImage;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * What the schema operations in and after the reverted range mean for a revert.
+ *
+ * @param clearedFamilies the families whose cells a drop or truncation in the range removed
+ * @param excludedFamilies the families that were dropped after the range, and stay as they are
+ * @param dropsTable whether the range dropped the table
+ */
+record RevertRange(
+    Set<byte[]> clearedFamilies,
+    Set<byte[]> excludedFamilies,
+    boolean dropsTable,
+    List<String> warnings) {
+  /** Plans the table's content before the range, or refuses. */
+  static RestorePlan planEarlierCut(RevertSpec spec, CatalogState state) {
+    return Chains.planRestore(spec.tenant(), state, spec.from(), spec.table()::equals);
+  }
+
+  static TenantImage.TableImage requireTable(RevertSpec spec, TenantImage image) {
+    return image
+        .findTable(spec.table())
+        .orElseThrow(
+            () ->
+                new RefusedException(
+                    "tenant %s had no table %s at %s; its tables were %s"
+                        .formatted(
+                            spec.tenant().name(),
+                            spec.table(),
+                            Instant.ofEpochMilli(spec.from()),
+                            image.getTables().stream()
+                                .map(table -> table.getSchema().name())
+                                .toList())));
+  }
+
+  /** Refuses a tenant whose current data is not in the source's namespace. */
+  static void requireSourceTenant(TenantId tenant, CatalogState state) {
+    if (state.controls().failover() != null || state.controls().findOpenDivergence().isPresent()) {
+      throw new RefusedException(
+          "tenant %s is promoted, and a revert changes the source; use 'tallow restore' instead"
+              .formatted(tenant.name()));
+    }
+    if (state.dropped()) {
+      throw new RefusedException(
+          "namespace %s was dropped; run 'tallow restore %s --time T --to-namespace %1$s --site source --keep-ttl'"
+              .formatted(tenant.name(), tenant));
+    }
+  }
+
+  /** Reads the log from the range on, which must list every change; {@code schema} precedes it. */
+  static RevertRange analyzeLog(RevertSpec spec, CatalogState state, TableSchema schema) {
+    requireSourceTenant(spec.tenant(), state);
+    Set<byte[]> cleared = new TreeSet<>(Arrays::compareUnsigned);
+    Set<byte[]> excluded = new TreeSet<>(Arrays::compareUnsigned);
+    Set<byte[]> familiesAtEnd = listFamilies(schema);
+    Set<String> warnings = new TreeSet<>();
+    boolean dropsTable = false;
+    for (TimedOperation timed : listOperations(spec, state)) {
+      Operation operation = timed.operation();
+      boolean isReverted = timed.commitTime() <= spec.to();
+      if (operation instanceof Operation.InvalidateTable invalidation) {
+        throw refuseLog(spec, timed.commitTime(), invalidation.cause());
+      } else if (operation instanceof Operation.DropTable
+          || operation instanceof Operation.TruncateTable) {
+        if (!isReverted) {
+          throw new RefusedException(
+              "table %s was dropped or truncated at %s, after the range; pass a later --to to undo that too"
+                  .formatted(spec.table(), Instant.ofEpochMilli(timed.commitTime())));
+        }
+        cleared.addAll(listFamilies(schema));
+        if (operation instanceof Operation.DropTable) {
+          dropsTable = true;
+          familiesAtEnd.clear();
+        }
+      } else if (operation instanceof Operation.CreateTable create && isReverted) {
+        familiesAtEnd = listFamilies(create.schema());
+      } else if (operation instanceof Operation.AlterTable alter) {
+        Set<byte[]> remaining = listFamilies(alter.schema());
+        if (isReverted) {
+          cleared.addAll(Sets.difference(listFamilies(schema), remaining));
+          familiesAtEnd = remaining;
+          warnings.add(
+              "the range alters the table; dropped families return, but other attributes stay as they are, with any cells that they hide");
+        } else {
+          excluded.addAll(Sets.difference(familiesAtEnd, remaining));
+        }
+      }
+    }
+    excluded.forEach(cleared::remove);
+    return new RevertRange(cleared, excluded, dropsTable, List.copyOf(warnings));
+  }
+
+  /** Returns the families to revert, with the rules that they have or will have at the source. */
+  TableSchema selectFamilies(TableSchema earlier, TableSchema current) {
+    return new TableSchema(
+        current.name(),
+        current.descriptor(),
+        Stream.concat(
+                current.families().stream(),
+                earlier.families().stream()
+                    .filter(
+                        family ->
+                            clearedFamilies.contains(family.name())
+                                && current.findFamily(family.name()).isEmpty()))
+            .filter(family -> !excludedFamilies.contains(family.name()))
+            .toList());
+  }
+
+  private static List<TimedOperation> listOperations(RevertSpec spec, CatalogState state) {
+    List<TimedOperation> operations = new ArrayList<>();
+    long contiguousEnd = Chains.findContiguousEnd(state, spec.from());
+    if (contiguousEnd < state.logEnd()) {
+      throw refuseLog(spec, contiguousEnd, "it has a gap");
+    }
+    for (Segment segment : state.listSegments(spec.from(), state.logEnd())) {
+      if (segment.isNet()) {
+        throw refuseLog(spec, segment.from(), "its superseded cells have not arrived yet");
+      }
+      segment.operations().stream()
+          .filter(
+              timed ->
+                  timed.commitTime() > spec.from()
+                      && timed.operation().findTable().filter(spec.table()::equals).isPresent())
+          .forEach(operations::add);
+    }
+    // Refuses a range whose log a later full has disproved.
+    Chains.planRestore(
+        spec.tenant(), state, Math.min(spec.to(), state.logEnd()), spec.table()::equals);
+    return operations;
+  }
+
+  private static RefusedException refuseLog(RevertSpec spec, long time, String cause) {
+    return new RefusedException(
+        "the log does not list the changes of table %s from %s on (%s); use 'tallow restore %s --table %1$s' instead"
+            .formatted(spec.table(), Instant.ofEpochMilli(time), cause, spec.tenant().name()));
+  }
+
+  private static Set<byte[]> listFamilies(TableSchema schema) {
+    Set<byte[]> names = new TreeSet<>(Arrays::compareUnsigned);
+    schema.families().forEach(family -> names.add(family.name()));
+    return names;
+  }
+}

@@ -1,0 +1,47 @@
+package dev.tallow.remote.revert;
+
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.TableSchema;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** The source's table, as a revert reads and changes it. Every method may be repeated. */
+public interface RevertTarget {
+  /**
+   * One row at the source.
+   *
+   * @param visible every version that a read returns
+   * @param stored the keys of all stored puts and tombstones, read after {@code visible}
+   */
+  record CurrentRow(List<Cell> visible, List<Cell> stored) {
+    static final CurrentRow EMPTY = new CurrentRow(List.of(), List.of());
+  }
+
+  /** The table's schema, and the largest {@link Cell#rawSize} that a put may have. */
+  record CurrentTable(TableSchema schema, long maxCellBytes) {}
+
+  /** Returns empty if the table does not exist, and refuses a disabled one. */
+  Optional<CurrentTable> findTable() throws IOException;
+
+  /** Creates the table or those of {@code families} that are missing, and makes it writable. */
+  void prepareTable(TableSchema schema, List<byte[]> splitKeys, Set<byte[]> families)
+      throws IOException;
+
+  /** Undoes what {@link #prepareTable} changed only for the revert's writes; returns warnings. */
+  List<String> finishTable(TableSchema schema) throws IOException;
+
+  /** Gives the table its quotas and grants in {@code settings}; returns warnings. */
+  List<String> applyQuotasAndGrants(NamespaceSettings settings) throws IOException;
+
+  /** Reads the changed columns of {@code rows}, which are in ascending order. */
+  List<CurrentRow> readRows(List<RowHistory> rows, TableSchema currentSchema) throws IOException;
+
+  /**
+   * Changes each row atomically, if the columns that it writes still have their {@link
+   * ColumnRevert#currentValue}. Returns for each row whether it was changed.
+   */
+  List<Boolean> writeRows(List<RowRevert> rows) throws IOException;
+}

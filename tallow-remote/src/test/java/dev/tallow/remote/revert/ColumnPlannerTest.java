@@ -1,0 +1,106 @@
+package dev.tallow.remote.revert;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.TableSchema;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ColumnPlannerTest {
+  private static final byte[] NAME = {'x'};
+  private static final TableSchema SCHEMA =
+      TableSchema.ofFamily(
+          new TableSchema.Family(
+              NAME, 2, 0, Integer.MAX_VALUE, TableSchema.KeepDeleted.FALSE, false));
+  private static final ColumnPlanner.Bounds BOUNDS = new ColumnPlanner.Bounds(100, 200, 50);
+
+  @Test
+  void maskedVersionsMoveAboveEveryTombstoneInTheirOrder() {
+    List<Cell> tombstones =
+        List.of(
+            createTombstone(CellType.DELETE_FAMILY, 60),
+            createTombstone(CellType.DELETE_VERSION, 61));
+
+    ColumnRevert plan =
+        planColumn(List.of(createPut(20, 2), createPut(10, 1)), tombstones, List.of(), tombstones)
+            .get(0);
+
+    assertThat(plan.puts()).containsExactly(createPut(62, 1), createPut(63, 2));
+  }
+
+  @Test
+  void hiddenVersionsOfTheRangeAreDeletedToo() {
+    List<Cell> puts = List.of(createPut(80, 3), createPut(70, 2), createPut(60, 1));
+
+    assertThat(planColumn(List.of(), puts, puts.subList(0, 2), puts).get(0).deletedTimestamps())
+        .containsExactly(60L, 70L, 80L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {200, Long.MAX_VALUE})
+  void tombstoneInTheFutureIsAConflict(long timestamp) {
+    List<Cell> tombstone = List.of(createTombstone(CellType.DELETE_COLUMN, timestamp));
+
+    ColumnRevert plan =
+        planColumn(List.of(createPut(10, 1)), tombstone, List.of(), tombstone).get(0);
+
+    assertThat(plan.outcome()).isEqualTo(ColumnRevert.Outcome.FUTURE_TOMBSTONE);
+    assertThat(plan.hasWrites()).isFalse();
+  }
+
+  @Test
+  void laterDeleteThatTheLogLacksKeepsTheColumnEmpty() {
+    Cell reverted = createTombstone(CellType.DELETE_COLUMN, 60);
+
+    assertThat(
+            planColumn(
+                List.of(createPut(10, 1)),
+                List.of(reverted),
+                List.of(),
+                List.of(createTombstone(CellType.DELETE_FAMILY, 150), reverted)))
+        .isEmpty();
+  }
+
+  @Test
+  void cellOverThePutLimitIsAConflict() {
+    List<Cell> put = List.of(createPut(60, 1));
+
+    ColumnRevert plan = planColumn(List.of(createPut(10, 51)), put, put, put).get(0);
+
+    assertThat(plan.outcome()).isEqualTo(ColumnRevert.Outcome.UNWRITABLE);
+    assertThat(plan.hasWrites()).isFalse();
+  }
+
+  private static List<ColumnRevert> planColumn(
+      List<Cell> earlier, List<Cell> log, List<Cell> visible, List<Cell> stored) {
+    RowHistory history =
+        RowHistory.of(NAME, earlier, log, List.of(), new TreeSet<>(Arrays::compareUnsigned));
+    return ColumnPlanner.planRow(
+            history, new RevertTarget.CurrentRow(visible, stored), SCHEMA, BOUNDS)
+        .columns();
+  }
+
+  private static Cell createPut(long timestamp, int valueLength) {
+    return new Cell(
+        NAME, NAME, NAME, timestamp, CellType.PUT, new byte[valueLength], Cell.EMPTY, 0, 0);
+  }
+
+  private static Cell createTombstone(CellType type, long timestamp) {
+    return new Cell(
+        NAME,
+        NAME,
+        type.isFamilyTombstone() ? Cell.EMPTY : NAME,
+        timestamp,
+        type,
+        Cell.EMPTY,
+        Cell.EMPTY,
+        0,
+        0);
+  }
+}
