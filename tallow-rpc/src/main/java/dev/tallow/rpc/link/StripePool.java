@@ -133,6 +133,7 @@ final class StripePool {
     outstandingBytes -= byteCount;
     counters.deliveredBytes += byteCount;
     counters.totalSliceBytes += byteCount;
+    limit.recordDelivery(byteCount);
     delivered.add(byteCount, clock.millis());
     if (!pending.isEmpty() && listUsable().contains(stripe)) {
       fillStripe(stripe);
@@ -194,7 +195,8 @@ final class StripePool {
    */
   void resizePool(long bandwidth, int spareCount, long oldestCallTime) {
     long now = clock.millis();
-    limit.recordSample(findConstraint(), bandwidth, roundTrip.getBaseMillis(), now);
+    limit.recordSample(
+        stripes.size() >= limit.getCount() * 3 / 4 ? pending.size() : 0, roundTrip, bandwidth, now);
     if (stripes.isEmpty()) {
       openStripes(1);
     } else if (pending.isEmpty()) {
@@ -221,15 +223,6 @@ final class StripePool {
               MAX_CONNECTING_COUNT - connectingCount,
               MAX_OPENS_PER_PASS));
     }
-  }
-
-  private StripeLimit.Constraint findConstraint() {
-    if (outstandingBytes > 0 && roundTrip.hasStandingQueue()) {
-      return StripeLimit.Constraint.NETWORK;
-    }
-    return !pending.isEmpty() && !roundTrip.hasQueue() && stripes.size() >= limit.getCount() * 3 / 4
-        ? StripeLimit.Constraint.CONNECTIONS
-        : StripeLimit.Constraint.OTHER;
   }
 
   private void openStripes(int count) {

@@ -31,6 +31,8 @@ class ServerSessionTest implements ServerSession.Events {
   private long now = 1_000_000;
   private long connectionRate = 1_000_000;
   private long queueMillis;
+  private long linkRate = Long.MAX_VALUE;
+  private double linkIdleTime;
   private final InstantSource clock = () -> Instant.ofEpochMilli(now);
   private final Settings settings = new Settings(Map.of("link.bandwidth", "800Mbps"));
   private final SendQueue queue = new SendQueue(new Priorities(() -> settings, clock), clock);
@@ -63,7 +65,10 @@ class ServerSessionTest implements ServerSession.Events {
               .mapToInt(frame -> frame instanceof Frame.Slice slice ? slice.length() : 0)
               .sum();
       idleTime = Math.max(idleTime, (double) now) + byteCount * 1000.0 / connectionRate;
-      replies.add(new Reply(idleTime + ROUND_TRIP_MILLIS + queueMillis, new Frame.Ack()));
+      linkIdleTime = Math.max(linkIdleTime, (double) now) + byteCount * 1000.0 / linkRate;
+      replies.add(
+          new Reply(
+              Math.max(idleTime, linkIdleTime) + ROUND_TRIP_MILLIS + queueMillis, new Frame.Ack()));
       return byteCount;
     }
 
@@ -149,12 +154,23 @@ class ServerSessionTest implements ServerSession.Events {
   }
 
   @Test
-  void aStandingQueueReturnsTheLimitToItsInitialValue() throws IOException {
-    addCalls(1000);
-    measureRate(8);
+  void delayThatOtherTrafficCausesDoesNotKeepTheLinkEmpty() throws IOException {
+    measureRate(1);
     queueMillis = 40;
-    measureRate(25);
-    assertThat(measureRate(5)).isBetween(15 * connectionRate, 17 * connectionRate);
+    addCalls(1000);
+    measureRate(10);
+    assertThat(measureRate(25)).isGreaterThan(BANDWIDTH * 9 / 10);
+  }
+
+  @Test
+  void connectionsThatDoNotRaiseTheRateOfAFullLinkAreNotMultiplied() throws IOException {
+    linkRate = 8 * connectionRate;
+    addCalls(1000);
+    measureRate(5);
+    assertThat(measureRate(100)).isGreaterThan(linkRate * 98 / 100);
+    assertThat(channels)
+        .as("the control connection, 16 others and one probe")
+        .hasSizeLessThanOrEqualTo(33);
   }
 
   @Test
