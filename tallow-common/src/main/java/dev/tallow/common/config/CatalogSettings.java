@@ -12,6 +12,8 @@ public final class CatalogSettings {
   public static final Setting<Integer> COMPACTION_THREADS =
       Setting.ofCount(
           "repository.compaction-threads", 2, "tenants whose log one server compacts at once");
+  public static final Setting<Integer> COMPACTION_FAN_IN =
+      new Setting<>("repository.compaction-fan-in", "40", CatalogSettings::parseFanIn, "segments of similar size that log compaction merges, from 12 to 48; more cost less CPU and leave more files");
   public static final Setting<Long> COMPACTED_SEGMENT_SIZE =
       Setting.ofSize(
           "repository.compacted-segment-size",
@@ -29,4 +31,10 @@ public final class CatalogSettings {
           "restorable window that no policy, expiry or erasure can shorten; read by servers only");
 
   private CatalogSettings() {}
+
+  private static int parseFanIn(String text) {
+    int count = Units.parseCount(text);
+    if (count < 12 || count > 48) { throw new IllegalArgumentException("expected 12 to 48"); }
+    return count;
+  }
 }

@@ -37,6 +37,9 @@ public final class EncryptedObjectStore implements ObjectStore {
   }
 
   @Override
+  public void createUnique(String name, byte[] content) throws IOException { store.createUnique(name, encrypt(name, content)); }
+
+  @Override
   public byte[] read(String name) throws IOException {
     byte[] stored = store.read(name);
     if (stored.length % FrameCipher.STORED_FRAME_BYTES == 0) {
@@ -72,6 +75,9 @@ public final class EncryptedObjectStore implements ObjectStore {
                     entry.modifiedTime()))
         .toList();
   }
+
+  @Override
+  public void deleteObject(String name) throws IOException { store.deleteObject(name); }
 
   @Override
   public void delete(String name) throws IOException {

@@ -353,12 +353,12 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
       LogListing later = LogListing.read(store, directory);
       if (Objects.equals(cachedFingerprint, later.commits().get(head.version()))) {
         for (ObjectStore.Entry entry : later.listObsolete(head.version())) {
-          store.delete(directory + "/" + entry.name());
+          store.deleteObject(directory + "/" + entry.name());
         }
       } else if (later.getHeadVersion() == head.version()
           && !later.commits().containsKey(head.version())) {
         // The store went back before the create, so the checkpoint refers to objects that are gone.
-        store.delete(name);
+        store.deleteObject(name);
       }
     } catch (IOException | IllegalArgumentException e) {
       LOG.warn("cannot write {} and trim the log before it: {}", name, e.toString());

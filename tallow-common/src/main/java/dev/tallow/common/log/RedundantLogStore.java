@@ -1,5 +1,6 @@
 package dev.tallow.common.log;
 
+import dev.tallow.common.store.FactStore;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import dev.tallow.common.store.CorruptObjectException;
@@ -11,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stores each commit and checkpoint twice in one object, each copy followed by its CRC-32C. A
+ * Stores each commit, checkpoint and set of facts twice in one object, each copy followed by its CRC-32C. A
  * commit log has no other source, so one damaged object would otherwise make its whole state
  * unreadable. One object keeps create-if-absent atomic and adds no request.
  *
@@ -38,9 +39,12 @@ public final class RedundantLogStore implements ObjectStore {
   }
 
   @Override
+  public void createUnique(String name, byte[] content) throws IOException { store.createUnique(name, encode(name, content)); }
+
+  @Override
   public byte[] read(String name) throws IOException {
     byte[] stored = store.read(name);
-    if (!LogListing.isLogObject(name)) {
+    if (!isRedundant(name)) {
       return stored;
     }
     int copyLength = stored.length / 2;
@@ -60,7 +64,7 @@ public final class RedundantLogStore implements ObjectStore {
 
   @Override
   public byte[] readUpTo(String name, long offset, int maxLength) throws IOException {
-    return LogListing.isLogObject(name)
+    return isRedundant(name)
         ? ObjectStore.slice(read(name), offset, maxLength)
         : store.readUpTo(name, offset, maxLength);
   }
@@ -71,12 +75,15 @@ public final class RedundantLogStore implements ObjectStore {
   }
 
   @Override
+  public void deleteObject(String name) throws IOException { store.deleteObject(name); }
+
+  @Override
   public void delete(String name) throws IOException {
     store.delete(name);
   }
 
   private static byte[] encode(String name, byte[] content) {
-    if (!LogListing.isLogObject(name)) {
+    if (!isRedundant(name)) {
       return content;
     }
     byte[] copy = appendChecksum(content);
@@ -86,4 +93,6 @@ public final class RedundantLogStore implements ObjectStore {
   private static byte[] appendChecksum(byte[] content) {
     return Bytes.concat(content, Hashing.crc32c().hashBytes(content).asBytes());
   }
+
+  private static boolean isRedundant(String name) { return name.endsWith(FactStore.SUFFIX) || LogListing.isLogObject(name); }
 }

@@ -18,7 +18,6 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.RetryableException;
@@ -26,7 +25,6 @@ import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
-import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
@@ -63,16 +61,12 @@ public final class S3ObjectStore implements ObjectStore {
               + credentialsFile
               + ", which is not readable");
     }
-    ProfileFile credentials =
-        ProfileFile.builder().content(credentialsFile).type(ProfileFile.Type.CREDENTIALS).build();
+    
     S3ClientBuilder builder =
         S3Client.builder()
             .httpClientBuilder(UrlConnectionHttpClient.builder())
             .credentialsProvider(
-                ProfileCredentialsProvider.builder()
-                    .profileFile(credentials)
-                    .profileName("default")
-                    .build())
+                new S3CredentialsFile(credentialsFile))
             // A refusal that precedes the body leaves the JDK's client with an unusable connection.
             .serviceConfiguration(s3 -> s3.expectContinueEnabled(false))
             .overrideConfiguration(
@@ -238,6 +232,11 @@ public final class S3ObjectStore implements ObjectStore {
           }
           return client.deleteObject(request -> request.bucket(bucket).key(toKey(name)));
         });
+  }
+
+  @Override
+  public void deleteObject(String name) throws IOException {
+    send(name, () -> client.deleteObject(request -> request.bucket(bucket).key(toKey(name))));
   }
 
   private String toKey(String name) {

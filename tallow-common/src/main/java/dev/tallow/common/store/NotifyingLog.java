@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * nearly all of a site's commits, are not sent to the other processes.
  */
 final class NotifyingLog<S, C> implements CommitLog<S, C> {
-  private static final Pattern TENANT_LOG =
-      Pattern.compile("tenants/([^/@]+)[^/]*/(?:queue|catalog)");
+  private static final String TENANTS = "tenants";
+ private static final Pattern TENANT_LOG = Pattern.compile(TENANTS + "/([^/@]+)[^/]*/(?:queue|catalog)");
 
   private final CommitLog<S, C> log;
   private final String directory;
@@ -112,6 +112,9 @@ final class NotifyingLog<S, C> implements CommitLog<S, C> {
               : notifications.publish(directory);
       lastRead = new Notifications.ReadMark(changedByOthers ? sequence : published, clock.millis());
       version = result.version();
+    }
+    if (tenant != null && result.version() == 1) {
+      notifications.publish(TENANTS);
     }
     return result;
   }

@@ -18,6 +18,16 @@ public interface ObjectStore {
    */
   boolean create(String name, byte[] content) throws IOException;
 
+  /**
+   * Creates and syncs an object under a name that was never used. It need not appear atomically, so
+   * nothing may refer to it before this call returns.
+   */
+  default void createUnique(String name, byte[] content) throws IOException {
+    if (!create(name, content)) {
+      throw new IOException("object " + name + " already exists");
+    }
+  }
+
   /** Atomically replaces an advisory object, such as a status report. Not synced to disk. */
   void replace(String name, byte[] content) throws IOException;
 
@@ -52,6 +62,11 @@ public interface ObjectStore {
 
   /** Deletes an object, or a directory with its content. A missing name is not an error. */
   void delete(String name) throws IOException;
+
+  /** As {@link #delete}, for a name that is not a directory. */
+  default void deleteObject(String name) throws IOException {
+    delete(name);
+  }
 
   /** A child of a directory; {@code name} is the last path component. */
   record Entry(String name, boolean directory, long size, long modifiedTime) {}

@@ -13,16 +13,14 @@ public final class Job {
   private final Task task;
   private final KeyedJob<String> passes;
 
-  Job(
-      String name,
-      Supplier<Duration> interval,
+  Job(String name, Stalls stalls, Supplier<Duration> interval,
       Executor worker,
       ScheduledExecutorService timer,
       Task task) {
     this.name = name;
     this.interval = interval;
     this.task = task;
-    this.passes = new KeyedJob<>(key -> key, worker, timer, key -> runPass());
+    this.passes = new KeyedJob<>(name, stalls, worker, timer, key -> runPass());
   }
 
   /** See {@link KeyedJob#wake}. */

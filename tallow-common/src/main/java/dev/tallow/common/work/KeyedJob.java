@@ -1,5 +1,6 @@
 package dev.tallow.common.work;
 
+import dev.tallow.common.model.TenantId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -10,7 +11,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +34,8 @@ public final class KeyedJob<K> {
   private static final Backoff WAKE_BACKOFF =
       new Backoff(Duration.ofMillis(250), Duration.ofSeconds(15));
 
-  private final Function<K, String> passNames;
+  private final String name;
+ private final Stalls stalls;
   private final Executor workers;
   private final ScheduledExecutorService timer;
   private final TaskRunner.KeyedTask<K> task;
@@ -58,11 +59,11 @@ public final class KeyedJob<K> {
   }
 
   KeyedJob(
-      Function<K, String> passNames,
-      Executor workers,
+      String name, Stalls stalls, Executor workers,
       ScheduledExecutorService timer,
       TaskRunner.KeyedTask<K> task) {
-    this.passNames = passNames;
+    this.name = name;
+ this.stalls = stalls;
     this.workers = workers;
     this.timer = timer;
     this.task = task;
@@ -118,9 +119,9 @@ public final class KeyedJob<K> {
         workers.execute(() -> runPass(key, schedule));
         schedule.state = State.QUEUED;
       } catch (RejectedExecutionException e) {
-        LOG.debug("{} does not run, because its TaskRunner is closed", passNames.apply(key), e);
+        LOG.debug("{} does not run, because its TaskRunner is closed", describePass(key), e);
       } catch (OutOfMemoryError e) {
-        LOG.error("{} got no thread and will run later", passNames.apply(key), e);
+        LOG.error("{} got no thread and will run later", describePass(key), e);
         wakeAfter(key, WAKE_BACKOFF.getDelay(++schedule.failureCount));
       }
     }
@@ -134,14 +135,17 @@ public final class KeyedJob<K> {
     try {
       task.run(key);
       succeeded = true;
+ stalls.clear(getStallName(key), findTenant(key));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } catch (IOException e) {
-      LOG.warn("{} failed and will run again: {}", passNames.apply(key), e.toString());
-      LOG.debug("stack trace of {}", passNames.apply(key), e);
+      LOG.warn("{} failed and will run again: {}", describePass(key), e.toString());
+      stalls.recordFailure(getStallName(key), findTenant(key), e);
+ LOG.debug("stack trace of {}", describePass(key), e);
     } catch (RuntimeException | LinkageError | VirtualMachineError e) {
-      // The JVM exits only when the heap is full, not when threads or direct buffers run out.
-      LOG.error("{} failed and will run again", passNames.apply(key), e);
+      stalls.recordFailure(getStallName(key), findTenant(key), e);
+ // The JVM exits only when the heap is full, not when threads or direct buffers run out.
+      LOG.error("{} failed and will run again", describePass(key), e);
     } finally {
       synchronized (this) {
         schedule.failureCount = succeeded ? 0 : schedule.failureCount + 1;
@@ -158,5 +162,23 @@ public final class KeyedJob<K> {
     } else if (schedule.failureCount == 0 && schedule.isInactive()) {
       schedules.remove(key);
     }
+  }
+
+  /** The only key of a {@link Job} is its name. */
+  private String describePass(K key) {
+    return name.equals(key) ? name : name + " of " + key;
+  }
+
+  /** Differs from the names under which tasks report stalls, which a good pass must not clear. */
+  private String getStallName(K key) {
+    return "job " + (findTenant(key) == null ? describePass(key) : name);
+  }
+
+  /** A key that is a string is a namespace. */
+  private @Nullable String findTenant(K key) {
+    if (key instanceof TenantId tenant) {
+      return tenant.name();
+    }
+    return key instanceof String namespace && !name.equals(key) ? namespace : null;
   }
 }

@@ -47,7 +47,7 @@ public final class TaskRunner implements Closeable {
 
   /** Runs {@code task} now, when it is woken, and at most {@code interval} after each pass. */
   public Job repeat(String name, Supplier<Duration> interval, Task task) {
-    Job job = new Job(name, interval, newExecutor(name, 1), timer, task);
+    Job job = new Job(name, stalls, interval, newExecutor(name, 1), timer, task);
     job.wake();
     return job;
   }
@@ -55,7 +55,7 @@ public final class TaskRunner implements Closeable {
   /** Returns a job that runs only for the keys that are woken. */
   public <K> KeyedJob<K> newKeyedJob(String name, int threadCount, KeyedTask<K> task) {
     return new KeyedJob<>(
-        key -> name + " of " + key, newExecutor(name + "-worker", threadCount), timer, task);
+        name, stalls, newExecutor(name + "-worker", threadCount), timer, task);
   }
 
   /** As {@link #newKeyedJob}, and polls each of {@code keys} every {@code interval}. */

@@ -93,7 +93,7 @@ class NotifyingLogTest {
     increment(owner);
     increment(openLog("other", TENANT_LOG));
     assertThat(owner.getRecent().state()).isEqualTo(2);
-    assertThat(sentTopics).containsExactly(TENANT_LOG);
+    assertThat(sentTopics).containsExactly("tenants", TENANT_LOG);
   }
 
   @Test

@@ -39,8 +39,7 @@ final class HdfsObjectStore extends StagedObjectStore {
   @Override
   public boolean create(String name, byte[] content) throws IOException {
     Path target = resolve(name);
-    // SYNC_BLOCK makes every DataNode fsync each block as it closes, the last one included.
-    Path staged = stage(content, EnumSet.of(CreateFlag.CREATE, CreateFlag.SYNC_BLOCK));
+    Path staged = stage(content, getSyncFlags());
     try {
       publish(staged, target, Options.Rename.NONE);
       return true;
@@ -54,6 +53,16 @@ final class HdfsObjectStore extends StagedObjectStore {
   }
 
   @Override
+  public void createUnique(String name, byte[] content) throws IOException {
+    writeFile(resolve(name), content, getSyncFlags());
+  }
+
+  /** SYNC_BLOCK makes every DataNode fsync each block as it closes, the last one included. */
+  private static EnumSet<CreateFlag> getSyncFlags() {
+    return EnumSet.of(CreateFlag.CREATE, CreateFlag.SYNC_BLOCK);
+  }
+
+  @Override
   public void replace(String name, byte[] content) throws IOException {
     Path target = resolve(name);
     publish(stage(content, EnumSet.of(CreateFlag.CREATE)), target, Options.Rename.OVERWRITE);
@@ -61,18 +70,23 @@ final class HdfsObjectStore extends StagedObjectStore {
 
   private Path stage(byte[] content, EnumSet<CreateFlag> flags) throws IOException {
     Path staged = resolve(newStagingName());
-    try (FSDataOutputStream output =
+    writeFile(staged, content, flags);
+ return staged;
+ }
+
+ private void writeFile(Path path, byte[] content, EnumSet<CreateFlag> flags) throws IOException {
+try (FSDataOutputStream output =
         fileSystem.create(
-            staged,
+            path,
             PERMISSION,
             flags,
             BUFFER_BYTES,
-            fileSystem.getDefaultReplication(staged),
-            fileSystem.getDefaultBlockSize(staged),
+            fileSystem.getDefaultReplication(path),
+            fileSystem.getDefaultBlockSize(path),
             null)) {
       output.write(content);
     }
-    return staged;
+    
   }
 
   private void publish(Path staged, Path target, Options.Rename option) throws IOException {

@@ -50,8 +50,7 @@ public final class Collector {
       orphanScanTimes.put(tenant, clock.millis());
     }
     long expiryTime = findExpiryTime(catalog);
-    CatalogState state =
-        catalog.commit(
+    CatalogState state = catalog.commitIfDue(
             update -> {
               Controls controls = update.getState().controls();
               if (controls.hold() != null) {
@@ -114,7 +113,7 @@ public final class Collector {
     Set<String> deleted = new TreeSet<>();
     for (Map.Entry<String, Long> condemned : garbage.condemned().entrySet()) {
       if (condemned.getValue() <= oldestPinned) {
-        catalog.getStorage().objects().delete(catalog.getDirectory() + "/" + condemned.getKey());
+        catalog.deleteCondemned(condemned.getKey());
         deleted.add(condemned.getKey());
       }
     }

@@ -43,7 +43,7 @@ public final class LogCompactor {
   public boolean runOnce(TenantId tenant) throws IOException {
     TenantRepository catalog = repository.open(tenant);
     List<Segment> group =
-        selectGroup(catalog.getState(), settings.get().get(CatalogSettings.COMPACTED_SEGMENT_SIZE));
+        selectGroup(catalog.getState(), settings.get().get(CatalogSettings.COMPACTED_SEGMENT_SIZE), settings.get().get(CatalogSettings.COMPACTION_FAN_IN));
     if (group.isEmpty()) {
       return false;
     }
@@ -83,7 +83,7 @@ public final class LogCompactor {
    * the standby's watermark, so that the standby does not read log that it has applied. The last
    * segment may still grow, so it joins no group.
    */
-  static List<Segment> selectGroup(CatalogState state, long maxBytes) {
+  static List<Segment> selectGroup(CatalogState state, long maxBytes, int fanIn) {
     TreeSet<Long> boundaries = new TreeSet<>();
     state
         .backups()
@@ -110,14 +110,14 @@ public final class LogCompactor {
         candidates.add(segment);
       }
       if (!mergeable || !boundaries.subSet(segment.from(), false, segment.to(), true).isEmpty()) {
-        List<Segment> group = selectTier(state, candidates, maxBytes);
+        List<Segment> group = selectTier(state, candidates, maxBytes, fanIn);
         if (!group.isEmpty()) {
           return group;
         }
         candidates.clear();
       }
     }
-    return selectTier(state, candidates, maxBytes);
+    return selectTier(state, candidates, maxBytes, fanIn);
   }
 
   /** A step of the standby pins nothing, and also reads the segment that ends at its start. */
@@ -141,7 +141,7 @@ public final class LogCompactor {
 
   /** Returns the oldest long run in which no segment holds more than a third of the bytes. */
   private static List<Segment> selectTier(
-      CatalogState state, List<Segment> candidates, long maxBytes) {
+      CatalogState state, List<Segment> candidates, long maxBytes, int fanIn) {
     for (int start = 0; start + MIN_GROUP_SIZE <= candidates.size(); start++) {
       long totalBytes = 0;
       long largestBytes = 0;
@@ -156,7 +156,8 @@ public final class LogCompactor {
           groupEnd = end + 1;
         }
       }
-      if (groupEnd - start >= MIN_GROUP_SIZE) {
+      // Each tier encodes every cell again, so a group waits until it is long or full.
+      if (groupEnd - start >= (totalBytes >= limitBytes ? MIN_GROUP_SIZE : fanIn)) {
         return List.copyOf(candidates.subList(start, groupEnd));
       }
     }

@@ -6,7 +6,6 @@ import dev.tallow.common.store.CachedValue;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -18,28 +17,20 @@ import java.util.function.Function;
 
 /** The catalog in an object store: one directory and one commit log per tenant. */
 public final class Repository implements Catalog {
-  private static final Duration CACHE_AGE = Duration.ofMillis(500);
+  
 
   private final Storage storage;
   private final InstantSource clock;
   private final CachedValue<List<TenantId>> tenants;
-  private final CachedValue<IdleRanges> idleRanges;
+  private final IdleRanges idleRanges;
   private final Set<TenantId> erasedTenants = ConcurrentHashMap.newKeySet();
   private final Map<TenantId, TenantRepository> openTenants = new ConcurrentHashMap<>();
 
   public Repository(Storage storage, InstantSource clock) {
     this.storage = storage;
     this.clock = clock;
-    this.tenants = new CachedValue<>(clock, CACHE_AGE, this::readTenants);
-    IdleRanges ranges = new IdleRanges(storage, erasedTenants);
-    this.idleRanges =
-        new CachedValue<>(
-            clock,
-            CACHE_AGE,
-            () -> {
-              ranges.refresh();
-              return ranges;
-            });
+    this.tenants = new CachedValue<>(clock, storage.notifications(), RepositoryLayout.TENANTS, this::readTenants);
+    this.idleRanges = new IdleRanges(storage, erasedTenants, clock);
   }
 
   @Override
@@ -97,7 +88,7 @@ public final class Repository implements Catalog {
 
   /** Stores the idle ranges again, without those of erased tenants. */
   void rewriteIdleRanges() throws IOException {
-    idleRanges.get().record(Map.of());
+    idleRanges.recordRanges(Map.of());
   }
 
   @Override
@@ -132,7 +123,7 @@ public final class Repository implements Catalog {
   @Override
   public void recordIdleRanges(Map<TenantId, Segment> ranges) throws IOException {
     if (!ranges.isEmpty()) {
-      idleRanges.get().record(ranges);
+      idleRanges.recordRanges(ranges);
     }
   }
 

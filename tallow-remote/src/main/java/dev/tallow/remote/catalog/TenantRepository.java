@@ -7,7 +7,6 @@ import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
-import dev.tallow.common.store.CachedValue;
 import dev.tallow.common.store.Checksums;
 import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.CorruptObjectException;
@@ -26,12 +25,12 @@ import org.jspecify.annotations.Nullable;
 public final class TenantRepository implements TenantCatalog {
   private final TenantId tenant;
   private final Storage storage;
-  private final CachedValue<IdleRanges> idleRanges;
+  private final IdleRanges idleRanges;
   private final InstantSource clock;
   private final CommitLog<CatalogState, CatalogChange> log;
 
   TenantRepository(
-      TenantId tenant, Storage storage, CachedValue<IdleRanges> idleRanges, InstantSource clock) {
+      TenantId tenant, Storage storage, IdleRanges idleRanges, InstantSource clock) {
     this.tenant = tenant;
     this.storage = storage;
     this.idleRanges = idleRanges;
@@ -46,17 +45,18 @@ public final class TenantRepository implements TenantCatalog {
 
   @Override
   public CatalogState getState() throws IOException {
-    return extendByIdleRange(idleRanges.get(), log.getCached().state());
+    return extendByIdleRange( log.getCached().state());
   }
 
   @Override
   public CatalogState refresh() throws IOException {
-    return extendByIdleRange(idleRanges.refresh(), log.refresh().state());
+    idleRanges.refresh();
+ return extendByIdleRange( log.refresh().state());
   }
 
   @Override
   public CatalogState getRecent() throws IOException {
-    return extendByIdleRange(idleRanges.get(), log.getRecent().state());
+    return extendByIdleRange( log.getRecent().state());
   }
 
   @Override
@@ -64,8 +64,8 @@ public final class TenantRepository implements TenantCatalog {
     return log.getCached().version();
   }
 
-  private CatalogState extendByIdleRange(IdleRanges ranges, CatalogState state) {
-    CatalogUpdate view = new CatalogUpdate(tenant, state, ranges.find(tenant), clock.millis());
+  private CatalogState extendByIdleRange(CatalogState state) throws IOException {
+    CatalogUpdate view = new CatalogUpdate(tenant, state, idleRanges.findRange(tenant), clock.millis());
     view.appendIdleRange();
     return view.getState();
   }
@@ -80,13 +80,22 @@ public final class TenantRepository implements TenantCatalog {
     return getDirectory() + "/" + RepositoryLayout.FULLS + "/" + backupId;
   }
 
+  /** Deletes a part, or a directory of a full; {@code name} is relative to {@link #getDirectory}. */
+  void deleteCondemned(String name) throws IOException {
+    if (name.startsWith(RepositoryLayout.LOG_PARTS + "/")) {
+      storage.objects().deleteObject(getDirectory() + "/" + name);
+    } else {
+      storage.objects().delete(getDirectory() + "/" + name);
+    }
+  }
+
   Storage getStorage() {
     return storage;
   }
 
   /** Commits the steps of {@code decision}, which may run again on a newer state. */
   CatalogState commit(Consumer<CatalogUpdate> decision) throws IOException {
-    Segment idleRange = idleRanges.get().find(tenant);
+    Segment idleRange = idleRanges.findRange(tenant);
     return log.commit(
             state -> {
               CatalogUpdate update = new CatalogUpdate(tenant, state, idleRange, clock.millis());
@@ -100,7 +109,7 @@ public final class TenantRepository implements TenantCatalog {
   CatalogState commitIfDue(Consumer<CatalogUpdate> decision) throws IOException {
     CatalogState recent = log.getRecent().state();
     CatalogUpdate trial =
-        new CatalogUpdate(tenant, recent, idleRanges.get().find(tenant), clock.millis());
+        new CatalogUpdate(tenant, recent, idleRanges.findRange(tenant), clock.millis());
     decision.accept(trial);
     return trial.getChanges().isEmpty() ? recent : commit(decision);
   }
@@ -116,9 +125,7 @@ public final class TenantRepository implements TenantCatalog {
     long time = Math.max(clock.millis(), state.garbage().orphanFloor());
     long partCount = state.log().stream().mapToLong(segment -> segment.parts().size()).sum();
     String name = RepositoryLayout.newPartName(time, partCount);
-    if (!storage.objects().create(getDirectory() + "/" + name, content)) {
-      throw new IOException("object " + name + " of tenant " + tenant + " already exists");
-    }
+    storage.objects().createUnique(getDirectory() + "/" + name, content);
     return new ObjectRef(name, part.size(), part.checksum(), part.rawBytes());
   }
 

@@ -1,5 +1,6 @@
 package dev.tallow.remote.receive;
 
+import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.cache.CacheBuilder;
 import dev.tallow.common.link.Shipment;
 import dev.tallow.common.model.ObjectRef;
@@ -38,6 +39,12 @@ public final class LogReceiver {
   /** A segment far in the future would hide all log before its end. */
   private static final Duration MAX_CLOCK_LEAD = Duration.ofDays(1);
 
+  /** A tenant with a shorter idle range is writing, and its next shipment reveals lost log. */
+  private static final Duration MIN_CHECKED_IDLE_RANGE = Duration.ofSeconds(15);
+
+  private static final Duration LOG_CHECK_INTERVAL = Duration.ofMinutes(10);
+
+  private final Map<TenantId, Long> logCheckTimes = new ConcurrentHashMap<>();
   private final Catalog catalog;
   private final InstantSource clock;
   private final Executor storageExecutor;
@@ -125,12 +132,24 @@ public final class LogReceiver {
     List<Task> tasks = new ArrayList<>();
     for (Map.Entry<TenantId, Segment> entry : ranges.entrySet()) {
       requirePlausibleTime(entry.getKey(), entry.getValue().to());
-      if (!catalog.isErased(entry.getKey())) {
+      if (!catalog.isErased(entry.getKey()) && claimLogCheck(entry.getKey(), entry.getValue())) {
         tasks.add(() -> connectIdleRange(catalog.open(entry.getKey()), entry.getValue()));
       }
     }
     runAll(tasks);
     catalog.recordIdleRanges(ranges);
+  }
+
+  /** The cached catalog of a tenant that writes to another server is always behind. */
+  private boolean claimLogCheck(TenantId tenant, Segment idle) {
+    Long lastTime = logCheckTimes.get(tenant);
+    boolean due = lastTime == null
+        || idle.to() - idle.from() >= MIN_CHECKED_IDLE_RANGE.toMillis()
+        || Math.abs(clock.millis() - lastTime) >= LOG_CHECK_INTERVAL.toMillis();
+    if (due) {
+      logCheckTimes.put(tenant, clock.millis());
+    }
+    return due;
   }
 
   private static void connectIdleRange(TenantCatalog tenant, Segment idle) {

@@ -67,7 +67,7 @@ public final class WorkPoller {
     collect(Assignments::ranges).forEach(task -> tenants.add(task.id().full().tenant().name()));
     Set<String> held = new TreeSet<>();
     for (String tenant : tenants) {
-      if (context.spool().open(tenant).refresh().mode() != SpoolState.Mode.ACTIVE) {
+      if (context.spool().open(tenant).getRecent().mode() != SpoolState.Mode.ACTIVE) {
         held.add(tenant);
       }
     }

@@ -179,6 +179,7 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
     values.put("log.seal-interval", "2s");
     values.put("node.session-timeout", "6s");
     values.put("repository.maintenance-interval", "5s");
+    values.put("repository.compaction-fan-in", "12");
     values.putAll(spec.getSettings());
     new Settings(values);
     StringBuilder yaml = new StringBuilder();
