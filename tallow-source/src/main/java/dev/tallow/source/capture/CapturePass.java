@@ -194,14 +194,15 @@ final class CapturePass {
       }
     }
     losses.forEach(loss -> batch.addLoss(loss, latestTime));
-    boolean finished =
-        sample.finished() && progress.blockingServer() == null && sample.heldTenants().isEmpty();
+    // A backlogged stream whose entries are newer than sampleTime does not limit the progress time.
+    boolean backlogged = sample.ends().keySet().stream().map(streams::get).anyMatch(cursor -> cursor != null && cursor.backlogged());
+    boolean finished = sample.finished() && !backlogged && sample.heldTenants().isEmpty();
     Set<String> heldTenants = new TreeSet<>(sample.heldTenants());
     PendingSamples.Captured captured =
         pending
             .advanceServer(server, base.pass() + 1, sample, ends -> hasReached(streams, ends))
             .orElse(new PendingSamples.Captured(0, previous.heldTenants()));
-    if (progress.blockingServer() != null) {
+    if (backlogged) {
       // The entry that ends a hold may still be unread.
       heldTenants.addAll(captured.heldTenants());
       progress = progress.raiseTo(new Progress(0, captured.pass(), 0, null));

@@ -1,5 +1,8 @@
 package dev.tallow.source.spool;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.ArrayList;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.config.Settings;
@@ -77,6 +80,31 @@ class ShardSpaceTest {
     }
   }
 
+  @Test
+  void deadServerWithUnreadEntriesIsNotRetiredWhenTheyAreNewerThanThePass() throws Exception {
+    Settings settings = new Settings(Map.of("log.cap", "40MB"));
+    Shards shards = Shards.open(Storages.open(new FileObjectStore(directory)), () -> settings);
+    Shard shard = shards.listShards().get(0);
+    List<String> retiredServers = new ArrayList<>();
+    WalSource deadServer = new Backlog() {
+      @Override
+      public Sample sample(String server) {
+        return new Sample(super.sample(server).ends(), true, Set.of(), List.of());
+      }
+
+      @Override
+      public void retire(String server) { retiredServers.add(server); }
+    };
+    // The pass starts at 1 ms, and every later step of it follows the last entry.
+    AtomicLong time = new AtomicLong(1);
+    InstantSource clock = () -> Instant.ofEpochMilli(time.getAndSet(ENTRY_COUNT));
+
+    new ShardCapture(shards, shard, deadServer, new SingleMember(), clock, Runnable::run).runOnce();
+
+    assertThat(shard.getState().isBacklogged()).isTrue();
+    assertThat(retiredServers).isEmpty();
+  }
+
   private static Shard findServerShard(Shards shards) throws Exception {
     for (Shard shard : shards.listShards()) {
       createCapture(shards, shard).runOnce();
@@ -106,7 +134,7 @@ class ShardSpaceTest {
   }
 
   /** One server with more unread entries than a shard holds. */
-  private static final class Backlog implements WalSource {
+  private static class Backlog implements WalSource {
     @Override
     public Set<String> listServers() {
       return Set.of("server");
