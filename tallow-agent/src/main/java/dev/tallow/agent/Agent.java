@@ -1,5 +1,7 @@
 package dev.tallow.agent;
 
+import dev.tallow.source.spool.BufferedSpool;
+import dev.tallow.agent.spool.BufferService;
 import dev.tallow.agent.api.AgentApi;
 import dev.tallow.agent.capture.CaptureService;
 import dev.tallow.agent.failover.FailoverService;
@@ -80,9 +82,10 @@ public final class Agent {
         });
     tasks.repeat("record-expiry", () -> Duration.ofHours(1), walSource::deleteExpiredRecords);
     tasks.repeat("held-file-loan", () -> BUDGET_INTERVAL, spool::updateOffer);
-    CaptureService capture = CaptureService.start(context, walSource);
+    BufferedSpool buffered = BufferService.start(context, spool);
+    CaptureService capture = CaptureService.start(context, walSource, buffered);
     SpoolService.start(context, spool, capture);
-    LinkService link = daemon.register(LinkService.start(context));
+    LinkService link = daemon.register(LinkService.start(context, buffered));
     BackfillService.start(context, spool, link.getClient());
     capture.startSealPolling(link.getClient());
     FailoverService.start(context, link.getClient(), capture);

@@ -1,5 +1,6 @@
 package dev.tallow.agent.capture;
 
+import dev.tallow.source.spool.BufferedSpool;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Ints;
@@ -28,7 +29,10 @@ import java.util.concurrent.Semaphore;
 
 /** Runs this agent's share of WAL capture and sequencing. */
 public final class CaptureService implements CaptureClock {
-  private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(500);
+  /** Notifies this process while a client waits for the log of a tenant that it owns. */
+ public static final String SEAL_REQUEST_TOPIC = "seal-request";
+
+ private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(500);
   private static final int SEALER_THREADS = 16;
   private static final Duration SEAL_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final int ENCODER_THREADS =
@@ -43,7 +47,7 @@ public final class CaptureService implements CaptureClock {
   private final Sequencer sequencer;
   private final Executor queueReaders;
 
-  private CaptureService(AgentContext context, WalSource source) throws IOException {
+  private CaptureService(AgentContext context, WalSource source, BufferedSpool buffered) throws IOException {
     this.context = context;
     this.queueReaders = context.tasks().newExecutor("queue-reader", READER_THREADS);
     this.shards =
@@ -54,8 +58,7 @@ public final class CaptureService implements CaptureClock {
     this.sequencer =
         new Sequencer(
             context.storage(),
-            shards,
-            context.spool(),
+            shards, buffered,
             source,
             context.settings(),
             context.ownership(),
@@ -67,8 +70,8 @@ public final class CaptureService implements CaptureClock {
   }
 
   /** Starts the tasks, which stop with the context's {@link TaskRunner}. */
-  public static CaptureService start(AgentContext context, WalSource source) throws IOException {
-    CaptureService service = new CaptureService(context, source);
+  public static CaptureService start(AgentContext context, WalSource source, BufferedSpool buffered) throws IOException {
+    CaptureService service = new CaptureService(context, source, buffered);
     TaskRunner tasks = context.tasks();
     Executor sourceCalls = tasks.newExecutor("wal-source", SOURCE_THREADS);
     service.shards.listShards().forEach(shard -> service.startShard(shard, source, sourceCalls));
@@ -161,6 +164,7 @@ public final class CaptureService implements CaptureClock {
                 for (String tenant : requested.names()) {
                   if (context.ownership().owns(tenant)) {
                     sequencer.requestSeal(tenant);
+ context.storage().notifications().wakeListeners(SEAL_REQUEST_TOPIC);
                   }
                 }
               }

@@ -1,5 +1,9 @@
 package dev.tallow.agent.link;
 
+import dev.tallow.agent.capture.CaptureService;
+import dev.tallow.common.work.Job;
+import dev.tallow.source.spool.BufferedSpool;
+import com.google.common.collect.Comparators;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.config.LinkSettings;
@@ -18,9 +22,13 @@ import java.util.TreeMap;
 
 /** Connects the agent to the remote site, and ships the log of the tenants that it owns. */
 public final class LinkService implements Closeable {
-  private static final Duration SHIPPER_INTERVAL = Duration.ofMillis(25);
-  private static final Duration TENANT_INTERVAL = Duration.ofMillis(500);
-  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
+  /** For retries; a seal or the end of a shipment wakes the shipper. */
+ private static final Duration SHIPPER_INTERVAL = Duration.ofMillis(250);
+
+  private static final Duration SHIPPER_WAKE_DELAY = Duration.ofMillis(10);
+ private static final Duration TENANT_INTERVAL = Duration.ofMillis(500);
+  private static final Duration USUAL_HEARTBEAT_INTERVAL = Duration.ofSeconds(4);
+ private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration MAX_REMOTE_REPORT_INTERVAL = Duration.ofSeconds(30);
   private static final Duration REPORT_SLACK = Duration.ofSeconds(8);
   private static final int SPOOL_THREAD_COUNT = 32;
@@ -34,14 +42,13 @@ public final class LinkService implements Closeable {
   private final Shipper shipper;
   private volatile int reportBytes;
 
-  private LinkService(AgentContext context) {
+  private LinkService(AgentContext context, BufferedSpool spool) {
     this.context = context;
     Priorities priorities = new Priorities(context.settings(), context.clock());
     sender = new LinkSender(context.settings(), context.clock(), priorities);
     link = new AgentLink(sender, context.storage().documents(), context.ownership().getSelf());
     shipper =
-        new Shipper(
-            context.spool(),
+        new Shipper(spool,
             context.ownership(),
             link,
             priorities,
@@ -50,12 +57,17 @@ public final class LinkService implements Closeable {
             context.tasks().newExecutor("shipper-spool", SPOOL_THREAD_COUNT));
   }
 
-  public static LinkService start(AgentContext context) {
-    LinkService service = new LinkService(context);
+  public static LinkService start(AgentContext context, BufferedSpool spool) {
+    LinkService service = new LinkService(context, spool);
     TaskRunner tasks = context.tasks();
     tasks.repeat("shipper-tenants", () -> TENANT_INTERVAL, service.shipper::updateTenants);
-    tasks.repeat("shipper", () -> SHIPPER_INTERVAL, service.shipper::runOnce);
-    tasks.repeat("heartbeat", service::getHeartbeatInterval, service.shipper::sendHeartbeat);
+    Job shipping = tasks.repeat("shipper", () -> SHIPPER_INTERVAL, service.shipper::runOnce);
+    // Each pass visits every tenant, so the wake-ups of a burst share one.
+    Runnable wakeShipper = () -> shipping.wakeAfter(SHIPPER_WAKE_DELAY);
+    service.shipper.setShipmentListener(wakeShipper);
+    spool.connectShipper(service.link::isUp, wakeShipper);
+    Job heartbeats = tasks.repeat("heartbeat", service::getHeartbeatInterval, service.shipper::sendHeartbeat);
+    context.storage().notifications().subscribe(CaptureService.SEAL_REQUEST_TOPIC, topic -> heartbeats.wakeAfter(SHIPPER_INTERVAL));
     tasks.repeat("link-status", () -> REPORT_INTERVAL, service::storeReport);
     tasks.repeat("link-remote-status", service::getRemoteReportInterval, service::sendReport);
     return service;
@@ -67,8 +79,8 @@ public final class LinkService implements Closeable {
 
   /** Idle tenants are never older than tenants whose segments are sealed by age. */
   private Duration getHeartbeatInterval() {
-    return computeInterval(
-        link.getHeartbeatBytes(), context.settings().get().get(CaptureSettings.SEAL_INTERVAL));
+    Duration sealInterval = context.settings().get().get(CaptureSettings.SEAL_INTERVAL);
+    return Comparators.max(computeInterval(link.getHeartbeatBytes(), sealInterval), Comparators.min(sealInterval.dividedBy(3), USUAL_HEARTBEAT_INTERVAL));
   }
 
   private Duration getRemoteReportInterval() {

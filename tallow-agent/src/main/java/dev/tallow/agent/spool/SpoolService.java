@@ -41,6 +41,6 @@ public final class SpoolService {
             () -> COLLECTION_INTERVAL,
             COLLECTION_THREAD_COUNT,
             tenants,
-            new SpoolCollector(spool)::runOnce);
+            new SpoolCollector(spool)::runIfDue);
   }
 }

@@ -30,9 +30,7 @@ import org.apache.hadoop.hbase.client.Admin;
 /** Releases what Tallow keeps at the source. It never opens the repository. */
 public final class SourceCleanup {
   /** Only these are deleted, because the spool's URI may name a directory with other content. */
-  private static final List<String> SPOOL_DIRECTORIES =
-      List.of(
-          "control",
+  private static final List<String> SPOOL_DIRECTORIES = List.of("control", "watermarks",
           "capture",
           "tenants",
           "budget",

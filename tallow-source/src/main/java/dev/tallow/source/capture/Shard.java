@@ -36,7 +36,9 @@ public final class Shard {
     return log.getCached().state();
   }
 
-  ShardState refresh() throws IOException {
+  ShardState getRecent() throws IOException { return log.getRecent().state(); }
+
+ ShardState refresh() throws IOException {
     return log.refresh().state();
   }
 

@@ -123,8 +123,17 @@ public final class Shards {
 
   /** Returns a view that includes every commit completed before this call. */
   public CaptureView refresh() throws IOException {
+    return readShards(Shard::refresh);
+  }
+
+  /** Returns a view for polling, which reads only the shards whose commits were notified. */
+  public CaptureView getRecent() throws IOException {
+    return readShards(Shard::getRecent);
+  }
+
+  private CaptureView readShards(IoFutures.Mapper<Shard, ShardState> reader) throws IOException {
     List<Future<ShardState>> reads = new ArrayList<>();
-    shards.forEach(shard -> reads.add(Futures.submit(shard::refresh, readers)));
+    shards.forEach(shard -> reads.add(Futures.submit(() -> reader.apply(shard), readers)));
     for (Future<ShardState> read : reads) {
       IoFutures.getResult(read);
     }

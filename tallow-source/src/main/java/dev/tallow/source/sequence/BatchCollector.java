@@ -62,7 +62,7 @@ public final class BatchCollector {
   private final Supplier<Settings> settings;
   private final InstantSource clock;
   private final Executor readers;
-  private final Map<String, Long> refreshTimes = new ConcurrentHashMap<>();
+  private final Map<String, Stall> sealedTimesByTenant = new ConcurrentHashMap<>();
   private final Map<String, Stall> stalls = new HashMap<>();
   private @Nullable Future<SealedTimes> startedRead;
   private long observationTime;
@@ -172,7 +172,7 @@ public final class BatchCollector {
       stalls.merge(tenant, current, (old, now) -> old.logTime() == now.logTime() ? old : now);
     }
     stalls.keySet().retainAll(slicesByTenant.keySet());
-    refreshTimes.keySet().retainAll(slicesByTenant.keySet());
+    sealedTimesByTenant.keySet().retainAll(slicesByTenant.keySet());
     return removedIds.isEmpty()
         ? state
         : shard.commit(state, new ShardChange.Replace(removedIds, List.of(), collectedTo));
@@ -191,12 +191,14 @@ public final class BatchCollector {
         SpoolState state = queue.refresh();
         return new SealedTime(state.sealedTo(), state.tenant() == null ? resolvedTime : 0);
       }
-      long knownTime = queue.getState().sealedTo();
-      if (Math.abs(now - refreshTimes.computeIfAbsent(tenant, name -> now)) < interval
-          && !isSealDue(tenant, slices, knownTime, interval)) {
+      long knownTime = queue.getSealedTime();
+      Stall known = sealedTimesByTenant.merge(tenant, new Stall(knownTime, now), (old, current) -> old.logTime() == knownTime ? old : current);
+      // The owner publishes each seal as a watermark, unless it fails first.
+      long timeout = queue.getState().tenant() == null ? interval : 2 * interval;
+ if (Math.abs(now - known.since()) < timeout && !isSealDue(tenant, slices, knownTime, timeout)) {
         return new SealedTime(knownTime, knownTime);
       }
-      refreshTimes.put(tenant, now);
+      sealedTimesByTenant.put(tenant, new Stall(knownTime, now));
       SpoolState state = queue.refresh();
       if (state.tenant() == null) {
         // Losses and repeated drops of a namespace that is gone are never sealed.

@@ -108,7 +108,7 @@ public final class Sequencer implements CaptureClock {
 
   /** Refreshes the view of the shards, and lists the tenants to pass to {@link #runOnce}. */
   public List<String> listTenantsToSeal() throws IOException {
-    Set<String> tenants = new TreeSet<>(shards.refresh().listTenants());
+    Set<String> tenants = new TreeSet<>(shards.getRecent().listTenants());
     tenants.addAll(namespaces);
     tenants.addAll(spool.listTenants());
     requests.keySet().retainAll(tenants);

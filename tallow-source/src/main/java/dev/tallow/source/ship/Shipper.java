@@ -45,7 +45,8 @@ public final class Shipper {
   private final InstantSource clock;
   private final Executor executor;
   private volatile Map<String, TenantShipper> tenants = Map.of();
-  private CompletableFuture<?> heartbeat = CompletableFuture.completedFuture(null);
+  private volatile Runnable shipmentListener = () -> {};
+ private CompletableFuture<?> heartbeat = CompletableFuture.completedFuture(null);
 
   private record Ranked(TenantShipper tenant, long rank) {}
 
@@ -67,6 +68,9 @@ public final class Shipper {
     this.executor = executor;
   }
 
+  /** {@code listener} runs whenever a shipment ends, after which another may fit. */
+  public void setShipmentListener(Runnable listener) { shipmentListener = listener; }
+
   /** Follows new tenants and changes of ownership. Call it about every second. */
   public void updateTenants() throws IOException {
     List<String> members = ownership.getMembers();
@@ -79,13 +83,13 @@ public final class Shipper {
             known != null
                 ? known
                 : new TenantShipper(
-                    name, spool.open(name), transport, priorities, clock, executor));
+                    name, spool.open(name), transport, priorities, clock, executor, () -> shipmentListener.run()));
       }
     }
     tenants = owned;
   }
 
-  /** Starts the shipments that fit in memory, without blocking. Call it about every 25 ms. */
+  /** Starts the shipments that fit in memory, without blocking.  */
   public void runOnce() throws IOException {
     List<Ranked> active = new ArrayList<>();
     long totalBytes = 0;

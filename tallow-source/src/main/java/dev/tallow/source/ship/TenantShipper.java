@@ -56,6 +56,7 @@ final class TenantShipper {
   private final Priorities priorities;
   private final InstantSource clock;
   private final Executor executor;
+ private final Runnable shipmentListener;
   private final ShipmentPlanner planner = new ShipmentPlanner();
   private final RateMeter writeRate = new RateMeter(WRITE_RATE_DECAY);
 
@@ -83,7 +84,8 @@ final class TenantShipper {
       LogTransport transport,
       Priorities priorities,
       InstantSource clock,
-      Executor executor) {
+      Executor executor, Runnable shipmentListener) {
+ this.shipmentListener = shipmentListener;
     this.name = name;
     this.spool = spool;
     this.transport = transport;
@@ -169,7 +171,7 @@ final class TenantShipper {
     IoFutures.call(() -> readPayload(shipment), executor)
         .thenCompose(payload -> transport.sendShipment(shipment, payload))
         .thenCompose(receipt -> release(shipment, receipt))
-        .whenComplete((receipt, failure) -> recordEnd(shipment, receipt, failure));
+        .whenComplete((receipt, failure) -> { recordEnd(shipment, receipt, failure); shipmentListener.run(); });
     return true;
   }
 

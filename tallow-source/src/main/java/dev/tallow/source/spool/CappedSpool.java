@@ -1,12 +1,12 @@
 package dev.tallow.source.spool;
 
+import dev.tallow.common.store.FactStore;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.CachedValue;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -21,17 +21,19 @@ public final class CappedSpool implements Spool {
   private final Storage storage;
   private final InstantSource clock;
   private final CapEnforcer cap;
+ private final FactStore<String, Watermark> watermarks;
   private final CachedValue<List<String>> tenants;
   private final Map<String, TenantQueue> queues = new ConcurrentHashMap<>();
 
   public CappedSpool(Storage storage, Supplier<Settings> settings, InstantSource clock) {
     this.storage = storage;
     this.clock = clock;
+ this.watermarks = new FactStore<>(storage, "watermarks", new Watermark.Schema(), clock);
     this.cap = new CapEnforcer(new QuotaLedger(storage), settings, this::open);
     this.tenants =
         new CachedValue<>(
             clock,
-            Duration.ofMillis(500),
+            storage.notifications(), TENANTS,
             () ->
                 storage.objects().list(TENANTS).stream()
                     .map(ObjectStore.Entry::name)
@@ -46,7 +48,7 @@ public final class CappedSpool implements Spool {
 
   @Override
   public TenantQueue open(String tenant) {
-    return queues.computeIfAbsent(tenant, name -> new TenantQueue(name, storage, cap, clock));
+    return queues.computeIfAbsent(tenant, name -> new TenantQueue(name, storage, watermarks, cap, clock));
   }
 
   /** Must precede the first sealing, which otherwise cannot recall a loan and evicts instead. */
@@ -66,4 +68,6 @@ public final class CappedSpool implements Spool {
   CapEnforcer getCapEnforcer() {
     return cap;
   }
+
+  FactStore<String, Watermark> getWatermarks() { return watermarks; }
 }

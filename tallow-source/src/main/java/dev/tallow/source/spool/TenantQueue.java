@@ -1,12 +1,12 @@
 package dev.tallow.source.spool;
 
+import dev.tallow.common.store.FactStore;
 import com.google.common.primitives.Longs;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
-import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.RunFormat;
 import dev.tallow.common.store.SegmentMerger;
@@ -28,17 +28,17 @@ import org.jspecify.annotations.Nullable;
 /** One namespace's directory in the spool: its commit log and its parts. */
 public final class TenantQueue implements TenantSpool {
   private final String name;
-  private final CommitLog<SpoolState, SpoolChange> log;
+  private final WatermarkedLog log;
   private final PartFiles files;
   private final CapEnforcer cap;
   private final InstantSource clock;
   private volatile boolean measured;
   private volatile @Nullable Segment idleRange;
 
-  TenantQueue(String name, Storage storage, CapEnforcer cap, InstantSource clock) {
+  TenantQueue(String name, Storage storage, FactStore<String, Watermark> watermarks, CapEnforcer cap, InstantSource clock) {
     String directory = CappedSpool.TENANTS + "/" + name;
     this.name = name;
-    this.log = storage.logs().open(directory + "/queue", SpoolMachine.INSTANCE);
+    this.log = new WatermarkedLog(name, storage.logs().open(directory + "/queue", SpoolMachine.INSTANCE), watermarks);
     this.files = new PartFiles(storage.objects(), directory + "/parts");
     this.cap = cap;
     this.clock = clock;
@@ -59,7 +59,10 @@ public final class TenantQueue implements TenantSpool {
     return log.getRecent().state();
   }
 
-  PartFiles getFiles() {
+  @Override
+ public long getSealedTime() throws IOException { return log.getSealedTime(); }
+
+ PartFiles getFiles() {
     return files;
   }
 

@@ -24,6 +24,9 @@ public interface TenantSpool {
   /** Returns a state for polling; see {@link CommitLog#getRecent}. */
   SpoolState getRecent() throws IOException;
 
+  /** Returns a recent time up to which the log is durable, without reading the queue again. */
+  long getSealedTime() throws IOException;
+
   /** Gives the namespace a tenant id, unless it has one. */
   default SpoolState register() throws IOException {
     return register(OptionalLong.empty());

@@ -1,5 +1,6 @@
 package dev.tallow.tests.capture;
 
+import dev.tallow.source.spool.BufferedSpool;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.agent.capture.CaptureService;
 import dev.tallow.common.config.Settings;
@@ -39,8 +40,7 @@ final class SyntheticAgent {
     tenants = source.listTenants().stream().filter(ownership::owns).toList();
     capture =
         CaptureService.start(
-            new AgentContext(() -> settings, clock, ownership, tasks, null, storage, spool),
-            source);
+            new AgentContext(() -> settings, clock, ownership, tasks, null, storage, spool), source, new BufferedSpool(spool, () -> settings, clock));
     tasks.repeatForEach(
         "release", () -> Duration.ofMillis(500), 16, () -> tenants, this::releaseSegments);
   }

@@ -1,5 +1,6 @@
 package dev.tallow.tests.simulation;
 
+import dev.tallow.source.spool.BufferedSpool;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.link.Priorities;
 import dev.tallow.common.store.Storage;
@@ -49,9 +50,10 @@ final class SimulatedAgent {
               shards, shard, storage.objects(), spool, source, settings, process, Runnable::run);
       process.repeat(1, new ShardWorker(shards, shard, process, capture, collector)::runOnce);
     }
-    Sequencer sequencer =
-        new Sequencer(
-            storage, shards, spool, source, settings, process, process, SealExecutors.DIRECT);
+    BufferedSpool buffered = new BufferedSpool(spool, settings, process);
+    process.repeat(1, () -> process.runForEach(buffered.listOverdueTenants(), buffered::flushSegments));
+    process.repeat(1, buffered::recordWatermarks);
+    Sequencer sequencer = new Sequencer(storage, shards, buffered, source, settings, process, process, SealExecutors.DIRECT);
     process.repeat(2, sequencer::refreshNamespaces);
     process.repeat(1, () -> process.runForEach(sequencer.listTenantsToSeal(), sequencer::runOnce));
     repeatForOwned(simulation.getMaintenanceTicks(), new SpoolCollector(spool)::runOnce);
@@ -60,7 +62,8 @@ final class SimulatedAgent {
     Priorities priorities = new Priorities(settings, process);
     SimulatedLink link = new SimulatedLink(simulation, process, priorities);
     Shipper shipper =
-        new Shipper(spool, process, link, priorities, settings, process, Runnable::run);
+        new Shipper(buffered, process, link, priorities, settings, process, Runnable::run);
+ buffered.connectShipper(link::isUp, () -> {});
     process.repeat(
         1,
         () -> {

@@ -1,0 +1,25 @@
+package dev.tallow.agent.spool;
+
+import java.time.Duration;
+import dev.tallow.common.work.TaskRunner;
+import dev.tallow.source.spool.BufferedSpool;
+import dev.tallow.source.spool.CappedSpool;
+import dev.tallow.common.config.CaptureSettings;
+import dev.tallow.agent.AgentContext;
+
+/** Writes this agent's overdue segments to the spool, and records its tenants' watermarks. */
+public final class BufferService {
+  private static final Duration FLUSH_INTERVAL = Duration.ofMillis(500);
+  private static final int FLUSH_THREAD_COUNT = 16;
+
+  private BufferService() {}
+
+  /** Returns the spool for the sequencer and the shipper. */
+  public static BufferedSpool start(AgentContext context, CappedSpool spool) {
+    BufferedSpool buffered = new BufferedSpool(spool, context.settings(), context.clock());
+    TaskRunner tasks = context.tasks();
+    tasks.repeatForEach("segment-flush", () -> FLUSH_INTERVAL, FLUSH_THREAD_COUNT, buffered::listOverdueTenants, buffered::flushSegments);
+    tasks.repeat("watermarks", () -> context.settings().get().get(CaptureSettings.INTERVAL).dividedBy(2), buffered::recordWatermarks);
+    return buffered;
+  }
+}

@@ -1,0 +1,108 @@
+package dev.tallow.source.spool;
+
+import java.util.List;
+import dev.tallow.common.config.CaptureSettings;
+import dev.tallow.common.config.Settings;
+import java.time.InstantSource;
+import java.util.TreeMap;
+import com.google.common.collect.Comparators;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.Map;
+import java.time.Duration;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.io.IOException;
+import dev.tallow.common.config.LinkSettings;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The spool as an agent's sequencer and shipper see it: a segment of a caught-up tenant is shipped
+ * from memory, and written to the spool only if the remote site is slow to confirm it. Its capture
+ * batches stay until then, so a crash only repeats the seal. Thread-safe.
+ */
+public final class BufferedSpool implements Spool {
+  private static final long MAX_BUFFERED_BYTES = 128 << 20;
+  private static final Duration MAX_BUFFER_TIME = Duration.ofSeconds(5);
+
+  private final CappedSpool spool;
+  private final Supplier<Settings> settings;
+  private final InstantSource clock;
+  private final Map<String, BufferedQueue> queues = new ConcurrentSkipListMap<>();
+  private final AtomicLong bufferedBytes = new AtomicLong();
+  private volatile BooleanSupplier linkUp = () -> false;
+  private volatile Runnable segmentListener = () -> {};
+
+  public BufferedSpool(CappedSpool spool, Supplier<Settings> settings, InstantSource clock) {
+    this.spool = spool;
+    this.settings = settings;
+    this.clock = clock;
+  }
+
+  /** Buffers segments while {@code linkUp} holds, and calls {@code segmentListener} after each seal. */
+  public void connectShipper(BooleanSupplier linkUp, Runnable segmentListener) {
+    this.linkUp = linkUp;
+    this.segmentListener = segmentListener;
+  }
+
+  @Override
+  public List<String> listTenants() throws IOException {
+    return spool.listTenants();
+  }
+
+  @Override
+  public TenantSpool open(String tenant) {
+    return openQueue(tenant);
+  }
+
+  private BufferedQueue openQueue(String tenant) {
+    return queues.computeIfAbsent(tenant, name -> new BufferedQueue(this, spool.open(name), clock));
+  }
+
+  /** Lists the tenants to pass to {@link #flushSegments}. */
+  public List<String> listOverdueTenants() {
+    long deadline = linkUp.getAsBoolean() ? clock.millis() - getBufferTime().toMillis() : Long.MAX_VALUE;
+    return queues.entrySet().stream().filter(entry -> entry.getValue().hasSegmentSealedBefore(deadline)).map(Map.Entry::getKey).toList();
+  }
+
+  /** Writes the tenant's buffered segments to its queue. */
+  public void flushSegments(String tenant) throws IOException {
+    openQueue(tenant).flushSegments();
+  }
+
+  /** Makes the progress of all tenants durable in one object, which frees their capture batches. */
+  public synchronized void recordWatermarks() throws IOException {
+    Map<String, Watermark> advanced = new TreeMap<>();
+    for (Map.Entry<String, BufferedQueue> entry : queues.entrySet()) {
+      Watermark current = entry.getValue().findWatermark();
+      Watermark durable = spool.getWatermarks().findCached(entry.getKey());
+      if (current != null && (durable == null || !durable.mergeWith(current).equals(durable))) {
+        advanced.put(entry.getKey(), current);
+      }
+    }
+    if (!advanced.isEmpty()) {
+      spool.getWatermarks().recordFacts(advanced);
+    }
+  }
+
+  private Duration getBufferTime() {
+    return Comparators.min(MAX_BUFFER_TIME, settings.get().get(CaptureSettings.SEAL_INTERVAL));
+  }
+
+  /** Refuses more than the link can send in half the buffer time. */
+  boolean tryReserveBytes(long byteCount) {
+    long limitBytes = Math.min(MAX_BUFFERED_BYTES, settings.get().get(LinkSettings.BANDWIDTH).getRate(clock.millis()) * getBufferTime().toMillis() / 2000);
+    if (bufferedBytes.addAndGet(byteCount) <= limitBytes && linkUp.getAsBoolean()) {
+      return true;
+    }
+    releaseBytes(byteCount);
+    return false;
+  }
+
+  void releaseBytes(long byteCount) {
+    bufferedBytes.addAndGet(-byteCount);
+  }
+
+  void reportSegment() {
+    segmentListener.run();
+  }
+}
