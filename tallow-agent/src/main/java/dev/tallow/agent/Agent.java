@@ -1,13 +1,12 @@
 package dev.tallow.agent;
 
-import dev.tallow.source.spool.BufferedSpool;
-import dev.tallow.agent.spool.BufferService;
 import dev.tallow.agent.api.AgentApi;
 import dev.tallow.agent.capture.CaptureService;
 import dev.tallow.agent.failover.FailoverService;
 import dev.tallow.agent.full.FullService;
 import dev.tallow.agent.link.LinkService;
 import dev.tallow.agent.spool.BackfillService;
+import dev.tallow.agent.spool.BufferService;
 import dev.tallow.agent.spool.SpoolService;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.LinkSettings;
@@ -17,7 +16,9 @@ import dev.tallow.common.config.SettingsFile;
 import dev.tallow.common.config.SiteSettings;
 import dev.tallow.common.config.SpoolSettings;
 import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.BalancedOwnership;
 import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Placement;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.store.ObjectStores;
@@ -25,6 +26,7 @@ import dev.tallow.hbase.wal.HBaseWalSource;
 import dev.tallow.rpc.Daemon;
 import dev.tallow.rpc.membership.MemberGroup;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
+import dev.tallow.source.spool.BufferedSpool;
 import dev.tallow.source.spool.CapBudget;
 import dev.tallow.source.spool.CappedSpool;
 import java.io.IOException;
@@ -52,16 +54,17 @@ public final class Agent {
     InstantSource clock = InstantSource.system();
     HBaseSite site = daemon.register(HBaseSite.load(settings, SiteSettings.SOURCE_HBASE_CONFIG));
     URI spoolUri = settings.get(SiteSettings.SPOOL);
-    ZooKeeperOwnership ownership =
+    ZooKeeperOwnership membership =
         daemon.register(
             new ZooKeeperOwnership(
                 MemberGroup.ofAgents(
                     site.getZooKeeperQuorum(), site.getZooKeeperConfig(), site.getZooKeeperNode()),
                 settings));
     TaskRunner tasks = daemon.startTasks(file);
-    Storage storage =
-        ownership.connectNotifications(
-            Storages.open(ObjectStores.open(spoolUri, site.getConfiguration())), tasks, clock);
+    Storage plainStorage = Storages.open(ObjectStores.open(spoolUri, site.getConfiguration()));
+    membership.connectNotifications(plainStorage.notifications(), tasks);
+    BalancedOwnership ownership = new BalancedOwnership(membership, plainStorage);
+    Storage storage = plainStorage.withNotifyingLogs(ownership, clock);
     CappedSpool spool = new CappedSpool(storage, file, clock);
     HBaseWalSource walSource = daemon.register(new HBaseWalSource(site, spoolUri));
     spool.setBorrower(walSource.createBorrower());
@@ -88,8 +91,13 @@ public final class Agent {
     LinkService link = daemon.register(LinkService.start(context, buffered));
     BackfillService.start(context, spool, link.getClient());
     capture.startSealPolling(link.getClient());
-    FailoverService.start(context, link.getClient(), capture);
-    FullService fulls = FullService.start(context, link.getClient(), capture);
+    ownership.startBalancing(
+        tasks, () -> new Placement.Load(capture.measureCaptureLoad(), buffered.measureSealRates()));
+    // Servers assign this work by hash, since they do not know the agents' placement.
+    AgentContext hashedContext =
+        new AgentContext(file, clock, membership, tasks, site, storage, spool);
+    FailoverService.start(hashedContext, link.getClient(), capture);
+    FullService fulls = FullService.start(hashedContext, link.getClient(), capture);
     daemon.register(AgentApi.start(context, capture, fulls));
   }
 }

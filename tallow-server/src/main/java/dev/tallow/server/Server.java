@@ -8,6 +8,7 @@ import dev.tallow.common.config.SiteSettings;
 import dev.tallow.common.crypto.MasterKeys;
 import dev.tallow.common.link.ReturnBudget;
 import dev.tallow.common.link.SealRequests;
+import dev.tallow.common.store.BalancedOwnership;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
@@ -60,10 +61,13 @@ public final class Server {
             site.getZooKeeperConfig(),
             site.getZooKeeperNode(),
             settings.get(SiteSettings.REPOSITORY));
-    ZooKeeperOwnership ownership = daemon.register(new ZooKeeperOwnership(group, settings));
+    ZooKeeperOwnership membership = daemon.register(new ZooKeeperOwnership(group, settings));
 
     TaskRunner tasks = daemon.startTasks(file);
-    Storage storage = ownership.connectNotifications(store.storage(), tasks, clock);
+    Storage plainStorage = store.storage();
+    membership.connectNotifications(plainStorage.notifications(), tasks);
+    BalancedOwnership ownership = new BalancedOwnership(membership, plainStorage);
+    Storage storage = plainStorage.withNotifyingLogs(ownership, clock);
     Repository repository = new Repository(storage, clock);
     ServerContext context =
         new ServerContext(file, clock, ownership, tasks, site, storage, repository);
@@ -78,7 +82,7 @@ public final class Server {
     ReturnBudget returnBudget =
         new ReturnBudget(file, InstantSource.system(), () -> ownership.getMembers().size());
     RestoreService restores = daemon.register(RestoreService.start(context, returnBudget));
-    LinkHandlers handlers = daemon.register(LinkServer.start(context)).getHandlers();
+    LinkHandlers handlers = daemon.register(LinkServer.start(context, ownership)).getHandlers();
     SealRequests seals = new SealRequests();
     FullReceiver.start(context, handlers, seals);
     BackfillHandlers.register(repository, ownership, handlers);

@@ -33,10 +33,8 @@ public record ServerContext(
 
   /** Lists the tenants whose background work runs on this server. */
   public List<TenantId> listOwnedTenants() throws IOException {
-    List<String> members = ownership.getMembers();
-    return catalog.listTenants().stream()
-        .filter(tenant -> Ownership.selectOwner(members, tenant.name()).equals(ownership.getSelf()))
-        .toList();
+
+    return catalog.listTenants().stream().filter(tenant -> ownership.owns(tenant.name())).toList();
   }
 
   /** Returns where this process's jobs report that they make no progress. */

@@ -1,6 +1,5 @@
 package dev.tallow.agent.capture;
 
-import dev.tallow.source.spool.BufferedSpool;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Ints;
@@ -12,6 +11,7 @@ import dev.tallow.rpc.LinkClient;
 import dev.tallow.rpc.link.ServerLink;
 import dev.tallow.source.capture.CaptureClock;
 import dev.tallow.source.capture.CaptureStatus;
+import dev.tallow.source.capture.CaptureView;
 import dev.tallow.source.capture.Progress;
 import dev.tallow.source.capture.Shard;
 import dev.tallow.source.capture.ShardCapture;
@@ -21,6 +21,7 @@ import dev.tallow.source.sequence.BatchCollector;
 import dev.tallow.source.sequence.SealExecutors;
 import dev.tallow.source.sequence.Sequencer;
 import dev.tallow.source.sequence.ShardWorker;
+import dev.tallow.source.spool.BufferedSpool;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -30,9 +31,9 @@ import java.util.concurrent.Semaphore;
 /** Runs this agent's share of WAL capture and sequencing. */
 public final class CaptureService implements CaptureClock {
   /** Notifies this process while a client waits for the log of a tenant that it owns. */
- public static final String SEAL_REQUEST_TOPIC = "seal-request";
+  public static final String SEAL_REQUEST_TOPIC = "seal-request";
 
- private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(500);
   private static final int SEALER_THREADS = 16;
   private static final Duration SEAL_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final int ENCODER_THREADS =
@@ -42,12 +43,18 @@ public final class CaptureService implements CaptureClock {
   private static final int SHARD_READER_THREADS = 24;
   private static final int SOURCE_THREADS = 128;
 
+  /** The CPU time to capture a byte, over that to seal and ship it. */
+  private static final double CAPTURE_COST_RATIO = 0.5;
+
   private final AgentContext context;
   private final Shards shards;
   private final Sequencer sequencer;
   private final Executor queueReaders;
+  private final Stopwatch sinceMeasurement = Stopwatch.createStarted();
+  private CaptureView measuredView;
 
-  private CaptureService(AgentContext context, WalSource source, BufferedSpool buffered) throws IOException {
+  private CaptureService(AgentContext context, WalSource source, BufferedSpool buffered)
+      throws IOException {
     this.context = context;
     this.queueReaders = context.tasks().newExecutor("queue-reader", READER_THREADS);
     this.shards =
@@ -55,10 +62,12 @@ public final class CaptureService implements CaptureClock {
             context.storage(),
             context.settings(),
             context.tasks().newExecutor("shard-reader", SHARD_READER_THREADS));
+    this.measuredView = shards.getView();
     this.sequencer =
         new Sequencer(
             context.storage(),
-            shards, buffered,
+            shards,
+            buffered,
             source,
             context.settings(),
             context.ownership(),
@@ -70,7 +79,8 @@ public final class CaptureService implements CaptureClock {
   }
 
   /** Starts the tasks, which stop with the context's {@link TaskRunner}. */
-  public static CaptureService start(AgentContext context, WalSource source, BufferedSpool buffered) throws IOException {
+  public static CaptureService start(AgentContext context, WalSource source, BufferedSpool buffered)
+      throws IOException {
     CaptureService service = new CaptureService(context, source, buffered);
     TaskRunner tasks = context.tasks();
     Executor sourceCalls = tasks.newExecutor("wal-source", SOURCE_THREADS);
@@ -135,6 +145,21 @@ public final class CaptureService implements CaptureClock {
     };
   }
 
+  /** Returns the WAL rate of this agent's shards since the last call, weighted against sealing. */
+  public synchronized long measureCaptureLoad() {
+    CaptureView view = shards.getView();
+    long byteCount = 0;
+    for (Shard shard : shards.listOwnedShards(context.ownership())) {
+      long previousBytes = measuredView.getState(shard).walBytes();
+      byteCount +=
+          previousBytes == 0 ? 0 : Math.max(0, view.getState(shard).walBytes() - previousBytes);
+    }
+    long millis = Math.max(1000, sinceMeasurement.elapsed().toMillis());
+    measuredView = view;
+    sinceMeasurement.reset().start();
+    return (long) (CAPTURE_COST_RATIO * byteCount * 1000 / millis);
+  }
+
   private Duration getInterval() {
     return context.settings().get().get(CaptureSettings.INTERVAL);
   }
@@ -164,7 +189,7 @@ public final class CaptureService implements CaptureClock {
                 for (String tenant : requested.names()) {
                   if (context.ownership().owns(tenant)) {
                     sequencer.requestSeal(tenant);
- context.storage().notifications().wakeListeners(SEAL_REQUEST_TOPIC);
+                    context.storage().notifications().wakeListeners(SEAL_REQUEST_TOPIC);
                   }
                 }
               }

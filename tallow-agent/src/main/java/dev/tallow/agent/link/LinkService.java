@@ -1,19 +1,21 @@
 package dev.tallow.agent.link;
 
-import dev.tallow.agent.capture.CaptureService;
-import dev.tallow.common.work.Job;
-import dev.tallow.source.spool.BufferedSpool;
 import com.google.common.collect.Comparators;
 import dev.tallow.agent.AgentContext;
+import dev.tallow.agent.capture.CaptureService;
 import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.config.LinkSettings;
 import dev.tallow.common.link.AgentLinkReport;
 import dev.tallow.common.link.Priorities;
+import dev.tallow.common.link.SealRequests;
+import dev.tallow.common.work.Job;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.rpc.LinkClient;
 import dev.tallow.rpc.link.AgentLink;
 import dev.tallow.rpc.link.LinkSender;
+import dev.tallow.rpc.link.ServerLink;
 import dev.tallow.source.ship.Shipper;
+import dev.tallow.source.spool.BufferedSpool;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,13 +25,14 @@ import java.util.TreeMap;
 /** Connects the agent to the remote site, and ships the log of the tenants that it owns. */
 public final class LinkService implements Closeable {
   /** For retries; a seal or the end of a shipment wakes the shipper. */
- private static final Duration SHIPPER_INTERVAL = Duration.ofMillis(250);
+  private static final Duration SHIPPER_INTERVAL = Duration.ofMillis(250);
 
   private static final Duration SHIPPER_WAKE_DELAY = Duration.ofMillis(10);
- private static final Duration TENANT_INTERVAL = Duration.ofMillis(500);
+  private static final Duration TENANT_INTERVAL = Duration.ofMillis(500);
   private static final Duration USUAL_HEARTBEAT_INTERVAL = Duration.ofSeconds(4);
- private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration MAX_REMOTE_REPORT_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration PLACEMENT_INTERVAL = Duration.ofSeconds(15);
   private static final Duration REPORT_SLACK = Duration.ofSeconds(8);
   private static final int SPOOL_THREAD_COUNT = 32;
 
@@ -48,7 +51,8 @@ public final class LinkService implements Closeable {
     sender = new LinkSender(context.settings(), context.clock(), priorities);
     link = new AgentLink(sender, context.storage().documents(), context.ownership().getSelf());
     shipper =
-        new Shipper(spool,
+        new Shipper(
+            spool,
             context.ownership(),
             link,
             priorities,
@@ -66,8 +70,20 @@ public final class LinkService implements Closeable {
     Runnable wakeShipper = () -> shipping.wakeAfter(SHIPPER_WAKE_DELAY);
     service.shipper.setShipmentListener(wakeShipper);
     spool.connectShipper(service.link::isUp, wakeShipper);
-    Job heartbeats = tasks.repeat("heartbeat", service::getHeartbeatInterval, service.shipper::sendHeartbeat);
-    context.storage().notifications().subscribe(CaptureService.SEAL_REQUEST_TOPIC, topic -> heartbeats.wakeAfter(SHIPPER_INTERVAL));
+    Job heartbeats =
+        tasks.repeat("heartbeat", service::getHeartbeatInterval, service.shipper::sendHeartbeat);
+    context
+        .storage()
+        .notifications()
+        .subscribe(
+            CaptureService.SEAL_REQUEST_TOPIC, topic -> heartbeats.wakeAfter(SHIPPER_INTERVAL));
+    tasks.repeat(
+        "link-placement",
+        () -> PLACEMENT_INTERVAL,
+        () ->
+            service.link.broadcast(ServerLink.GET_PLACEMENT, new SealRequests.Poll()).stream()
+                .findFirst()
+                .ifPresent(service.sender::setPlacement));
     tasks.repeat("link-status", () -> REPORT_INTERVAL, service::storeReport);
     tasks.repeat("link-remote-status", service::getRemoteReportInterval, service::sendReport);
     return service;
@@ -80,7 +96,9 @@ public final class LinkService implements Closeable {
   /** Idle tenants are never older than tenants whose segments are sealed by age. */
   private Duration getHeartbeatInterval() {
     Duration sealInterval = context.settings().get().get(CaptureSettings.SEAL_INTERVAL);
-    return Comparators.max(computeInterval(link.getHeartbeatBytes(), sealInterval), Comparators.min(sealInterval.dividedBy(3), USUAL_HEARTBEAT_INTERVAL));
+    return Comparators.max(
+        computeInterval(link.getHeartbeatBytes(), sealInterval),
+        Comparators.min(sealInterval.dividedBy(3), USUAL_HEARTBEAT_INTERVAL));
   }
 
   private Duration getRemoteReportInterval() {

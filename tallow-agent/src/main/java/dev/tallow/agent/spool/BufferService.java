@@ -1,11 +1,11 @@
 package dev.tallow.agent.spool;
 
-import java.time.Duration;
+import dev.tallow.agent.AgentContext;
+import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.source.spool.BufferedSpool;
 import dev.tallow.source.spool.CappedSpool;
-import dev.tallow.common.config.CaptureSettings;
-import dev.tallow.agent.AgentContext;
+import java.time.Duration;
 
 /** Writes this agent's overdue segments to the spool, and records its tenants' watermarks. */
 public final class BufferService {
@@ -18,8 +18,16 @@ public final class BufferService {
   public static BufferedSpool start(AgentContext context, CappedSpool spool) {
     BufferedSpool buffered = new BufferedSpool(spool, context.settings(), context.clock());
     TaskRunner tasks = context.tasks();
-    tasks.repeatForEach("segment-flush", () -> FLUSH_INTERVAL, FLUSH_THREAD_COUNT, buffered::listOverdueTenants, buffered::flushSegments);
-    tasks.repeat("watermarks", () -> context.settings().get().get(CaptureSettings.INTERVAL).dividedBy(2), buffered::recordWatermarks);
+    tasks.repeatForEach(
+        "segment-flush",
+        () -> FLUSH_INTERVAL,
+        FLUSH_THREAD_COUNT,
+        buffered::listOverdueTenants,
+        buffered::flushSegments);
+    tasks.repeat(
+        "watermarks",
+        () -> context.settings().get().get(CaptureSettings.INTERVAL).dividedBy(2),
+        buffered::recordWatermarks);
     return buffered;
   }
 }

@@ -6,6 +6,7 @@ import dev.tallow.common.full.SnapshotSource;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.objectstore.StagedObjectStore;
 import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.BalancedOwnership;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.hbase.HBaseSite;
@@ -30,7 +31,11 @@ import org.apache.hadoop.hbase.client.Admin;
 /** Releases what Tallow keeps at the source. It never opens the repository. */
 public final class SourceCleanup {
   /** Only these are deleted, because the spool's URI may name a directory with other content. */
-  private static final List<String> SPOOL_DIRECTORIES = List.of("control", "watermarks",
+  private static final List<String> SPOOL_DIRECTORIES =
+      List.of(
+          "control",
+          "watermarks",
+          BalancedOwnership.DIRECTORY,
           "capture",
           "tenants",
           "budget",

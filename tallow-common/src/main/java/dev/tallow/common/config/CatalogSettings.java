@@ -13,7 +13,11 @@ public final class CatalogSettings {
       Setting.ofCount(
           "repository.compaction-threads", 2, "tenants whose log one server compacts at once");
   public static final Setting<Integer> COMPACTION_FAN_IN =
-      new Setting<>("repository.compaction-fan-in", "40", CatalogSettings::parseFanIn, "segments of similar size that log compaction merges, from 12 to 48; more cost less CPU and leave more files");
+      new Setting<>(
+          "repository.compaction-fan-in",
+          "40",
+          CatalogSettings::parseFanIn,
+          "segments of similar size that log compaction merges, from 12 to 48; more cost less CPU and leave more files");
   public static final Setting<Long> COMPACTED_SEGMENT_SIZE =
       Setting.ofSize(
           "repository.compacted-segment-size",
@@ -34,7 +38,9 @@ public final class CatalogSettings {
 
   private static int parseFanIn(String text) {
     int count = Units.parseCount(text);
-    if (count < 12 || count > 48) { throw new IllegalArgumentException("expected 12 to 48"); }
+    if (count < 12 || count > 48) {
+      throw new IllegalArgumentException("expected 12 to 48");
+    }
     return count;
   }
 }

@@ -37,7 +37,9 @@ public final class EncryptedObjectStore implements ObjectStore {
   }
 
   @Override
-  public void createUnique(String name, byte[] content) throws IOException { store.createUnique(name, encrypt(name, content)); }
+  public void createUnique(String name, byte[] content) throws IOException {
+    store.createUnique(name, encrypt(name, content));
+  }
 
   @Override
   public byte[] read(String name) throws IOException {
@@ -77,7 +79,9 @@ public final class EncryptedObjectStore implements ObjectStore {
   }
 
   @Override
-  public void deleteObject(String name) throws IOException { store.deleteObject(name); }
+  public void deleteObject(String name) throws IOException {
+    store.deleteObject(name);
+  }
 
   @Override
   public void delete(String name) throws IOException {

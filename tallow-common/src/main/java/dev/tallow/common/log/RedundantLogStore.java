@@ -1,9 +1,9 @@
 package dev.tallow.common.log;
 
-import dev.tallow.common.store.FactStore;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.FactStore;
 import dev.tallow.common.store.ObjectStore;
 import java.io.IOException;
 import java.util.Arrays;
@@ -12,9 +12,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stores each commit, checkpoint and set of facts twice in one object, each copy followed by its CRC-32C. A
- * commit log has no other source, so one damaged object would otherwise make its whole state
- * unreadable. One object keeps create-if-absent atomic and adds no request.
+ * Stores each commit, checkpoint and set of facts twice in one object, each copy followed by its
+ * CRC-32C. A commit log has no other source, so one damaged object would otherwise make its whole
+ * state unreadable. One object keeps create-if-absent atomic and adds no request.
  *
  * <p>This belongs below encryption, where damage to one copy cannot fail the other's
  * authentication. Listings report the stored size.
@@ -39,7 +39,9 @@ public final class RedundantLogStore implements ObjectStore {
   }
 
   @Override
-  public void createUnique(String name, byte[] content) throws IOException { store.createUnique(name, encode(name, content)); }
+  public void createUnique(String name, byte[] content) throws IOException {
+    store.createUnique(name, encode(name, content));
+  }
 
   @Override
   public byte[] read(String name) throws IOException {
@@ -75,7 +77,9 @@ public final class RedundantLogStore implements ObjectStore {
   }
 
   @Override
-  public void deleteObject(String name) throws IOException { store.deleteObject(name); }
+  public void deleteObject(String name) throws IOException {
+    store.deleteObject(name);
+  }
 
   @Override
   public void delete(String name) throws IOException {
@@ -94,5 +98,7 @@ public final class RedundantLogStore implements ObjectStore {
     return Bytes.concat(content, Hashing.crc32c().hashBytes(content).asBytes());
   }
 
-  private static boolean isRedundant(String name) { return name.endsWith(FactStore.SUFFIX) || LogListing.isLogObject(name); }
+  private static boolean isRedundant(String name) {
+    return name.endsWith(FactStore.SUFFIX) || LogListing.isLogObject(name);
+  }
 }

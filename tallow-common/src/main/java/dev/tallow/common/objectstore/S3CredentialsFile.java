@@ -1,17 +1,17 @@
 package dev.tallow.common.objectstore;
 
-import java.nio.file.Files;
-import org.slf4j.Logger;
-import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
-import java.util.Objects;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
-import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.profiles.ProfileFile;
 
 /**
  * The default profile of an AWS credentials file, read for each request, so that temporary
@@ -37,7 +37,8 @@ final class S3CredentialsFile implements AwsCredentialsProvider {
         loadedText = text;
         AwsCredentialsProvider candidate =
             ProfileCredentialsProvider.builder()
-                .profileFile(ProfileFile.builder().content(text).type(ProfileFile.Type.CREDENTIALS).build())
+                .profileFile(
+                    ProfileFile.builder().content(text).type(ProfileFile.Type.CREDENTIALS).build())
                 .profileName("default")
                 .build();
         candidate.resolveCredentials();
@@ -45,7 +46,8 @@ final class S3CredentialsFile implements AwsCredentialsProvider {
       }
     } catch (IOException | RuntimeException e) {
       if (profile == null) {
-        throw SdkClientException.create("credentials file " + file + " has no usable default profile: " + e.getMessage(), e);
+        throw SdkClientException.create(
+            "credentials file " + file + " has no usable default profile: " + e.getMessage(), e);
       }
       LOG.warn("cannot load {}; keeping its previous credentials: {}", file, e.toString());
     }

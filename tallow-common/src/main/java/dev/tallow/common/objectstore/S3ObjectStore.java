@@ -61,12 +61,11 @@ public final class S3ObjectStore implements ObjectStore {
               + credentialsFile
               + ", which is not readable");
     }
-    
+
     S3ClientBuilder builder =
         S3Client.builder()
             .httpClientBuilder(UrlConnectionHttpClient.builder())
-            .credentialsProvider(
-                new S3CredentialsFile(credentialsFile))
+            .credentialsProvider(new S3CredentialsFile(credentialsFile))
             // A refusal that precedes the body leaves the JDK's client with an unusable connection.
             .serviceConfiguration(s3 -> s3.expectContinueEnabled(false))
             .overrideConfiguration(

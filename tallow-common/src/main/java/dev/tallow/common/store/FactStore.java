@@ -1,18 +1,18 @@
 package dev.tallow.common.store;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.time.InstantSource;
+import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.time.InstantSource;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.HashSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.io.FileNotFoundException;
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.Map;
 
 /**
  * Facts about many tenants in one object. A fact never becomes false, so writers need no
@@ -75,7 +75,9 @@ public final class FactStore<K extends Comparable<K>, V> {
         return true;
       }
     }
-    throw new IOException("the objects in %s were replaced during %d consecutive reads".formatted(directory, MAX_LISTING_ATTEMPTS));
+    throw new IOException(
+        "the objects in %s were replaced during %d consecutive reads"
+            .formatted(directory, MAX_LISTING_ATTEMPTS));
   }
 
   /** Returns false if an object was replaced after the listing. */

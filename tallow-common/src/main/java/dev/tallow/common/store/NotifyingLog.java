@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class NotifyingLog<S, C> implements CommitLog<S, C> {
   private static final String TENANTS = "tenants";
- private static final Pattern TENANT_LOG = Pattern.compile(TENANTS + "/([^/@]+)[^/]*/(?:queue|catalog)");
+  private static final Pattern TENANT_LOG =
+      Pattern.compile(TENANTS + "/([^/@]+)[^/]*/(?:queue|catalog)");
 
   private final CommitLog<S, C> log;
   private final String directory;

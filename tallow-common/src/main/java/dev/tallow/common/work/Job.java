@@ -13,7 +13,10 @@ public final class Job {
   private final Task task;
   private final KeyedJob<String> passes;
 
-  Job(String name, Stalls stalls, Supplier<Duration> interval,
+  Job(
+      String name,
+      Stalls stalls,
+      Supplier<Duration> interval,
       Executor worker,
       ScheduledExecutorService timer,
       Task task) {

@@ -35,7 +35,7 @@ public final class KeyedJob<K> {
       new Backoff(Duration.ofMillis(250), Duration.ofSeconds(15));
 
   private final String name;
- private final Stalls stalls;
+  private final Stalls stalls;
   private final Executor workers;
   private final ScheduledExecutorService timer;
   private final TaskRunner.KeyedTask<K> task;
@@ -59,11 +59,13 @@ public final class KeyedJob<K> {
   }
 
   KeyedJob(
-      String name, Stalls stalls, Executor workers,
+      String name,
+      Stalls stalls,
+      Executor workers,
       ScheduledExecutorService timer,
       TaskRunner.KeyedTask<K> task) {
     this.name = name;
- this.stalls = stalls;
+    this.stalls = stalls;
     this.workers = workers;
     this.timer = timer;
     this.task = task;
@@ -135,16 +137,16 @@ public final class KeyedJob<K> {
     try {
       task.run(key);
       succeeded = true;
- stalls.clear(getStallName(key), findTenant(key));
+      stalls.clear(getStallName(key), findTenant(key));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } catch (IOException e) {
       LOG.warn("{} failed and will run again: {}", describePass(key), e.toString());
       stalls.recordFailure(getStallName(key), findTenant(key), e);
- LOG.debug("stack trace of {}", describePass(key), e);
+      LOG.debug("stack trace of {}", describePass(key), e);
     } catch (RuntimeException | LinkageError | VirtualMachineError e) {
       stalls.recordFailure(getStallName(key), findTenant(key), e);
- // The JVM exits only when the heap is full, not when threads or direct buffers run out.
+      // The JVM exits only when the heap is full, not when threads or direct buffers run out.
       LOG.error("{} failed and will run again", describePass(key), e);
     } finally {
       synchronized (this) {

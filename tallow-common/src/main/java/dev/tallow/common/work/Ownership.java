@@ -7,8 +7,9 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Spreads work over a site's live processes by rendezvous hashing. Two processes may both own a key
- * for a while, so ownership gives efficiency and never safety.
+ * Spreads work over a site's live processes by rendezvous hashing, which a {@link Placement} may
+ * correct. Two processes may both own a key for a while, so ownership gives efficiency and never
+ * safety.
  */
 public interface Ownership {
 
@@ -18,7 +19,11 @@ public interface Ownership {
   List<String> getMembers();
 
   default boolean owns(String key) {
-    return selectOwner(getMembers(), key).equals(getSelf());
+    return getOwner(key).equals(getSelf());
+  }
+
+  default String getOwner(String key) {
+    return selectOwner(getMembers(), key);
   }
 
   /** Returns the owner of {@code key} among {@code members}, which must not be empty. */

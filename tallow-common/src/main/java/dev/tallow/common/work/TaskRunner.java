@@ -54,8 +54,7 @@ public final class TaskRunner implements Closeable {
 
   /** Returns a job that runs only for the keys that are woken. */
   public <K> KeyedJob<K> newKeyedJob(String name, int threadCount, KeyedTask<K> task) {
-    return new KeyedJob<>(
-        name, stalls, newExecutor(name + "-worker", threadCount), timer, task);
+    return new KeyedJob<>(name, stalls, newExecutor(name + "-worker", threadCount), timer, task);
   }
 
   /** As {@link #newKeyedJob}, and polls each of {@code keys} every {@code interval}. */

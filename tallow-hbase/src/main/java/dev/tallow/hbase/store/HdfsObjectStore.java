@@ -71,11 +71,11 @@ final class HdfsObjectStore extends StagedObjectStore {
   private Path stage(byte[] content, EnumSet<CreateFlag> flags) throws IOException {
     Path staged = resolve(newStagingName());
     writeFile(staged, content, flags);
- return staged;
- }
+    return staged;
+  }
 
- private void writeFile(Path path, byte[] content, EnumSet<CreateFlag> flags) throws IOException {
-try (FSDataOutputStream output =
+  private void writeFile(Path path, byte[] content, EnumSet<CreateFlag> flags) throws IOException {
+    try (FSDataOutputStream output =
         fileSystem.create(
             path,
             PERMISSION,
@@ -86,7 +86,6 @@ try (FSDataOutputStream output =
             null)) {
       output.write(content);
     }
-    
   }
 
   private void publish(Path staged, Path target, Options.Rename option) throws IOException {

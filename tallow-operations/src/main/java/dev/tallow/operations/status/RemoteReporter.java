@@ -100,7 +100,7 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
     public RemoteTenant buildReport(String key, @Nullable RemoteTenant previous, boolean refresh)
         throws IOException {
       TenantId id = TenantId.parse(key);
-      CatalogState state = refresh ? catalog.open(id).refresh() : catalog.open(id).getState();
+      CatalogState state = refresh ? catalog.open(id).refresh() : catalog.open(id).getRecent();
       long now = clock.millis();
       Window window = Chains.findNewestWindow(state).orElse(null);
       Gap lastGap = state.log().isEmpty() ? null : state.log().get(state.log().size() - 1).gap();

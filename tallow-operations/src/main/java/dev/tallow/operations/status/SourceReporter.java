@@ -130,7 +130,7 @@ public final class SourceReporter implements SiteReader<SourceReport> {
     @Override
     public SourceTenant buildReport(String key, @Nullable SourceTenant previous, boolean refresh)
         throws IOException {
-      SpoolState state = refresh ? spool.open(key).refresh() : spool.open(key).getState();
+      SpoolState state = refresh ? spool.open(key).refresh() : spool.open(key).getRecent();
       long now = clock.millis();
       Optional<SourceProbe.CaptureProgress> capture = probe.findCaptureProgress(key);
       long capturedTo =

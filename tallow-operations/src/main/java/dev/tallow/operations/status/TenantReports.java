@@ -12,11 +12,9 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -52,12 +50,14 @@ public final class TenantReports<T extends TenantReport> {
   private final CachedValue<Map<String, T>> published;
 
   /**
-   * The tenants that this process has owned without a pause since it last refreshed them. The
-   * cached state of any other may be older than the report that it would replace.
+   * The last reports of the tenants that this process has owned without a pause since it last
+   * refreshed them. The cached state of any other may be older than the report that it would
+   * replace.
    */
-  private final Set<String> refreshedKeys = new HashSet<>();
+  private final Map<String, T> ownReports = new HashMap<>();
 
   private long lastBuildTime;
+  private long cleanupTime;
 
   /** Reads one site's tenants. */
   interface Reporter<T> {
@@ -86,19 +86,21 @@ public final class TenantReports<T extends TenantReport> {
 
   /** Replaces this process's published reports. */
   public synchronized void publish(Ownership ownership) throws IOException {
-    Map<String, T> previous = published.get();
     List<T> reports = new ArrayList<>();
     for (String key : reporter.listKeys()) {
       if (!ownership.owns(reporter.getNamespace(key))) {
-        refreshedKeys.remove(key);
+        ownReports.remove(key);
         continue;
       }
       if (Math.abs(clock.millis() - lastBuildTime) > MIN_PAUSE_MILLIS) {
-        refreshedKeys.clear();
+        ownReports.clear();
       }
       try {
-        reports.add(reporter.buildReport(key, previous.get(key), !refreshedKeys.contains(key)));
-        refreshedKeys.add(key);
+        T own = ownReports.get(key);
+        T report =
+            reporter.buildReport(key, own != null ? own : published.get().get(key), own == null);
+        reports.add(report);
+        ownReports.put(key, report);
       } catch (IOException e) {
         LOG.debug("tenant {} is left for readers to report", key, e);
       }
@@ -106,6 +108,10 @@ public final class TenantReports<T extends TenantReport> {
     }
     String name = UrlEscapers.urlFormParameterEscaper().escape(ownership.getSelf());
     storage.objects().replace(DIRECTORY + "/" + name, storage.documents().encode(reports));
+    if (Math.abs(clock.millis() - cleanupTime) < MAX_FILE_AGE_MILLIS / 10) {
+      return;
+    }
+    cleanupTime = clock.millis();
     for (ObjectStore.Entry entry : storage.objects().list(DIRECTORY)) {
       if (clock.millis() - entry.modifiedTime() > MAX_FILE_AGE_MILLIS) {
         storage.objects().delete(DIRECTORY + "/" + entry.name());

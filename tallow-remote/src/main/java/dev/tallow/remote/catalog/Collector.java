@@ -50,7 +50,8 @@ public final class Collector {
       orphanScanTimes.put(tenant, clock.millis());
     }
     long expiryTime = findExpiryTime(catalog);
-    CatalogState state = catalog.commitIfDue(
+    CatalogState state =
+        catalog.commitIfDue(
             update -> {
               Controls controls = update.getState().controls();
               if (controls.hold() != null) {

@@ -67,8 +67,8 @@ public final class Eraser {
   public void eraseTenant(TenantId tenant) throws IOException, InterruptedException {
     standby.eraseStandby(tenant);
     storage.objects().create(RepositoryLayout.getTombstone(tenant), Cell.EMPTY);
- storage.notifications().publish(RepositoryLayout.TENANTS);
- repository.refreshTenants();
+    storage.notifications().publish(RepositoryLayout.TENANTS);
+    repository.refreshTenants();
     deleteObjects(tenant);
     repository.rewriteIdleRanges();
   }

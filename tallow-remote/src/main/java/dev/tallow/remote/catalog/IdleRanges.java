@@ -1,17 +1,20 @@
 package dev.tallow.remote.catalog;
 
-import org.jspecify.annotations.Nullable;
-import dev.tallow.common.model.TenantId;
-import java.time.InstantSource;
-import java.io.IOException;
-import dev.tallow.common.store.Storage;
-import dev.tallow.common.store.FactStore;
-import dev.tallow.common.model.Segment;
 import com.google.common.collect.Maps;
-import java.util.Set;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.FactStore;
+import dev.tallow.common.store.Storage;
+import java.io.IOException;
+import java.time.InstantSource;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** The ranges in which tenants changed nothing. Losing them only delays idle tenants' recovery points. */
+/**
+ * The ranges in which tenants changed nothing. Losing them only delays idle tenants' recovery
+ * points.
+ */
 final class IdleRanges {
   private final FactStore<TenantId, Window> ranges;
 

@@ -43,7 +43,10 @@ public final class LogCompactor {
   public boolean runOnce(TenantId tenant) throws IOException {
     TenantRepository catalog = repository.open(tenant);
     List<Segment> group =
-        selectGroup(catalog.getState(), settings.get().get(CatalogSettings.COMPACTED_SEGMENT_SIZE), settings.get().get(CatalogSettings.COMPACTION_FAN_IN));
+        selectGroup(
+            catalog.getState(),
+            settings.get().get(CatalogSettings.COMPACTED_SEGMENT_SIZE),
+            settings.get().get(CatalogSettings.COMPACTION_FAN_IN));
     if (group.isEmpty()) {
       return false;
     }

@@ -17,7 +17,6 @@ import java.util.function.Function;
 
 /** The catalog in an object store: one directory and one commit log per tenant. */
 public final class Repository implements Catalog {
-  
 
   private final Storage storage;
   private final InstantSource clock;
@@ -29,7 +28,9 @@ public final class Repository implements Catalog {
   public Repository(Storage storage, InstantSource clock) {
     this.storage = storage;
     this.clock = clock;
-    this.tenants = new CachedValue<>(clock, storage.notifications(), RepositoryLayout.TENANTS, this::readTenants);
+    this.tenants =
+        new CachedValue<>(
+            clock, storage.notifications(), RepositoryLayout.TENANTS, this::readTenants);
     this.idleRanges = new IdleRanges(storage, erasedTenants, clock);
   }
 

@@ -29,8 +29,7 @@ public final class TenantRepository implements TenantCatalog {
   private final InstantSource clock;
   private final CommitLog<CatalogState, CatalogChange> log;
 
-  TenantRepository(
-      TenantId tenant, Storage storage, IdleRanges idleRanges, InstantSource clock) {
+  TenantRepository(TenantId tenant, Storage storage, IdleRanges idleRanges, InstantSource clock) {
     this.tenant = tenant;
     this.storage = storage;
     this.idleRanges = idleRanges;
@@ -45,18 +44,18 @@ public final class TenantRepository implements TenantCatalog {
 
   @Override
   public CatalogState getState() throws IOException {
-    return extendByIdleRange( log.getCached().state());
+    return extendByIdleRange(log.getCached().state());
   }
 
   @Override
   public CatalogState refresh() throws IOException {
     idleRanges.refresh();
- return extendByIdleRange( log.refresh().state());
+    return extendByIdleRange(log.refresh().state());
   }
 
   @Override
   public CatalogState getRecent() throws IOException {
-    return extendByIdleRange( log.getRecent().state());
+    return extendByIdleRange(log.getRecent().state());
   }
 
   @Override
@@ -65,7 +64,8 @@ public final class TenantRepository implements TenantCatalog {
   }
 
   private CatalogState extendByIdleRange(CatalogState state) throws IOException {
-    CatalogUpdate view = new CatalogUpdate(tenant, state, idleRanges.findRange(tenant), clock.millis());
+    CatalogUpdate view =
+        new CatalogUpdate(tenant, state, idleRanges.findRange(tenant), clock.millis());
     view.appendIdleRange();
     return view.getState();
   }
@@ -80,7 +80,9 @@ public final class TenantRepository implements TenantCatalog {
     return getDirectory() + "/" + RepositoryLayout.FULLS + "/" + backupId;
   }
 
-  /** Deletes a part, or a directory of a full; {@code name} is relative to {@link #getDirectory}. */
+  /**
+   * Deletes a part, or a directory of a full; {@code name} is relative to {@link #getDirectory}.
+   */
   void deleteCondemned(String name) throws IOException {
     if (name.startsWith(RepositoryLayout.LOG_PARTS + "/")) {
       storage.objects().deleteObject(getDirectory() + "/" + name);

@@ -1,7 +1,8 @@
 package dev.tallow.remote.receive;
 
-import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
+import dev.tallow.common.link.RateMeter;
 import dev.tallow.common.link.Shipment;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.RefusedException;
@@ -18,11 +19,14 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +49,7 @@ public final class LogReceiver {
   private static final Duration LOG_CHECK_INTERVAL = Duration.ofMinutes(10);
 
   private final Map<TenantId, Long> logCheckTimes = new ConcurrentHashMap<>();
+  private final Map<String, RateMeter> receiveRates = new HashMap<>();
   private final Catalog catalog;
   private final InstantSource clock;
   private final Executor storageExecutor;
@@ -77,6 +82,11 @@ public final class LogReceiver {
     }
     TenantCatalog tenant = catalog.open(shipment.tenant());
     storeParts(tenant, shipment, payload);
+    synchronized (receiveRates) {
+      receiveRates
+          .computeIfAbsent(shipment.tenant().name(), name -> new RateMeter(Duration.ofMinutes(1)))
+          .add(shipment.uploads().stream().mapToLong(ObjectRef::rawBytes).sum(), clock.millis());
+    }
     if (shipment.segments().isEmpty()) {
       return new Shipment.Receipt(0, false);
     }
@@ -101,6 +111,14 @@ public final class LogReceiver {
     }
     return new Shipment.Receipt(
         tenant.appendSegments(segments, shipment.releasedTo()), partsMissing);
+  }
+
+  /** Returns the raw bytes per second that this process has recently received, by namespace. */
+  public Map<String, Long> measureReceiveRates() {
+    synchronized (receiveRates) {
+      return new TreeMap<>(
+          Maps.transformValues(receiveRates, rate -> rate.getBytesPerSecond(clock.millis())));
+    }
   }
 
   private void storeParts(TenantCatalog tenant, Shipment shipment, byte[] payload)
@@ -143,9 +161,10 @@ public final class LogReceiver {
   /** The cached catalog of a tenant that writes to another server is always behind. */
   private boolean claimLogCheck(TenantId tenant, Segment idle) {
     Long lastTime = logCheckTimes.get(tenant);
-    boolean due = lastTime == null
-        || idle.to() - idle.from() >= MIN_CHECKED_IDLE_RANGE.toMillis()
-        || Math.abs(clock.millis() - lastTime) >= LOG_CHECK_INTERVAL.toMillis();
+    boolean due =
+        lastTime == null
+            || idle.to() - idle.from() >= MIN_CHECKED_IDLE_RANGE.toMillis()
+            || Math.abs(clock.millis() - lastTime) >= LOG_CHECK_INTERVAL.toMillis();
     if (due) {
       logCheckTimes.put(tenant, clock.millis());
     }

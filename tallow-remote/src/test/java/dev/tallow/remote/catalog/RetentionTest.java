@@ -44,7 +44,9 @@ class RetentionTest {
   private static void runRandomHistory(RepositoryFixture fixture, Random random)
       throws IOException {
     TenantCatalog catalog = fixture.catalog;
-    LogCompactor compactor = new LogCompactor(fixture.repository, () -> new Settings(Map.of("repository.compaction-fan-in", "12")));
+    LogCompactor compactor =
+        new LogCompactor(
+            fixture.repository, () -> new Settings(Map.of("repository.compaction-fan-in", "12")));
     fixture.completeFull();
     RestorePlan pinnedPlan = Chains.planLatest(TENANT, catalog.pin("restore", Duration.ofDays(1)));
     String runningFull = null;
@@ -195,7 +197,10 @@ class RetentionTest {
                 .withProgress(watermark, plan.cut(), state.replica()));
 
     boolean merged =
-        new LogCompactor(fixture.repository, () -> new Settings(Map.of("repository.compaction-fan-in", "12"))).runOnce(TENANT);
+        new LogCompactor(
+                fixture.repository,
+                () -> new Settings(Map.of("repository.compaction-fan-in", "12")))
+            .runOnce(TENANT);
     fixture.collect(Map.of());
 
     assertComplete(fixture, plan);
@@ -206,7 +211,9 @@ class RetentionTest {
   void compactionKeepsTheObjectCountFlatOver700Incrementals(@TempDir Path directory)
       throws IOException {
     RepositoryFixture fixture = new RepositoryFixture(directory);
-    LogCompactor compactor = new LogCompactor(fixture.repository, () -> new Settings(Map.of("repository.compaction-fan-in", "12")));
+    LogCompactor compactor =
+        new LogCompactor(
+            fixture.repository, () -> new Settings(Map.of("repository.compaction-fan-in", "12")));
     fixture.completeFull();
     for (int i = 0; i < 700; i++) {
       fixture.appendRow();

@@ -12,6 +12,7 @@ import dev.tallow.common.link.SendQueue;
 import dev.tallow.common.link.SenderReport;
 import dev.tallow.common.link.TrafficClass;
 import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.work.Placement;
 import java.io.Closeable;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -243,6 +244,11 @@ public final class LinkSender implements Closeable {
                 new LinkDownException("lost server " + session.getAddress() + ": " + cause));
       }
     }
+  }
+
+  /** Routes requests by the servers' {@code placement}. Any server can handle any request. */
+  public void setPlacement(Placement placement) {
+    servers.setPlacement(placement);
   }
 
   @Override

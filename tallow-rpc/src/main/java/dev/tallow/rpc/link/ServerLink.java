@@ -6,6 +6,7 @@ import dev.tallow.common.link.SealRequests;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.store.DocumentFormat;
 import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Placement;
 import dev.tallow.remote.receive.LogReceiver;
 import dev.tallow.rpc.LinkHandlers;
 import dev.tallow.rpc.RpcMethod;
@@ -16,6 +17,9 @@ import java.util.Objects;
 public final class ServerLink implements LinkHandlers {
   public static final RpcMethod<SealRequests.Poll, SealRequests.Tenants> LIST_SEAL_REQUESTS =
       new RpcMethod<>("log.seal", SealRequests.Poll.class, SealRequests.Tenants.class);
+
+  public static final RpcMethod<SealRequests.Poll, Placement> GET_PLACEMENT =
+      new RpcMethod<>("placement", SealRequests.Poll.class, Placement.class);
 
   static final String SHIPMENT = "log";
   static final String IDLE = "idle";

@@ -5,7 +5,7 @@ import dev.tallow.common.config.LinkSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SiteSettings;
 import dev.tallow.common.link.LinkDownException;
-import dev.tallow.common.work.Ownership;
+import dev.tallow.common.work.Placement;
 import java.time.InstantSource;
 import java.util.Collection;
 import java.util.HashMap;
@@ -42,6 +42,7 @@ final class ServerSet {
   private final Map<String, String> failureCauses = new HashMap<>();
   private long downTime;
   private boolean stopping;
+  private volatile Placement placement = Placement.NONE;
 
   ServerSet(
       Supplier<Settings> settings,
@@ -141,12 +142,12 @@ final class ServerSet {
     return candidates.stream().map(ServerSession::getServerName).distinct().toList();
   }
 
-  private static Optional<ServerSession> selectOwner(
+  private Optional<ServerSession> selectOwner(
       List<ServerSession> candidates, Collection<String> names, String key) {
     if (names.isEmpty()) {
       return Optional.empty();
     }
-    String owner = Ownership.selectOwner(names, key);
+    String owner = placement.selectOwner(names, key);
     return candidates.stream().filter(server -> server.getServerName().equals(owner)).findFirst();
   }
 
@@ -157,5 +158,10 @@ final class ServerSet {
   void closeAll() {
     stopping = true;
     sessions.values().forEach(session -> session.close("the agent is stopping"));
+  }
+
+  /** Unlike the other methods, callable from any thread. */
+  void setPlacement(Placement placement) {
+    this.placement = placement;
   }
 }

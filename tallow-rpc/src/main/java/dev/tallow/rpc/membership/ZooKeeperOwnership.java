@@ -2,13 +2,12 @@ package dev.tallow.rpc.membership;
 
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SiteSettings;
-import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Notifications;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.common.work.TaskRunner;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -117,14 +116,12 @@ public final class ZooKeeperOwnership implements Ownership, Closeable {
     return members;
   }
 
-  /** Returns {@code storage} with its notifications connected to those of the other members. */
-  public Storage connectNotifications(Storage storage, TaskRunner tasks, InstantSource clock) {
-    ZooKeeperNotifications created =
-        new ZooKeeperNotifications(client, node, storage.notifications(), tasks);
-    storage.notifications().setTransport(created);
+  /** Connects {@code notifications} to those of the other members. */
+  public void connectNotifications(Notifications notifications, TaskRunner tasks) {
+    ZooKeeperNotifications created = new ZooKeeperNotifications(client, node, notifications, tasks);
+    notifications.setTransport(created);
     transport = created;
     refreshMembers();
-    return storage.withNotifyingLogs(this, clock);
   }
 
   private void followNotifications(List<String> nodeNames) {

@@ -5,8 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
 import dev.tallow.common.config.Settings;
-import dev.tallow.common.objectstore.FileObjectStore;
-import dev.tallow.common.storage.Storages;
 import dev.tallow.common.work.Notifications;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.common.work.TaskRunner;
@@ -14,9 +12,7 @@ import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,7 +35,7 @@ class ZooKeeperOwnershipTest {
   private final Closer resources = Closer.create();
   private ZooKeeperServer server;
   private String quorum;
-  @TempDir Path storeDirectory;
+
   private CuratorFramework client;
 
   @BeforeEach
@@ -128,12 +124,10 @@ class ZooKeeperOwnershipTest {
   }
 
   private Notifications joinNotifications(String name) throws InterruptedException {
-    return joinGroup(getAgents("/hbase"), name)
-        .connectNotifications(
-            Storages.open(new FileObjectStore(storeDirectory)),
-            resources.register(new TaskRunner()),
-            InstantSource.system())
-        .notifications();
+    Notifications notifications = new Notifications();
+    joinGroup(getAgents("/hbase"), name)
+        .connectNotifications(notifications, resources.register(new TaskRunner()));
+    return notifications;
   }
 
   private static void waitUntilConnected(Notifications member) {

@@ -1,6 +1,8 @@
 package dev.tallow.server.link;
 
 import dev.tallow.common.link.LinkPresence;
+import dev.tallow.common.store.BalancedOwnership;
+import dev.tallow.common.work.Placement;
 import dev.tallow.remote.receive.LogReceiver;
 import dev.tallow.rpc.LinkHandlers;
 import dev.tallow.rpc.link.LinkListener;
@@ -17,10 +19,11 @@ public final class LinkServer implements Closeable {
 
   private final LinkListener listener;
   private final ServerLink link;
+  private final LogReceiver receiver;
 
   private LinkServer(ServerContext context) {
     listener = new LinkListener(context.settings(), context.clock(), context.tasks());
-    LogReceiver receiver =
+    receiver =
         new LogReceiver(
             context.catalog(),
             context.clock(),
@@ -28,8 +31,12 @@ public final class LinkServer implements Closeable {
     link = new ServerLink(listener, receiver, context.storage(), context.clock());
   }
 
-  public static LinkServer start(ServerContext context) throws IOException {
+  public static LinkServer start(ServerContext context, BalancedOwnership ownership)
+      throws IOException {
     LinkServer server = new LinkServer(context);
+    server.link.register(ServerLink.GET_PLACEMENT, (poll, payload) -> ownership.getPlacement());
+    ownership.startBalancing(
+        context.tasks(), () -> new Placement.Load(0, server.receiver.measureReceiveRates()));
     server.listener.start();
     context
         .tasks()

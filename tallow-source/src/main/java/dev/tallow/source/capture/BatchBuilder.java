@@ -26,7 +26,7 @@ final class BatchBuilder implements AutoCloseable {
 
   private final ShardState base;
   private final Shard shard;
-  private final List<String> members;
+  private final Ownership ownership;
 
   private final ShardBudget budget;
   private final long freeBytes;
@@ -48,7 +48,7 @@ final class BatchBuilder implements AutoCloseable {
       Executor writers) {
     this.base = base;
     this.shard = shard;
-    this.members = ownership.getMembers();
+    this.ownership = ownership;
 
     this.budget = budget;
     this.freeBytes = budget.getCaptureBytes() - usedBytes;
@@ -159,7 +159,7 @@ final class BatchBuilder implements AutoCloseable {
   private void startWrite() {
     List<String> names = new ArrayList<>(tenants.keySet());
     Map<String, String> owners = new HashMap<>();
-    names.forEach(tenant -> owners.put(tenant, Ownership.selectOwner(members, tenant)));
+    names.forEach(tenant -> owners.put(tenant, ownership.getOwner(tenant)));
     names.sort(Comparator.comparing(tenant -> Objects.requireNonNull(owners.get(tenant))));
     List<Slice> indexes = new ArrayList<>();
     List<Shard.Content> contents = new ArrayList<>();

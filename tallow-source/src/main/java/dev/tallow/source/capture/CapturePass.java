@@ -195,7 +195,10 @@ final class CapturePass {
     }
     losses.forEach(loss -> batch.addLoss(loss, latestTime));
     // A backlogged stream whose entries are newer than sampleTime does not limit the progress time.
-    boolean backlogged = sample.ends().keySet().stream().map(streams::get).anyMatch(cursor -> cursor != null && cursor.backlogged());
+    boolean backlogged =
+        sample.ends().keySet().stream()
+            .map(streams::get)
+            .anyMatch(cursor -> cursor != null && cursor.backlogged());
     boolean finished = sample.finished() && !backlogged && sample.heldTenants().isEmpty();
     Set<String> heldTenants = new TreeSet<>(sample.heldTenants());
     PendingSamples.Captured captured =

@@ -36,9 +36,11 @@ public final class Shard {
     return log.getCached().state();
   }
 
-  ShardState getRecent() throws IOException { return log.getRecent().state(); }
+  ShardState getRecent() throws IOException {
+    return log.getRecent().state();
+  }
 
- ShardState refresh() throws IOException {
+  ShardState refresh() throws IOException {
     return log.refresh().state();
   }
 

@@ -192,10 +192,15 @@ public final class BatchCollector {
         return new SealedTime(state.sealedTo(), state.tenant() == null ? resolvedTime : 0);
       }
       long knownTime = queue.getSealedTime();
-      Stall known = sealedTimesByTenant.merge(tenant, new Stall(knownTime, now), (old, current) -> old.logTime() == knownTime ? old : current);
+      Stall known =
+          sealedTimesByTenant.merge(
+              tenant,
+              new Stall(knownTime, now),
+              (old, current) -> old.logTime() == knownTime ? old : current);
       // The owner publishes each seal as a watermark, unless it fails first.
       long timeout = queue.getState().tenant() == null ? interval : 2 * interval;
- if (Math.abs(now - known.since()) < timeout && !isSealDue(tenant, slices, knownTime, timeout)) {
+      if (Math.abs(now - known.since()) < timeout
+          && !isSealDue(tenant, slices, knownTime, timeout)) {
         return new SealedTime(knownTime, knownTime);
       }
       sealedTimesByTenant.put(tenant, new Stall(knownTime, now));

@@ -46,7 +46,7 @@ public final class Shipper {
   private final Executor executor;
   private volatile Map<String, TenantShipper> tenants = Map.of();
   private volatile Runnable shipmentListener = () -> {};
- private CompletableFuture<?> heartbeat = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> heartbeat = CompletableFuture.completedFuture(null);
 
   private record Ranked(TenantShipper tenant, long rank) {}
 
@@ -69,27 +69,35 @@ public final class Shipper {
   }
 
   /** {@code listener} runs whenever a shipment ends, after which another may fit. */
-  public void setShipmentListener(Runnable listener) { shipmentListener = listener; }
+  public void setShipmentListener(Runnable listener) {
+    shipmentListener = listener;
+  }
 
   /** Follows new tenants and changes of ownership. Call it about every second. */
   public void updateTenants() throws IOException {
-    List<String> members = ownership.getMembers();
+
     Map<String, TenantShipper> owned = new TreeMap<>();
     for (String name : spool.listTenants()) {
-      if (Ownership.selectOwner(members, name).equals(ownership.getSelf())) {
+      if (ownership.owns(name)) {
         TenantShipper known = tenants.get(name);
         owned.put(
             name,
             known != null
                 ? known
                 : new TenantShipper(
-                    name, spool.open(name), transport, priorities, clock, executor, () -> shipmentListener.run()));
+                    name,
+                    spool.open(name),
+                    transport,
+                    priorities,
+                    clock,
+                    executor,
+                    () -> shipmentListener.run()));
       }
     }
     tenants = owned;
   }
 
-  /** Starts the shipments that fit in memory, without blocking.  */
+  /** Starts the shipments that fit in memory, without blocking. */
   public void runOnce() throws IOException {
     List<Ranked> active = new ArrayList<>();
     long totalBytes = 0;

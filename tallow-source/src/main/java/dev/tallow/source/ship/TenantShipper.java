@@ -56,7 +56,7 @@ final class TenantShipper {
   private final Priorities priorities;
   private final InstantSource clock;
   private final Executor executor;
- private final Runnable shipmentListener;
+  private final Runnable shipmentListener;
   private final ShipmentPlanner planner = new ShipmentPlanner();
   private final RateMeter writeRate = new RateMeter(WRITE_RATE_DECAY);
 
@@ -84,8 +84,9 @@ final class TenantShipper {
       LogTransport transport,
       Priorities priorities,
       InstantSource clock,
-      Executor executor, Runnable shipmentListener) {
- this.shipmentListener = shipmentListener;
+      Executor executor,
+      Runnable shipmentListener) {
+    this.shipmentListener = shipmentListener;
     this.name = name;
     this.spool = spool;
     this.transport = transport;
@@ -171,7 +172,11 @@ final class TenantShipper {
     IoFutures.call(() -> readPayload(shipment), executor)
         .thenCompose(payload -> transport.sendShipment(shipment, payload))
         .thenCompose(receipt -> release(shipment, receipt))
-        .whenComplete((receipt, failure) -> { recordEnd(shipment, receipt, failure); shipmentListener.run(); });
+        .whenComplete(
+            (receipt, failure) -> {
+              recordEnd(shipment, receipt, failure);
+              shipmentListener.run();
+            });
     return true;
   }
 

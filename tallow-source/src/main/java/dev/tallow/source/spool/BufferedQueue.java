@@ -1,23 +1,25 @@
 package dev.tallow.source.spool;
 
-import java.util.Iterator;
-import dev.tallow.common.model.Segment;
-import dev.tallow.common.store.ObjectStore;
-import java.util.List;
-import dev.tallow.common.store.RunFormat;
-import java.util.ArrayList;
-import java.time.InstantSource;
-import dev.tallow.common.model.TenantId;
-import java.util.OptionalLong;
-import java.util.Optional;
-import java.util.Map;
-import java.io.IOException;
-import java.util.concurrent.ConcurrentHashMap;
+import dev.tallow.common.link.RateMeter;
 import dev.tallow.common.model.Gap;
-import org.jspecify.annotations.Nullable;
-import java.util.Deque;
-import java.util.ArrayDeque;
 import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.RunFormat;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A tenant's queue, followed by the segments that this process holds in memory. Those are dropped
@@ -42,6 +44,7 @@ final class BufferedQueue implements TenantSpool {
 
   private final Map<String, RunFormat.Encoded> parts = new ConcurrentHashMap<>();
   private final Deque<Buffered> segments = new ArrayDeque<>();
+  private final RateMeter sealRate = new RateMeter(Duration.ofMinutes(1));
   private @Nullable Watermark watermark;
 
   /** The queue's state from which {@link #state} was derived; null after a change in memory. */
@@ -75,8 +78,11 @@ final class BufferedQueue implements TenantSpool {
     SpoolState extended = base;
     for (Iterator<Buffered> iterator = segments.iterator(); iterator.hasNext(); ) {
       Buffered buffered = iterator.next();
-      if (buffered.tenant().equals(extended.tenant()) && !extended.isDiscarding() && buffered.segment().from() == extended.sealedTo()) {
-        extended = SpoolMachine.INSTANCE.apply(extended, new SpoolChange.Append(buffered.segment()));
+      if (buffered.tenant().equals(extended.tenant())
+          && !extended.isDiscarding()
+          && buffered.segment().from() == extended.sealedTo()) {
+        extended =
+            SpoolMachine.INSTANCE.apply(extended, new SpoolChange.Append(buffered.segment()));
       } else {
         iterator.remove();
         dropParts(buffered.segment().parts());
@@ -123,7 +129,9 @@ final class BufferedQueue implements TenantSpool {
 
   private boolean isCaughtUp() throws IOException {
     SpoolState stored = queue.getRecent();
-    return stored.queue().isEmpty() && stored.mode() == SpoolState.Mode.ACTIVE && !stored.isDiscarding();
+    return stored.queue().isEmpty()
+        && stored.mode() == SpoolState.Mode.ACTIVE
+        && !stored.isDiscarding();
   }
 
   @Override
@@ -145,10 +153,17 @@ final class BufferedQueue implements TenantSpool {
 
   @Override
   public boolean append(Segment segment) throws IOException {
+    synchronized (this) {
+      sealRate.add(segment.getRawBytes(), clock.millis());
+    }
     boolean buffered = false;
     try {
       synchronized (writeLock) {
-        buffered = segment.gap() == null && !segment.dropsNamespace() && isCaughtUp() && tryBuffer(segment);
+        buffered =
+            segment.gap() == null
+                && !segment.dropsNamespace()
+                && isCaughtUp()
+                && tryBuffer(segment);
         if (buffered) {
           return true;
         }
@@ -173,6 +188,10 @@ final class BufferedQueue implements TenantSpool {
     segments.add(new Buffered(current.tenant(), segment, clock.millis()));
     queueState = null;
     return true;
+  }
+
+  synchronized long measureSealRate() {
+    return sealRate.getBytesPerSecond(clock.millis());
   }
 
   synchronized boolean hasSegmentSealedBefore(long time) {
@@ -209,7 +228,9 @@ final class BufferedQueue implements TenantSpool {
     }
   }
 
-  /** The queue refuses a segment with a part that was dropped, since it has not stored that part. */
+  /**
+   * The queue refuses a segment with a part that was dropped, since it has not stored that part.
+   */
   private boolean writeSegment(Segment segment) throws IOException {
     TenantId tenant = queue.getState().tenant();
     for (ObjectRef reference : segment.parts()) {
@@ -238,7 +259,9 @@ final class BufferedQueue implements TenantSpool {
   @Override
   public byte[] readPart(ObjectRef reference, int offset, int maxLength) throws IOException {
     RunFormat.Encoded part = parts.get(reference.name());
-    return part == null ? queue.readPart(reference, offset, maxLength) : ObjectStore.slice(part.content(), offset, maxLength);
+    return part == null
+        ? queue.readPart(reference, offset, maxLength)
+        : ObjectStore.slice(part.content(), offset, maxLength);
   }
 
   @Override
@@ -247,7 +270,9 @@ final class BufferedQueue implements TenantSpool {
       queue.release(tenant, time);
     }
     synchronized (this) {
-      while (!segments.isEmpty() && segments.element().tenant().equals(tenant) && segments.element().segment().to() <= time) {
+      while (!segments.isEmpty()
+          && segments.element().tenant().equals(tenant)
+          && segments.element().segment().to() <= time) {
         Segment confirmed = segments.remove().segment();
         dropParts(confirmed.parts());
         advanceWatermark(new Watermark(tenant, confirmed.to(), confirmed.to()));

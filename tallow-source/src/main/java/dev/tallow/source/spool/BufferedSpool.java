@@ -1,19 +1,20 @@
 package dev.tallow.source.spool;
 
-import java.util.List;
-import dev.tallow.common.config.CaptureSettings;
-import dev.tallow.common.config.Settings;
-import java.time.InstantSource;
-import java.util.TreeMap;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
+import dev.tallow.common.config.CaptureSettings;
+import dev.tallow.common.config.LinkSettings;
+import dev.tallow.common.config.Settings;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.Map;
-import java.time.Duration;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.io.IOException;
-import dev.tallow.common.config.LinkSettings;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The spool as an agent's sequencer and shipper see it: a segment of a caught-up tenant is shipped
@@ -38,7 +39,9 @@ public final class BufferedSpool implements Spool {
     this.clock = clock;
   }
 
-  /** Buffers segments while {@code linkUp} holds, and calls {@code segmentListener} after each seal. */
+  /**
+   * Buffers segments while {@code linkUp} holds, and calls {@code segmentListener} after each seal.
+   */
   public void connectShipper(BooleanSupplier linkUp, Runnable segmentListener) {
     this.linkUp = linkUp;
     this.segmentListener = segmentListener;
@@ -60,8 +63,12 @@ public final class BufferedSpool implements Spool {
 
   /** Lists the tenants to pass to {@link #flushSegments}. */
   public List<String> listOverdueTenants() {
-    long deadline = linkUp.getAsBoolean() ? clock.millis() - getBufferTime().toMillis() : Long.MAX_VALUE;
-    return queues.entrySet().stream().filter(entry -> entry.getValue().hasSegmentSealedBefore(deadline)).map(Map.Entry::getKey).toList();
+    long deadline =
+        linkUp.getAsBoolean() ? clock.millis() - getBufferTime().toMillis() : Long.MAX_VALUE;
+    return queues.entrySet().stream()
+        .filter(entry -> entry.getValue().hasSegmentSealedBefore(deadline))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Writes the tenant's buffered segments to its queue. */
@@ -84,13 +91,23 @@ public final class BufferedSpool implements Spool {
     }
   }
 
+  /** Returns the raw bytes per second that this process has recently sealed, by tenant. */
+  public Map<String, Long> measureSealRates() {
+    return new TreeMap<>(Maps.transformValues(queues, BufferedQueue::measureSealRate));
+  }
+
   private Duration getBufferTime() {
     return Comparators.min(MAX_BUFFER_TIME, settings.get().get(CaptureSettings.SEAL_INTERVAL));
   }
 
   /** Refuses more than the link can send in half the buffer time. */
   boolean tryReserveBytes(long byteCount) {
-    long limitBytes = Math.min(MAX_BUFFERED_BYTES, settings.get().get(LinkSettings.BANDWIDTH).getRate(clock.millis()) * getBufferTime().toMillis() / 2000);
+    long limitBytes =
+        Math.min(
+            MAX_BUFFERED_BYTES,
+            settings.get().get(LinkSettings.BANDWIDTH).getRate(clock.millis())
+                * getBufferTime().toMillis()
+                / 2000);
     if (bufferedBytes.addAndGet(byteCount) <= limitBytes && linkUp.getAsBoolean()) {
       return true;
     }

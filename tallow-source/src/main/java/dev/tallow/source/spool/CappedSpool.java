@@ -1,9 +1,9 @@
 package dev.tallow.source.spool;
 
-import dev.tallow.common.store.FactStore;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.CachedValue;
+import dev.tallow.common.store.FactStore;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
 import java.io.IOException;
@@ -21,19 +21,20 @@ public final class CappedSpool implements Spool {
   private final Storage storage;
   private final InstantSource clock;
   private final CapEnforcer cap;
- private final FactStore<String, Watermark> watermarks;
+  private final FactStore<String, Watermark> watermarks;
   private final CachedValue<List<String>> tenants;
   private final Map<String, TenantQueue> queues = new ConcurrentHashMap<>();
 
   public CappedSpool(Storage storage, Supplier<Settings> settings, InstantSource clock) {
     this.storage = storage;
     this.clock = clock;
- this.watermarks = new FactStore<>(storage, "watermarks", new Watermark.Schema(), clock);
+    this.watermarks = new FactStore<>(storage, "watermarks", new Watermark.Schema(), clock);
     this.cap = new CapEnforcer(new QuotaLedger(storage), settings, this::open);
     this.tenants =
         new CachedValue<>(
             clock,
-            storage.notifications(), TENANTS,
+            storage.notifications(),
+            TENANTS,
             () ->
                 storage.objects().list(TENANTS).stream()
                     .map(ObjectStore.Entry::name)
@@ -48,7 +49,8 @@ public final class CappedSpool implements Spool {
 
   @Override
   public TenantQueue open(String tenant) {
-    return queues.computeIfAbsent(tenant, name -> new TenantQueue(name, storage, watermarks, cap, clock));
+    return queues.computeIfAbsent(
+        tenant, name -> new TenantQueue(name, storage, watermarks, cap, clock));
   }
 
   /** Must precede the first sealing, which otherwise cannot recall a loan and evicts instead. */
@@ -69,5 +71,7 @@ public final class CappedSpool implements Spool {
     return cap;
   }
 
-  FactStore<String, Watermark> getWatermarks() { return watermarks; }
+  FactStore<String, Watermark> getWatermarks() {
+    return watermarks;
+  }
 }

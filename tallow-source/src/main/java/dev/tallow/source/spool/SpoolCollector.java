@@ -11,12 +11,13 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class SpoolCollector {
   private static final int IDLE_PASSES_PER_SCAN = 60;
 
- private final CappedSpool spool;
- private final Map<String, Integer> idlePassCounts = new ConcurrentHashMap<>();
+  private final CappedSpool spool;
+  private final Map<String, Integer> idlePassCounts = new ConcurrentHashMap<>();
   private final Map<String, Observation> observations = new ConcurrentHashMap<>();
 
   /** What one pass saw of a tenant's unreferenced parts. */
-  private record Observation(Set<String> orphans, Set<String> pending, long sealedTo, long usedBytes) {}
+  private record Observation(
+      Set<String> orphans, Set<String> pending, long sealedTo, long usedBytes) {}
 
   public SpoolCollector(CappedSpool spool) {
     this.spool = spool;
@@ -25,8 +26,11 @@ public final class SpoolCollector {
   /** As {@link #runOnce}, but reads storage only now and then for a tenant that stores nothing. */
   public void runIfDue(String tenant) throws IOException {
     Observation previous = observations.get(tenant);
-    if (previous == null || previous.usedBytes() > 0 || spool.open(tenant).getUsedBytes() > 0
-        || idlePassCounts.merge(tenant, 1, Integer::sum) % IDLE_PASSES_PER_SCAN == Math.floorMod(tenant.hashCode(), IDLE_PASSES_PER_SCAN)) {
+    if (previous == null
+        || previous.usedBytes() > 0
+        || spool.open(tenant).getUsedBytes() > 0
+        || idlePassCounts.merge(tenant, 1, Integer::sum) % IDLE_PASSES_PER_SCAN
+            == Math.floorMod(tenant.hashCode(), IDLE_PASSES_PER_SCAN)) {
       runOnce(tenant);
     }
   }
@@ -36,7 +40,8 @@ public final class SpoolCollector {
     PartFiles files = queue.getFiles();
     Set<String> orphans = files.findOrphans(files.list(), queue.refresh());
     Observation current =
-        new Observation(orphans, files.listPendingNames(), queue.getState().sealedTo(), queue.getUsedBytes());
+        new Observation(
+            orphans, files.listPendingNames(), queue.getState().sealedTo(), queue.getUsedBytes());
     Observation previous = observations.put(tenant, current);
     if (previous != null && hasAbandonedParts(previous, current)) {
       queue.commitAndDeleteOrphans(state -> List.of(new SpoolChange.AdvancePartEpoch()));

@@ -1,12 +1,12 @@
 package dev.tallow.source.spool;
 
-import dev.tallow.common.store.FactStore;
 import com.google.common.primitives.Longs;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.FactStore;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.RunFormat;
 import dev.tallow.common.store.SegmentMerger;
@@ -35,10 +35,17 @@ public final class TenantQueue implements TenantSpool {
   private volatile boolean measured;
   private volatile @Nullable Segment idleRange;
 
-  TenantQueue(String name, Storage storage, FactStore<String, Watermark> watermarks, CapEnforcer cap, InstantSource clock) {
+  TenantQueue(
+      String name,
+      Storage storage,
+      FactStore<String, Watermark> watermarks,
+      CapEnforcer cap,
+      InstantSource clock) {
     String directory = CappedSpool.TENANTS + "/" + name;
     this.name = name;
-    this.log = new WatermarkedLog(name, storage.logs().open(directory + "/queue", SpoolMachine.INSTANCE), watermarks);
+    this.log =
+        new WatermarkedLog(
+            name, storage.logs().open(directory + "/queue", SpoolMachine.INSTANCE), watermarks);
     this.files = new PartFiles(storage.objects(), directory + "/parts");
     this.cap = cap;
     this.clock = clock;
@@ -60,9 +67,11 @@ public final class TenantQueue implements TenantSpool {
   }
 
   @Override
- public long getSealedTime() throws IOException { return log.getSealedTime(); }
+  public long getSealedTime() throws IOException {
+    return log.getSealedTime();
+  }
 
- PartFiles getFiles() {
+  PartFiles getFiles() {
     return files;
   }
 

@@ -1,12 +1,12 @@
 package dev.tallow.source.spool;
 
-import java.util.List;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
-import java.util.Map;
 import dev.tallow.common.store.FactStore;
-import java.io.IOException;
 import dev.tallow.common.store.Storage;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 
 /**
  * How far a tenant's log has come. One object holds the watermarks of all tenants, so a segment
@@ -41,13 +41,16 @@ record Watermark(TenantId tenant, long confirmedTo, long sealedTo) {
     if (!tenant.equals(other.tenant)) {
       return tenant.incarnation() > other.tenant.incarnation() ? this : other;
     }
-    return new Watermark(tenant, Math.max(confirmedTo, other.confirmedTo), Math.max(sealedTo, other.sealedTo));
+    return new Watermark(
+        tenant, Math.max(confirmedTo, other.confirmedTo), Math.max(sealedTo, other.sealedTo));
   }
 
   /** Lists the changes that move a queue that ends before {@link #confirmedTo} up to it. */
   List<SpoolChange> listChanges(SpoolState state) {
     return tenant.equals(state.tenant()) && confirmedTo > state.sealedTo()
-        ? List.of(new SpoolChange.Append(Segment.ofIdle(state.sealedTo(), confirmedTo)), new SpoolChange.Release(confirmedTo))
+        ? List.of(
+            new SpoolChange.Append(Segment.ofIdle(state.sealedTo(), confirmedTo)),
+            new SpoolChange.Release(confirmedTo))
         : List.of();
   }
 

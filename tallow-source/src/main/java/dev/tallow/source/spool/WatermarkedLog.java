@@ -1,12 +1,12 @@
 package dev.tallow.source.spool;
 
-import java.util.List;
-import java.util.stream.Stream;
+import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.FactStore;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import dev.tallow.common.store.CommitLog;
+import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A queue's commit log, advanced to its durable {@link Watermark}, which each commit includes. */
 final class WatermarkedLog implements CommitLog<SpoolState, SpoolChange> {
@@ -19,7 +19,10 @@ final class WatermarkedLog implements CommitLog<SpoolState, SpoolChange> {
 
   private record View(SpoolState stored, Watermark watermark, SpoolState advanced) {}
 
-  WatermarkedLog(String name, CommitLog<SpoolState, SpoolChange> log, FactStore<String, Watermark> watermarks) {
+  WatermarkedLog(
+      String name,
+      CommitLog<SpoolState, SpoolChange> log,
+      FactStore<String, Watermark> watermarks) {
     this.name = name;
     this.log = log;
     this.watermarks = watermarks;
@@ -43,16 +46,22 @@ final class WatermarkedLog implements CommitLog<SpoolState, SpoolChange> {
   }
 
   @Override
-  public Versioned<SpoolState> commit(Function<SpoolState, List<SpoolChange>> decision) throws IOException {
+  public Versioned<SpoolState> commit(Function<SpoolState, List<SpoolChange>> decision)
+      throws IOException {
     watermarks.refresh();
     Watermark watermark = watermarks.findCached(name);
     if (watermark == null) {
       return advanceState(log.commit(decision));
     }
-    return advanceState(log.commit(stored -> {
-      List<SpoolChange> changes = decision.apply(watermark.advanceState(stored));
-      return changes.isEmpty() ? changes : Stream.concat(watermark.listChanges(stored).stream(), changes.stream()).toList();
-    }));
+    return advanceState(
+        log.commit(
+            stored -> {
+              List<SpoolChange> changes = decision.apply(watermark.advanceState(stored));
+              return changes.isEmpty()
+                  ? changes
+                  : Stream.concat(watermark.listChanges(stored).stream(), changes.stream())
+                      .toList();
+            }));
   }
 
   /** See {@link TenantSpool#getSealedTime}. */

@@ -1,36 +1,38 @@
 package dev.tallow.source.spool;
 
-import dev.tallow.common.model.Segment;
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import java.util.UUID;
-import dev.tallow.common.model.TenantId;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.tallow.common.store.Checksums;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.Map;
-import java.io.IOException;
-import dev.tallow.common.model.Gap;
-import java.nio.file.Path;
-import java.time.Instant;
-import dev.tallow.common.model.ObjectRef;
-import dev.tallow.common.storage.Storages;
-import java.nio.file.Files;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Iterables;
 import dev.tallow.common.config.Settings;
-import java.time.InstantSource;
-import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.log.RedundantLogStore;
-import java.util.concurrent.atomic.AtomicLong;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.Checksums;
 import dev.tallow.common.store.RunFormat;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class BufferedSpoolTest {
   private static final String NAME = "acme";
-  private static final Settings SETTINGS = new Settings(Map.of("log.cap", "100MB", "link.bandwidth", "8Mbps"));
+  private static final Settings SETTINGS =
+      new Settings(Map.of("log.cap", "100MB", "link.bandwidth", "8Mbps"));
 
   private final AtomicLong time = new AtomicLong(1_000_000);
   private final InstantSource clock = () -> Instant.ofEpochMilli(time.get());
@@ -51,7 +53,10 @@ class BufferedSpoolTest {
   }
 
   private CappedSpool newAgent() {
-    return new CappedSpool(Storages.open(new RedundantLogStore(new FileObjectStore(directory))), () -> SETTINGS, clock);
+    return new CappedSpool(
+        Storages.open(new RedundantLogStore(new FileObjectStore(directory))),
+        () -> SETTINGS,
+        clock);
   }
 
   private SpoolState readDurableState() throws IOException {
@@ -62,11 +67,13 @@ class BufferedSpoolTest {
     List<ObjectRef> parts = new ArrayList<>();
     for (int size : partSizes) {
       byte[] content = new byte[size];
-      ObjectRef part = new ObjectRef(UUID.randomUUID() + ".run", size, Checksums.compute(content), size);
+      ObjectRef part =
+          new ObjectRef(UUID.randomUUID() + ".run", size, Checksums.compute(content), size);
       assertThat(queue.storePart(new RunFormat.Encoded(part, content))).isTrue();
       parts.add(part);
     }
-    Segment segment = new Segment(queue.getState().sealedTo(), time.addAndGet(1_000), parts, List.of(), null);
+    Segment segment =
+        new Segment(queue.getState().sealedTo(), time.addAndGet(1_000), parts, List.of(), null);
     assertThat(queue.append(segment)).isTrue();
     return segment;
   }
@@ -78,7 +85,9 @@ class BufferedSpoolTest {
   }
 
   private void assertQueued(Segment... expected) throws IOException {
-    assertThat(readDurableState().queue()).map(SpoolState.Queued::segment).containsExactly(expected);
+    assertThat(readDurableState().queue())
+        .map(SpoolState.Queued::segment)
+        .containsExactly(expected);
     assertThat(queue.getState()).isEqualTo(readDurableState());
     for (Segment segment : expected) {
       for (ObjectRef part : segment.parts()) {
@@ -136,10 +145,13 @@ class BufferedSpoolTest {
     sealSegment(100);
     newAgent().open(NAME).evict(new Gap(Gap.Cause.OPERATOR, "test"));
     buffered.flushSegments(NAME);
-    assertThat(queue.getState().queue()).singleElement().satisfies(queued -> {
-      assertThat(queued.segment().gap()).isNotNull();
-      assertThat(queued.segment().from()).isEqualTo(confirmed.to());
-    });
+    assertThat(queue.getState().queue())
+        .singleElement()
+        .satisfies(
+            queued -> {
+              assertThat(queued.segment().gap()).isNotNull();
+              assertThat(queued.segment().from()).isEqualTo(confirmed.to());
+            });
   }
 
   @Test

@@ -1,8 +1,5 @@
 package dev.tallow.source.spool;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.ArrayList;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.config.Settings;
@@ -25,13 +22,16 @@ import dev.tallow.source.capture.WalEntry;
 import dev.tallow.source.capture.WalPosition;
 import dev.tallow.source.capture.WalSource;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -86,15 +86,18 @@ class ShardSpaceTest {
     Shards shards = Shards.open(Storages.open(new FileObjectStore(directory)), () -> settings);
     Shard shard = shards.listShards().get(0);
     List<String> retiredServers = new ArrayList<>();
-    WalSource deadServer = new Backlog() {
-      @Override
-      public Sample sample(String server) {
-        return new Sample(super.sample(server).ends(), true, Set.of(), List.of());
-      }
+    WalSource deadServer =
+        new Backlog() {
+          @Override
+          public Sample sample(String server) {
+            return new Sample(super.sample(server).ends(), true, Set.of(), List.of());
+          }
 
-      @Override
-      public void retire(String server) { retiredServers.add(server); }
-    };
+          @Override
+          public void retire(String server) {
+            retiredServers.add(server);
+          }
+        };
     // The pass starts at 1 ms, and every later step of it follows the last entry.
     AtomicLong time = new AtomicLong(1);
     InstantSource clock = () -> Instant.ofEpochMilli(time.getAndSet(ENTRY_COUNT));

@@ -1,6 +1,5 @@
 package dev.tallow.tests.capture;
 
-import dev.tallow.source.spool.BufferedSpool;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.agent.capture.CaptureService;
 import dev.tallow.common.config.Settings;
@@ -11,6 +10,7 @@ import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.source.capture.WalSource;
+import dev.tallow.source.spool.BufferedSpool;
 import dev.tallow.source.spool.CappedSpool;
 import dev.tallow.source.spool.SpoolState;
 import dev.tallow.source.spool.TenantSpool;
@@ -40,7 +40,9 @@ final class SyntheticAgent {
     tenants = source.listTenants().stream().filter(ownership::owns).toList();
     capture =
         CaptureService.start(
-            new AgentContext(() -> settings, clock, ownership, tasks, null, storage, spool), source, new BufferedSpool(spool, () -> settings, clock));
+            new AgentContext(() -> settings, clock, ownership, tasks, null, storage, spool),
+            source,
+            new BufferedSpool(spool, () -> settings, clock));
     tasks.repeatForEach(
         "release", () -> Duration.ofMillis(500), 16, () -> tenants, this::releaseSegments);
   }

@@ -1,6 +1,5 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.source.spool.BufferedSpool;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.link.Priorities;
 import dev.tallow.common.store.Storage;
@@ -22,6 +21,7 @@ import dev.tallow.source.ship.Shipper;
 import dev.tallow.source.spool.BackfillSender;
 import dev.tallow.source.spool.BacklogDivider;
 import dev.tallow.source.spool.BacklogMerger;
+import dev.tallow.source.spool.BufferedSpool;
 import dev.tallow.source.spool.CappedSpool;
 import dev.tallow.source.spool.SchemaSource;
 import dev.tallow.source.spool.SpoolCollector;
@@ -51,9 +51,12 @@ final class SimulatedAgent {
       process.repeat(1, new ShardWorker(shards, shard, process, capture, collector)::runOnce);
     }
     BufferedSpool buffered = new BufferedSpool(spool, settings, process);
-    process.repeat(1, () -> process.runForEach(buffered.listOverdueTenants(), buffered::flushSegments));
+    process.repeat(
+        1, () -> process.runForEach(buffered.listOverdueTenants(), buffered::flushSegments));
     process.repeat(1, buffered::recordWatermarks);
-    Sequencer sequencer = new Sequencer(storage, shards, buffered, source, settings, process, process, SealExecutors.DIRECT);
+    Sequencer sequencer =
+        new Sequencer(
+            storage, shards, buffered, source, settings, process, process, SealExecutors.DIRECT);
     process.repeat(2, sequencer::refreshNamespaces);
     process.repeat(1, () -> process.runForEach(sequencer.listTenantsToSeal(), sequencer::runOnce));
     repeatForOwned(simulation.getMaintenanceTicks(), new SpoolCollector(spool)::runOnce);
@@ -63,7 +66,7 @@ final class SimulatedAgent {
     SimulatedLink link = new SimulatedLink(simulation, process, priorities);
     Shipper shipper =
         new Shipper(buffered, process, link, priorities, settings, process, Runnable::run);
- buffered.connectShipper(link::isUp, () -> {});
+    buffered.connectShipper(link::isUp, () -> {});
     process.repeat(
         1,
         () -> {

@@ -65,7 +65,8 @@ final class SimulatedServer {
                 .runOnce());
     repeatForOwned(maintenanceTicks, new Collector(repository, settings, process)::runOnce);
     Settings frequentCompaction = new Settings(Map.of("repository.compaction-fan-in", "12"));
- repeatForOwned(maintenanceTicks, new LogCompactor(repository, () -> frequentCompaction)::runOnce);
+    repeatForOwned(
+        maintenanceTicks, new LogCompactor(repository, () -> frequentCompaction)::runOnce);
   }
 
   /** Runs a request of {@code agent}. The request or its response may be lost. */
