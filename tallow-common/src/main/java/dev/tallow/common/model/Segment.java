@@ -96,4 +96,9 @@ public record Segment(
   public long getRawBytes() {
     return parts.stream().mapToLong(ObjectRef::rawBytes).sum();
   }
+
+  /** Returns {@code from}, or the tenant's registration for its first segment, which starts at zero. */
+  public long getStartTime(TenantId tenant) {
+    return from > 0 ? from : Math.min(tenant.incarnation(), to - 1);
+  }
 }

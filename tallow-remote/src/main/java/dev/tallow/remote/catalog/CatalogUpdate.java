@@ -139,9 +139,7 @@ final class CatalogUpdate {
 
   void reportGap(Segment segment) {
     if (segment.gap() != null) {
-      // A tenant's first segment starts at zero, but its history starts at its registration.
-      long from =
-          segment.from() > 0 ? segment.from() : Math.min(tenant.incarnation(), segment.to() - 1);
+      long from = segment.getStartTime(tenant);
       add(
           new CatalogChange.AddEvent(
               Event.ofGap(now, tenant.name(), from, segment.to(), segment.gap())));

@@ -1,5 +1,7 @@
 package dev.tallow.rpc.api;
 
+import org.jspecify.annotations.Nullable;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.Units;
 import dev.tallow.operations.access.Actor;
@@ -15,7 +17,7 @@ record AccessRoutes(TokenStore tokens, AuditLog audit, String site, InstantSourc
   private static final int MAX_AUDIT_LIMIT = 10_000;
 
   List<Route> listRoutes() {
-    return List.of(
+    return List.of(Route.ofGet("/v1/session", AccessRoutes::describeSession).withAccess(Route.Access.TENANT),
         Route.ofGet(
                 "/v1/tokens", request -> tokens.listTokens().stream().map(TokenView::of).toList())
             .withAccess(Route.Access.OPERATOR),
@@ -23,6 +25,17 @@ record AccessRoutes(TokenStore tokens, AuditLog audit, String site, InstantSourc
         Route.ofPost("/v1/tokens/{name}/revoke", this::revokeToken),
         Route.ofGet("/v1/audit", this::listAuditEntries, "until", "limit")
             .withAccess(Route.Access.OPERATOR));
+  }
+
+  /** What the request's token permits; {@code tenant} is a namespace. */
+  record Session(String name, Actor.Role role, @Nullable String tenant) {}
+
+  private static Session describeSession(ApiRequest request) {
+    AccessControl.Credential credential = request.getCredential();
+    return new Session(
+        credential.actor().name(),
+        credential.readOnly() ? Actor.Role.VIEWER : credential.actor().role(),
+        request.findScope().map(TenantId::name).orElse(null));
   }
 
   private TokenView addToken(ApiRequest request) throws IOException {

@@ -19,10 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class ApiRequest {
   private final Map<String, String> parameters;
   private final byte[] body;
-  private final @Nullable TenantId scope;
+  private final AccessControl.@Nullable Credential credential;
 
-  ApiRequest(Map<String, String> parameters, byte[] body, @Nullable TenantId scope) {
-    this.scope = scope;
+  ApiRequest(Map<String, String> parameters, byte[] body, AccessControl.@Nullable Credential credential) { this.credential = credential;
     this.parameters = parameters;
     this.body = body;
   }
@@ -49,7 +48,10 @@ public final class ApiRequest {
 
   /** Returns the tenant that the request's token is bound to, if any. */
   public Optional<TenantId> findScope() {
-    return Optional.ofNullable(scope);
+    return Optional.ofNullable(credential == null ? null : credential.actor().tenant()); }
+
+  AccessControl.Credential getCredential() {
+    return Objects.requireNonNull(credential, "a public route has no credential");
   }
 
   /** Parses a time parameter to epoch milliseconds; an offset is relative to {@code now}. */

@@ -165,8 +165,23 @@ public final class ApiServer implements Closeable {
   private Object handleAuthenticated(
       HttpExchange exchange, Route route, Map<String, String> parameters)
       throws IOException, InterruptedException {
-    AccessControl.Credential credential =
-        access.authenticate(exchange.getRequestHeaders().getFirst("Authorization"));
+    AccessControl.Credential credential = null;
+    try {
+      credential = access.authenticate(exchange.getRequestHeaders().getFirst("Authorization"));
+      return handleRequest(exchange, route, parameters, credential);
+    } catch (IOException | RuntimeException e) {
+      if (getStatusCode(e) < 500 || (credential != null && credential.actor().tenant() == null)) {
+        throw e;
+      }
+      // The cause can name hosts and paths, which neither a tenant nor a stranger may learn.
+      ApiException hidden = new ApiException(getStatusCode(e), "the site cannot answer now; try again, or ask the operator");
+      hidden.addSuppressed(e);
+      throw hidden;
+    }
+  }
+
+  private Object handleRequest(HttpExchange exchange, Route route, Map<String, String> parameters, AccessControl.Credential credential)
+      throws IOException, InterruptedException {
     Actor actor = credential.actor();
     String address = exchange.getRemoteAddress().getAddress().getHostAddress();
     String requestLine = route.method() + " " + exchange.getRequestURI();
@@ -177,7 +192,7 @@ public final class ApiServer implements Closeable {
       throw e;
     }
     byte[] body = route.isChange() ? readBody(exchange) : new byte[0];
-    ApiRequest request = new ApiRequest(parameters, body, actor.tenant());
+    ApiRequest request = new ApiRequest(parameters, body, credential);
     if (!route.isChange() || request.isSet("dry_run")) {
       return route.handler().handle(request);
     }

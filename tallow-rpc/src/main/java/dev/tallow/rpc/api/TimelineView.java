@@ -1,27 +1,37 @@
 package dev.tallow.rpc.api;
 
+import java.util.ArrayList;
 import com.google.common.base.Ascii;
-import dev.tallow.common.model.Gap;
-import dev.tallow.common.model.Segment;
-import dev.tallow.operations.status.Times;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
+import java.util.Comparator;
+import dev.tallow.remote.catalog.Disproof;
+import dev.tallow.common.model.Gap;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
+import com.google.common.collect.Lists;
+import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
-
+import java.util.Objects;
+import dev.tallow.common.model.Segment;
+import java.util.Set;
+import java.util.stream.Stream;
+import dev.tallow.remote.catalog.TableGap;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.operations.status.Times;
+import java.util.TreeSet;
 /**
  * A tenant's chain in time.
  *
  * @param restorable the ranges of restorable cuts
- * @param gaps the ranges whose log was lost, labelled with the cause
+ * @param gaps the ranges that are lost or suspect, labelled with the cause, oldest first
  * @param fulls from start to end, labelled with the state
  * @param incrementals the cuts of the complete ones
  */
 public record TimelineView(
-    List<Span> restorable, List<Span> gaps, List<Span> fulls, List<Instant> incrementals) {
+    List<Span> restorable, List<GapSpan> gaps, List<Span> fulls, List<Instant> incrementals) {
+
   /** A range of time; {@code to} is null while a full runs. */
   public record Span(Instant from, @Nullable Instant to, String label) {
     static Span of(long from, @Nullable Long to, String label) {
@@ -29,26 +39,22 @@ public record TimelineView(
     }
   }
 
-  /** Describes {@code state}, with the incrementals from {@code from} on. */
-  public static TimelineView of(CatalogState state, long from) {
-    List<Span> gaps = new ArrayList<>();
-    for (Segment segment : state.log()) {
-      Gap gap = segment.gap();
-      if (gap != null) {
-        Span span = Span.of(segment.from(), segment.to(), gap.cause().name());
-        Span last = gaps.isEmpty() ? null : gaps.get(gaps.size() - 1);
-        if (last != null && span.from().equals(last.to()) && span.label().equals(last.label())) {
-          gaps.set(gaps.size() - 1, new Span(last.from(), span.to(), span.label()));
-        } else {
-          gaps.add(span);
-        }
-      }
+  /** A range that is not restorable; {@code to} is null until a full ends it. */
+  public record GapSpan(Instant from, @Nullable Instant to, String label, @Nullable String id, String message) {
+    static GapSpan of(long from, long to, String label, @Nullable String id, String message) {
+      return new GapSpan(Instant.ofEpochMilli(from), to == Long.MAX_VALUE ? null : Instant.ofEpochMilli(to), label, id, message);
     }
+  }
+
+  /** Describes {@code state}, with the incrementals from {@code from} on. */
+  public static TimelineView of(TenantId tenant, CatalogState state, long from) {
     return new TimelineView(
         Chains.listWindows(state).stream()
             .map(window -> Span.of(window.from(), window.to(), "restorable"))
             .toList(),
-        gaps,
+        Stream.concat(listLostRanges(tenant, state).stream(), listChainGaps(state).stream())
+            .sorted(Comparator.comparing(GapSpan::from))
+            .toList(),
         state.backups().stream()
             .filter(Backup::isFull)
             .map(full -> Span.of(full.started(), full.completed(), full.state().name()))
@@ -61,5 +67,57 @@ public record TimelineView(
                         && backup.requireCut() >= from)
             .map(backup -> Instant.ofEpochMilli(backup.requireCut()))
             .toList());
+  }
+
+  /** Keeps an evenly spaced sample of at most {@code maxCount} incrementals. */
+  public TimelineView limitIncrementals(int maxCount) {
+    int groupSize = (incrementals.size() - 1) / maxCount + 1;
+    return new TimelineView(
+        restorable,
+        gaps,
+        fulls,
+        Lists.partition(incrementals, Math.max(1, groupSize)).stream().map(group -> group.get(group.size() - 1)).toList());
+  }
+
+  private static List<GapSpan> listLostRanges(TenantId tenant, CatalogState state) {
+    List<GapSpan> spans = new ArrayList<>();
+    for (Segment segment : state.log()) {
+      Gap gap = segment.superseded() == null ? segment.gap() : segment.superseded().loss();
+      if (gap == null) {
+        continue;
+      }
+      GapSpan span = GapSpan.of(segment.getStartTime(tenant), segment.to(), gap.cause().getEventType().toString(), gap.id(), gap.message());
+      GapSpan last = spans.isEmpty() ? null : spans.get(spans.size() - 1);
+      if (last != null
+          && span.from().equals(last.to())
+          && span.label().equals(last.label())
+          && Objects.equals(span.id(), last.id())) {
+        spans.set(spans.size() - 1, new GapSpan(last.from(), span.to(), last.label(), last.id(), last.message()));
+      } else {
+        spans.add(span);
+      }
+    }
+    return spans;
+  }
+
+  /** Lists the suspect ranges and the gaps of single tables. A later chain ends either. */
+  private static List<GapSpan> listChainGaps(CatalogState state) {
+    List<Chains.Chain> chains = Chains.listChains(state);
+    NavigableSet<Long> anchorCuts = new TreeSet<>(Set.of(Long.MAX_VALUE));
+    chains.forEach(chain -> anchorCuts.add(chain.anchor().requireCut()));
+    List<GapSpan> spans = new ArrayList<>();
+    for (Disproof disproof : state.conditions().disproofs()) {
+      long to = anchorCuts.tailSet(disproof.anchorCut(), false).first();
+      spans.add(GapSpan.of(disproof.provenTo(), to, "suspect", null, disproof.cause()));
+    }
+    for (Chains.Chain chain : chains) {
+      long nextCut = anchorCuts.tailSet(chain.anchor().requireCut(), false).first();
+      for (TableGap gap : chain.tableGaps()) {
+        if (gap.from() < nextCut) {
+          spans.add(GapSpan.of(gap.from(), Math.min(gap.to(), nextCut), "one_table", null, "table " + gap.table() + ": " + gap.cause()));
+        }
+      }
+    }
+    return spans;
   }
 }

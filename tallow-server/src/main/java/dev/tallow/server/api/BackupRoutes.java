@@ -1,5 +1,6 @@
 package dev.tallow.server.api;
 
+import java.util.function.Predicate;
 import static dev.tallow.server.api.TenantParameter.requireTenant;
 
 import dev.tallow.common.config.CatalogSettings;
@@ -43,7 +44,7 @@ record BackupRoutes(
 
   List<Route> listRoutes() {
     return List.of(
-        Route.ofGet("/v1/tenants/{tenant}/backups", this::listBackups)
+        Route.ofGet("/v1/tenants/{tenant}/backups", this::listBackups, "type", "limit")
             .withAccess(Route.Access.TENANT),
         Route.ofPost("/v1/tenants/{tenant}/backups", this::startBackup, "timeout"),
         Route.ofPost("/v1/tenants/{tenant}/seal", this::requestSeal),
@@ -56,10 +57,21 @@ record BackupRoutes(
   private List<BackupView> listBackups(ApiRequest request) throws IOException {
     TenantId tenant = requireTenant(repository, request);
     List<BackupView> views = new ArrayList<>();
-    for (Backup backup : repository.open(tenant).refresh().backups()) {
+    Predicate<Backup> filter = request.parseParameter("type", BackupRoutes::parseTypeFilter, backup -> true);
+    int limit = request.parseParameter("limit", Units::parseCount, Integer.MAX_VALUE);
+    List<Backup> backups = repository.open(tenant).refresh().backups().stream().filter(filter).toList();
+    for (Backup backup : backups.subList(Math.max(0, backups.size() - limit), backups.size())) {
       views.add(describeBackup(tenant, backup));
     }
     return views;
+  }
+
+  private static Predicate<Backup> parseTypeFilter(String type) {
+    return switch (type) {
+      case "full" -> Backup::isFull;
+      case "incremental" -> backup -> !backup.isFull();
+      default -> throw new IllegalArgumentException("expected full or incremental");
+    };
   }
 
   private BackupView describeBackup(TenantId tenant, Backup backup) throws IOException {

@@ -1,5 +1,7 @@
 package dev.tallow.server.api;
 
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.config.Units;
 import static dev.tallow.server.api.TenantParameter.requireTenant;
 
 import com.google.common.io.Resources;
@@ -23,7 +25,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 
-/** The dashboard, the metrics and the compliance report, with the tasks that feed them. */
+/** Timelines, the metrics and the compliance report, with the tasks that feed them. */
 record MonitoringRoutes(
     ServerContext context,
     SiteReader<RemoteReport> reporter,
@@ -50,30 +52,17 @@ record MonitoringRoutes(
     return new MonitoringRoutes(context, reporter, history, linkUsage);
   }
 
-  List<Route> listRoutes() throws IOException {
+  List<Route> listRoutes() {
     return List.of(
-        loadAsset("/", "index.html", "text/html"),
-        loadAsset("/dashboard.css", "dashboard.css", "text/css"),
-        loadAsset("/dashboard.js", "dashboard.js", "text/javascript"),
-        loadAsset("/charts.js", "charts.js", "text/javascript"),
-        loadAsset("/format.js", "format.js", "text/javascript"),
         Route.ofGet("/metrics", request -> readMetrics()),
         Route.ofGet("/v1/link", request -> linkUsage.listSamples()),
-        Route.ofGet("/v1/tenants/{tenant}/timeline", this::readTimeline, "from")
+        Route.ofGet("/v1/tenants/{tenant}/timeline", this::readTimeline, "from", "max_incrementals")
             .withAccess(Route.Access.TENANT),
         Route.ofGet("/v1/report", this::computeReport, "tenant", "from", "to")
             .withAccess(Route.Access.TENANT));
   }
 
-  private static Route loadAsset(String path, String name, String type) throws IOException {
-    Content content =
-        new Content(
-            type + "; charset=utf-8",
-            Resources.toString(
-                Resources.getResource(MonitoringRoutes.class, "dashboard/" + name),
-                StandardCharsets.UTF_8));
-    return Route.ofGet(path, request -> content).withAccess(Route.Access.PUBLIC);
-  }
+
 
   private Content readMetrics() throws IOException, InterruptedException {
     return new Content(
@@ -84,8 +73,9 @@ record MonitoringRoutes(
 
   private TimelineView readTimeline(ApiRequest request) throws IOException {
     long from = request.parseTime("from", context.clock().instant(), Instant.EPOCH);
-    return TimelineView.of(
-        context.catalog().open(requireTenant(context.catalog(), request)).refresh(), from);
+    TenantId tenant = requireTenant(context.catalog(), request);
+    return TimelineView.of(tenant, context.catalog().open(tenant).refresh(), from)
+        .limitIncrementals(request.parseParameter("max_incrementals", Units::parseCount, Integer.MAX_VALUE));
   }
 
   private ComplianceReport computeReport(ApiRequest request) throws IOException {

@@ -53,7 +53,8 @@ public final class ServerApi {
             .listRoutes());
     routes.addAll(new StandbyRoutes(repository, context.clock(), context.site()).listRoutes());
     routes.addAll(MonitoringRoutes.start(context, reporter).listRoutes());
-    routes.addAll(recoveryRoutes);
+    routes.addAll(DashboardRoutes.listRoutes());
+ routes.addAll(recoveryRoutes);
     return site.start(
         () -> reporter.publish(context.ownership()),
         new AlertSource.Remote(reporter),

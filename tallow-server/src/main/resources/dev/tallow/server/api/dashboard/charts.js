@@ -1,10 +1,11 @@
-import { createElement, formatLabel, formatRate, formatTime } from './format.js';
+import { createElement, setAttributes } from './dom.js';
+import { formatCut, formatLabel, formatRate, formatTime } from './format.js';
 
 /** In the order in which the link chart stacks them. */
 export const TRAFFIC_CLASSES = ['control', 'live_log', 'backlog', 'baseline', 'backfill', 'full'];
 
-const TICK_SECONDS = [10, 30, 60, 120, 300, 600, 1800, 3600, 14400, 43200, 86400, 172800, 604800, 2592000];
-const MAX_TICK_COUNT = 7;
+const TICK_SECONDS = [10, 30, 60, 120, 300, 600, 1800, 3600, 14400, 43200, 86400, 172800, 604800, 2592000, 7776000, 31536000];
+const MAX_TICK_COUNT = 6;
 
 /** Creates a bar over the fractions `start` to `end` of its parent's width. */
 export function createBar(className, start, end, title = '') {
@@ -23,7 +24,7 @@ function toFraction(time, range) {
 export function createAxis(range) {
   const seconds = (range.to - range.from) / 1000;
   const step = 1000 * (TICK_SECONDS.find((candidate) => seconds / candidate <= MAX_TICK_COUNT) ?? seconds / 4);
-  const [start, end] = step < 60e3 ? [11, 19] : step < 86400e3 ? [11, 16] : [5, 10];
+  const [start, end] = step < 60e3 ? [11, 19] : step < 86400e3 ? [11, 16] : step < 7776000e3 ? [5, 10] : [0, 7];
   const axis = createElement('div', 'axis');
   for (let time = Math.ceil(range.from / step) * step; time < range.to; time += step) {
     const fraction = toFraction(time, range);
@@ -36,28 +37,31 @@ export function createAxis(range) {
   return axis;
 }
 
+/** Returns the range that ends at `to` and starts at `from`, or else with the oldest of `timelines`. */
+export function findRange(timelines, from, to) {
+  const starts = timelines.flatMap((timeline) => (timeline ? [...timeline.restorable, ...timeline.fulls] : []))
+    .filter((span) => ['restorable', 'running', 'complete', 'suspect'].includes(span.label))
+    .map((span) => Date.parse(span.from));
+  return { from: from || Math.min(to - 60e3, ...starts), to };
+}
+
 export function createTimeline(timeline, range) {
   const track = createElement('div', 'timeline');
   const addSpan = (className, from, to, label) => {
     if (toFraction(to, range) >= 0) {
-      const title = `${label}: ${formatTime(from)}${from === to ? '' : ` to ${formatTime(to)}`} UTC`;
+      const title = `${label}: ${formatCut(from)}${from === to ? '' : ` to ${formatCut(to)}`}`;
       track.append(createBar(className, toFraction(from, range), toFraction(to, range), title));
     }
   };
   timeline.restorable.forEach((span) => addSpan('restorable', span.from, span.to, 'Restorable'));
-  // Denser marks would cover the range that they belong to.
-  if (timeline.incrementals.length <= 200) {
-    timeline.incrementals.forEach((cut) => addSpan('incremental', cut, cut, 'Incremental'));
-  }
-  timeline.gaps.forEach((span) => addSpan('gap', span.from, span.to, `Gap (${formatLabel(span.label)})`));
+  timeline.incrementals.forEach((cut) => addSpan('incremental', cut, cut, 'Incremental'));
+  timeline.gaps.forEach((span) => addSpan('gap', span.from, span.to ?? range.to, `Gap (${formatLabel(span.label)})`));
   timeline.fulls.forEach((span) => addSpan(`full ${span.label}`, span.from, span.to ?? range.to, `Full (${span.label})`));
   return track;
 }
 
 function createShape(tag, attributes) {
-  const shape = document.createElementNS('http://www.w3.org/2000/svg', tag);
-  Object.entries(attributes).forEach(([name, value]) => shape.setAttribute(name, value));
-  return shape;
+  return setAttributes(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes);
 }
 
 /** Stacks the classes' rates under the configured bandwidth, and shades outages. */

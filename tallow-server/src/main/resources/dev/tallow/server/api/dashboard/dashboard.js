@@ -1,199 +1,130 @@
-import { TRAFFIC_CLASSES, createAxis, createBar, createLinkChart, createTimeline } from './charts.js';
-import { createElement, formatDuration, formatLabel, formatRate, formatSize, formatTime } from './format.js';
+import { deleteToken, fetchJson, fetchOptionalJson, hasToken, storeToken } from './api.js';
+import { NewestItemsTable, createTenantLink } from './components.js';
+import { createElement, getElement, setChildren } from './dom.js';
+import { formatCut, formatLabel, formatTime } from './format.js';
+import { loadOverview } from './overview.js';
+import { loadTenant } from './tenant.js';
 
 const REFRESH_MILLIS = 3000;
-const REQUEST_TIMEOUT_MILLIS = 30000;
-const PAGE_SIZE = 20;
-const EVENT_COUNT = 6;
-const STATES = ['healthy', 'baselining', 'catching_up', 'paused', 'stalled', 'needs_rebaseline'];
-const TOKEN_KEY = 'tallow-token';
 
-let pageIndex = 0;
+/** A refresh that takes longer marks the page as outdated. */
+const SLOW_REFRESH_MILLIS = 4000;
+const SIGN_OUT_REASON_KEY = 'tallow-sign-out-reason';
+const FAILURE_TYPES = ['backup_failed', 'cap_breach', 'capture_loss', 'chain_mismatch', 'corruption', 'drill_failed',
+  'repository_loss', 'standby_data_loss', 'unreadable'];
+
+const eventTable = new NewestItemsTable('events', [
+  ['Time (UTC)', 'time', (event) => formatTime(event.time)],
+  ['Type', 'type', (event) => createElement('span', FAILURE_TYPES.includes(event.type) ? 'missed' : '', formatLabel(event.type))],
+  ['Tenant', 'name', (event) => event.tenant && createTenantLink(event.tenant)],
+  ['Message', '', (event) => [event.message, event.gap_to
+    && createElement('div', 'cause', `Lost: ${event.gap_from ? formatCut(event.gap_from) : 'everything up'} to ${formatCut(event.gap_to)}`)]],
+]);
+
+let session;
 let refreshCount = 0;
 let refreshTimer;
-let tokenWithoutLinkAccess;
 
-const getElement = (id) => document.getElementById(id);
-const setChildren = (id, ...children) => getElement(id).replaceChildren(...children);
-
-/** Fetches a route; resolves to null for the HTTP statuses in `absentStatuses`. */
-async function fetchJson(path, ...absentStatuses) {
-  const response = await fetch(`v1/${path}`, {
-    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
-  });
-  if (absentStatuses.includes(response.status)) return null;
-  const body = await response.json();
-  if (!response.ok) throw Object.assign(new Error(body.error), { status: response.status });
-  return body;
+function getFragment() {
+  return new URLSearchParams(location.hash.slice(1));
 }
 
-/** A tenant's token is refused once only, because each denial is an audit entry. */
-async function fetchLinkSamples() {
-  const token = sessionStorage.getItem(TOKEN_KEY);
-  const samples = token === tokenWithoutLinkAccess ? null : await fetchJson('link', 403);
-  if (!samples) tokenWithoutLinkAccess = token;
-  return samples;
-}
-
-function isInsideTarget(tenant) {
-  return tenant.recovery_point_age_seconds != null && tenant.recovery_point_age_seconds <= tenant.target_seconds;
-}
-
-function createLegendItem(className, label, value) {
-  return createElement('li', '', createElement('i', className), label, createElement('b', '', value));
-}
-
-function renderProblems(problems) {
-  setChildren('problems', ...problems.map((problem) => createElement('li', '', problem)));
-}
-
-function renderSummary(status) {
+function renderHeader(status) {
   const createSite = (label, isUp) =>
     createElement('span', 'site', createElement('i', isUp ? 'healthy' : 'needs_rebaseline'), `${label} ${isUp ? 'up' : 'down'}`);
   setChildren('sites', createSite('Source', status.source_reachable), createSite('Link', status.link.up),
     createSite('Remote', status.remote_reachable));
   setChildren('updated', `${formatTime(status.time)} UTC`);
-
-  const total = status.tenants.length;
-  setChildren('in-target', `${status.tenants.filter(isInsideTarget).length}`, createElement('small', '', ` of ${total}`));
-  const counts = STATES.map((state) => [state, status.tenants.filter((tenant) => tenant.state === state).length])
-    .filter(([, count]) => count > 0);
-  let offset = 0;
-  setChildren('state-bar', ...counts.map(([state, count]) => createBar(state, offset / total, (offset += count) / total)));
-  setChildren('state-counts', ...counts.map(([state, count]) => createLegendItem(state, formatLabel(state), `${count}`)));
-
-  const used = status.retained_bytes / status.cap_bytes || 0;
-  setChildren('retained', formatSize(status.retained_bytes), createElement('small', '', ` of ${formatSize(status.cap_bytes)}`));
-  setChildren('cap-bar', createBar(used > 0.7 ? 'stalled' : 'baselining', 0, used));
-  const forecast = status.seconds_until_cap == null ? 'No backlog is growing.'
-    : `First eviction in ${formatDuration(status.seconds_until_cap)} at the current growth.`;
-  setChildren('cap-note', status.retained_bytes == null ? 'The source is unreachable.'
-    : `${(used * 100).toFixed(1)}% of the cap. ${forecast}`);
+  setChildren('problems', ...status.problems.map((problem) => createElement('li', '', problem)));
 }
 
-function renderLink(samples) {
-  getElement('link-card').hidden = !samples?.length;
-  if (!samples?.length) return;
-  const latest = samples.at(-1);
-  const rate = Object.values(latest.rates).reduce((sum, value) => sum + value, 0);
-  setChildren('link-rate', latest.up ? `${formatRate(rate)} of ${formatRate(latest.bandwidth)}` : 'Link down');
-  setChildren('link-chart', createLinkChart(samples));
-  setChildren('link-legend', ...TRAFFIC_CLASSES.map((name) =>
-    createLegendItem(`class-${name}`, formatLabel(name), formatRate(latest.rates[name] ?? 0))),
-  createLegendItem('outage', 'Link down', ''));
+/** Shows the view with the element id `viewId`, or none if it is null. */
+function showView(viewId) {
+  const opensTenant = viewId === 'tenant' && getElement('tenant').hidden;
+  ['overview', 'tenant'].forEach((id) => (getElement(id).hidden = id !== viewId));
+  getElement('event-card').hidden = !viewId;
+  if (opensTenant) getElement('tenant-name').focus();
 }
 
-function createTenantRow(tenant, timeline, range) {
-  const age = tenant.recovery_point_age_seconds;
-  const used = age == null ? 0 : age / tenant.target_seconds;
-  const meter = createElement('div', 'meter', createBar(used > 1 ? 'needs_rebaseline' : used > 0.5 ? 'catching_up' : 'healthy', 0, used));
-  const ageText = createElement('span', used > 1 ? 'missed' : '', formatDuration(age),
-    createElement('small', '', ` / ${formatDuration(tenant.target_seconds)}`));
-  const state = createElement('td', '', createElement('span', `badge ${tenant.state}`, formatLabel(tenant.state)),
-    createElement('span', 'cause', tenant.cause ?? ''));
-  state.title = tenant.cause ? `${tenant.cause}\nNext step: ${tenant.next_step}` : '';
-  const standbyLag = tenant.sync_point && Math.max(0, range.to - Date.parse(tenant.sync_point)) / 1000;
-  return createElement('tr', '',
-    createElement('td', 'name', tenant.name),
-    state,
-    createElement('td', '', createElement('div', 'gauge', meter, ageText)),
-    createElement('td', 'number', formatDuration(standbyLag)),
-    createElement('td', 'number', formatSize(tenant.retained_bytes)),
-    createElement('td', 'chain', timeline ? createTimeline(timeline, range) : ''));
+function setConnectionError(message) {
+  setChildren('connection', ...(message ? [message] : []));
+  document.body.classList.toggle('stale', message != null);
 }
 
-function renderTenants({ tenants, timelines, matchCount, from, to }) {
-  const starts = timelines.flatMap((timeline) => (timeline ? [...timeline.restorable, ...timeline.fulls] : []))
-    .map((span) => Date.parse(span.from));
-  const range = { from: from || Math.min(to - 60e3, ...starts), to };
-  setChildren('axis', createAxis(range));
-  setChildren('tenant-rows', ...tenants.map((tenant, index) => createTenantRow(tenant, timelines[index], range)));
-  const offset = pageIndex * PAGE_SIZE;
-  setChildren('page', matchCount ? `${offset + 1}–${offset + tenants.length} of ${matchCount}` : 'No tenants');
-  getElement('previous').disabled = pageIndex === 0;
-  getElement('next').disabled = offset + PAGE_SIZE >= matchCount;
+/** Resolves to a function that renders the view that the fragment names. */
+async function loadView() {
+  session ??= await fetchJson('session');
+  const tenant = getFragment().get('tenant') ?? session.tenant;
+  const events = fetchOptionalJson('events', { limit: eventTable.limit, ...(tenant ? { tenant } : {}) });
+  const status = await fetchJson('status', tenant ? { tenant } : { all: true });
+  const [renderView, loadedEvents] = await Promise.all([(tenant ? loadTenant : loadOverview)(status, session), events]);
+  return () => {
+    renderHeader(status);
+    renderView();
+    eventTable.renderItems(loadedEvents);
+    showView(tenant ? 'tenant' : 'overview');
+  };
 }
 
-function renderEvents(events) {
-  setChildren('event-rows', ...events.reverse().map((event) => createElement('tr', '',
-    createElement('td', 'time', formatTime(event.time)),
-    createElement('td', event.gap_from ? 'type missed' : 'type', formatLabel(event.type)),
-    createElement('td', 'name', event.tenant ?? ''),
-    createElement('td', 'message', event.message))));
-}
-
-/** Fetches timelines for one page only, so the cost does not grow with the number of tenants. */
-async function fetchPage(status) {
-  const filter = getElement('filter').value.trim().toLowerCase();
-  const matches = status.tenants.filter((tenant) => tenant.name.toLowerCase().includes(filter));
-  pageIndex = Math.max(0, Math.min(pageIndex, Math.ceil(matches.length / PAGE_SIZE) - 1));
-  const tenants = matches.slice(pageIndex * PAGE_SIZE, (pageIndex + 1) * PAGE_SIZE);
-  const to = Date.parse(status.time);
-  const rangeSeconds = getElement('range').value;
-  const from = rangeSeconds ? to - rangeSeconds * 1000 : 0;
-  const query = from ? `?from=${from}` : '';
-  const timelines = await Promise.all(tenants.map((tenant) =>
-    fetchJson(`tenants/${encodeURIComponent(tenant.id ?? tenant.name)}/timeline${query}`, 404, 503)));
-  return { tenants, timelines, matchCount: matches.length, from, to };
-}
-
-function showSignIn(isShown) {
-  getElement('sign-in').hidden = !isShown;
-  getElement('sign-out').hidden = isShown;
-  getElement('content').hidden = isShown;
-}
-
-async function refresh() {
+async function refreshPage() {
   clearTimeout(refreshTimer);
   const sequence = ++refreshCount;
-  if (!sessionStorage.getItem(TOKEN_KEY)) {
-    showSignIn(true);
-    return;
-  }
+  refreshTimer = setTimeout(() => setConnectionError('The server has not answered yet. The page is outdated.'), SLOW_REFRESH_MILLIS);
   try {
-    const [status, samples, events] =
-      await Promise.all([fetchJson('status'), fetchLinkSamples(), fetchJson(`events?limit=${EVENT_COUNT}`)]);
-    const page = await fetchPage(status);
+    const renderPage = await loadView();
     if (sequence !== refreshCount) return;
-    renderProblems(status.problems);
-    renderSummary(status);
-    renderLink(samples);
-    renderTenants(page);
-    renderEvents(events);
-    showSignIn(false);
-    document.body.classList.remove('stale');
+    renderPage();
+    setConnectionError(null);
   } catch (error) {
     if (sequence !== refreshCount) return;
-    renderProblems([`Cannot refresh: ${error.message}`]);
-    document.body.classList.add('stale');
-    if (error.status === 401) sessionStorage.removeItem(TOKEN_KEY);
+    if (error.status === 401) signOut(`Cannot sign in: ${error.message}`);
+    setConnectionError(`Cannot refresh: ${error.message}`);
   }
-  refreshTimer = setTimeout(refresh, sessionStorage.getItem(TOKEN_KEY) ? REFRESH_MILLIS : 0);
+  clearTimeout(refreshTimer);
+  refreshTimer = setTimeout(refreshPage, REFRESH_MILLIS);
 }
 
-function addAction(id, type, action) {
-  getElement(id).addEventListener(type, (event) => {
-    event.preventDefault();
-    action();
-    refresh();
-  });
+/** Loads the page again, so that nothing of the previous user stays in it. */
+function reloadPage(fragment) {
+  history.replaceState(null, '', `${location.pathname}#${fragment}`);
+  location.reload();
 }
 
-addAction('sign-in', 'submit', () => {
-  sessionStorage.setItem(TOKEN_KEY, encodeURIComponent(getElement('token').value.trim()));
-  getElement('token').value = '';
+function signIn(token) {
+  storeToken(token);
+  const fragment = getFragment();
+  fragment.delete('token');
+  reloadPage(fragment);
+}
+
+function signOut(reason) {
+  deleteToken();
+  sessionStorage.setItem(SIGN_OUT_REASON_KEY, reason);
+  reloadPage('');
+}
+
+function openFragment() {
+  // A browser never sends the fragment to a server.
+  const token = getFragment().get('token');
+  getElement('sign-in').hidden = hasToken() || token != null;
+  getElement('sign-out').hidden = !hasToken();
+  showView(null);
+  if (token != null) {
+    signIn(token);
+  } else if (hasToken()) {
+    refreshPage();
+  } else {
+    setConnectionError(sessionStorage.getItem(SIGN_OUT_REASON_KEY) || null);
+    sessionStorage.removeItem(SIGN_OUT_REASON_KEY);
+    getElement('token').focus();
+  }
+}
+
+getElement('sign-in').addEventListener('submit', (event) => {
+  event.preventDefault();
+  signIn(getElement('token').value);
 });
-addAction('sign-out', 'click', () => sessionStorage.removeItem(TOKEN_KEY));
-addAction('filter', 'input', () => (pageIndex = 0));
-addAction('previous', 'click', () => pageIndex--);
-addAction('next', 'click', () => pageIndex++);
-getElement('range').addEventListener('change', refresh);
-
-// A browser never sends the fragment to a server.
-const fragmentToken = new URLSearchParams(location.hash.slice(1)).get('token');
-if (fragmentToken) {
-  sessionStorage.setItem(TOKEN_KEY, encodeURIComponent(fragmentToken));
-  history.replaceState(null, '', location.pathname);
-}
-refresh();
+getElement('sign-out').addEventListener('click', () => signOut(''));
+window.addEventListener('refresh', refreshPage);
+window.addEventListener('hashchange', openFragment);
+openFragment();

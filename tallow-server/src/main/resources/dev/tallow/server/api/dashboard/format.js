@@ -1,12 +1,4 @@
-const UNKNOWN = '–';
-
-/** Creates an element. Strings among the children become text nodes, never markup. */
-export function createElement(tag, className, ...children) {
-  const element = document.createElement(tag);
-  element.className = className;
-  element.append(...children);
-  return element;
-}
+export const UNKNOWN = '–';
 
 function formatScaled(value, units) {
   if (value == null) return UNKNOWN;
@@ -35,6 +27,11 @@ export function formatDuration(seconds) {
 /** Formats epoch milliseconds or an RFC 3339 time as `YYYY-MM-DD hh:mm:ss` in UTC. */
 export function formatTime(time) {
   return new Date(time).toISOString().slice(0, 19).replace('T', ' ');
+}
+
+/** Formats a time as `tallow restore --time` takes it. */
+export function formatCut(time) {
+  return time == null ? UNKNOWN : new Date(time).toISOString();
 }
 
 export function formatLabel(name) {

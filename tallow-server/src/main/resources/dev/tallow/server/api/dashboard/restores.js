@@ -1,0 +1,87 @@
+import { postJson } from './api.js';
+import { createBadge, createProgress } from './components.js';
+import { addButtonListener, createButton, createElement, getElement, renderTable, requestRefresh, setChildren } from './dom.js';
+import { formatCut } from './format.js';
+
+const form = getElement('restore-form');
+let tenantName;
+
+function describeOutcome(job) {
+  const outcome = job.state === 'running' ? createProgress(job.progress, job)
+    : job.state === 'complete' ? [`${job.row_count.toLocaleString('en')} rows in ${job.tables.join(', ') || 'no table'}`] : [];
+  return [...outcome, ...[job.error, ...job.warnings].filter((text) => text).map((text) => createElement('div', 'cause', text))];
+}
+
+function createJobButton(job) {
+  if (job.state === 'running') return createButton('Cancel', 'cancel', job.id);
+  return job.state === 'failed' ? createButton('Resume', 'resume', job.id) : '';
+}
+
+export function canRestore(session) {
+  return session.role !== 'viewer';
+}
+
+/** Renders the form, and those of `jobs` that restore `tenant`. */
+export function renderRestores(tenant, jobs, timeline, session) {
+  if (tenantName !== tenant.name) {
+    tenantName = tenant.name;
+    form.reset();
+    selectPoint('latest', '');
+    setChildren('restore-error');
+  }
+  form.hidden = !canRestore(session);
+  getElement('restore-site').hidden = session.role !== 'operator';
+  getElement('restore-suspect').hidden = !timeline?.gaps.some((gap) => gap.label === 'suspect');
+  renderTable('restores', [
+    ['Id', 'code', (job) => job.id],
+    ['State', '', (job) => createBadge(job.state)],
+    ['Cut', 'code cut', (job) => formatCut(job.cut)],
+    ['Namespace', '', (job) => job.namespace],
+    ['Result', '', describeOutcome],
+    ['', 'action', (job) => canRestore(session) && createJobButton(job)],
+  ], jobs?.filter((job) => job.tenant.split('@')[0] === tenant.name).reverse(), 'No restores.');
+}
+
+function selectPoint(point, value) {
+  form.elements.point.value = point;
+  form.elements.value.value = value;
+  form.elements.value.disabled = point === 'latest';
+  form.elements.value.placeholder = point === 'time' ? '2026-03-01T12:00:00Z or -15m' : '';
+  getElement('restore-value-label').hidden = point === 'latest';
+  setChildren('restore-value-name', point === 'time' ? 'Time' : 'Backup id');
+}
+
+async function sendChange(path, body) {
+  setChildren('restore-error');
+  try {
+    await postJson(path, body);
+  } catch (error) {
+    setChildren('restore-error', error.status ? error.message : 'The server did not answer. Check the list below before you try again.');
+  }
+  requestRefresh();
+}
+
+form.elements.point.addEventListener('change', () => selectPoint(form.elements.point.value, ''));
+form.addEventListener('submit', async (event) => {
+  event.preventDefault();
+  const { point, value, namespace, table, site, suspect } = form.elements;
+  getElement('start-restore').disabled = true;
+  await sendChange('restores', {
+    tenant: tenantName,
+    [point.value]: point.value === 'latest' || value.value.trim(),
+    to_namespace: namespace.value.trim(),
+    table: table.value.trim() || null,
+    site: site.value,
+    allow_suspect: suspect.checked,
+  });
+  getElement('start-restore').disabled = false;
+});
+for (const point of ['backup', 'time']) {
+  addButtonListener(point, (value) => {
+    selectPoint(point, value);
+    form.elements.namespace.focus();
+  });
+}
+for (const action of ['cancel', 'resume']) {
+  addButtonListener(action, (id) => sendChange(`restores/${encodeURIComponent(id)}/${action}`, {}));
+}

@@ -1,0 +1,94 @@
+import { fetchJson, fetchOptionalJson, getTenantPath } from './api.js';
+import { createAxis, createTimeline, findRange } from './charts.js';
+import { NewestItemsTable, createBadge, createProgress, getStandbyLagSeconds } from './components.js';
+import { createButton, createElement, renderTable, setChildren } from './dom.js';
+import { UNKNOWN, formatCut, formatDuration, formatLabel, formatSize, formatTime } from './format.js';
+import { canRestore, renderRestores } from './restores.js';
+
+const INCREMENTAL_MARK_COUNT = 120;
+const EMPTY_TIMELINE = { restorable: [], gaps: [], fulls: [], incrementals: [] };
+
+let showsRestoreButtons = false;
+
+function createRestoreButton(point, value) {
+  return showsRestoreButtons && createButton('Restore', point, value);
+}
+
+const BACKUP_COLUMNS = [
+  ['Id', 'code', (backup) => backup.id],
+  ['State', '', (backup) => [createBadge(backup.state), backup.type === 'table' && 'Some tables']],
+  ['Cut', 'code cut', (backup) => formatCut(backup.cut)],
+  ['Started (UTC)', 'time', (backup) => formatTime(backup.started)],
+  ['Stored', 'number', (backup) => formatSize(backup.stored_bytes)],
+  ['Sent', 'number', (backup) => formatSize(backup.link_bytes)],
+  ['', 'action', (backup) => ['complete', 'suspect'].includes(backup.state) && createRestoreButton('backup', backup.id)],
+];
+const fullTable = new NewestItemsTable('fulls', BACKUP_COLUMNS);
+const incrementalTable = new NewestItemsTable('incrementals', BACKUP_COLUMNS);
+
+function renderSummary(tenant, status) {
+  setChildren('tenant-name', tenant.name);
+  setChildren('tenant-state', createBadge(tenant.state), tenant.cause ?? '',
+    createElement('span', 'note', tenant.next_step ? `. Next step: ${tenant.next_step}` : ''));
+  setChildren('tenant-figures', ...[
+    ['Recovery point age', formatDuration(tenant.recovery_point_age_seconds)],
+    ['Target', formatDuration(tenant.target_seconds)],
+    ['Standby lag', formatDuration(getStandbyLagSeconds(tenant, status))],
+    ['Retained at the source', formatSize(tenant.retained_bytes)],
+    ['Id', tenant.id ?? UNKNOWN],
+  ].map(([label, value]) => createElement('div', '', createElement('dt', '', label), createElement('dd', '', value))));
+}
+
+function describeProgress(progress) {
+  if (progress?.phase === 'awaiting_log') return ['its data is stored, and it waits for the log to reach its cut'];
+  if (progress?.phase !== 'transferring' || !progress.total_bytes) return ['it waits for its turn and its snapshots'];
+  return [...createProgress(progress.done_bytes / progress.total_bytes, progress),
+    ` (${formatSize(progress.done_bytes)} of ${formatSize(progress.total_bytes)})`];
+}
+
+function renderRunningFull(fulls) {
+  const full = fulls?.find((backup) => backup.state === 'running');
+  setChildren('running-full', ...(full ? ['Full ', createElement('code', '', full.id), ' is running: ', ...describeProgress(full.progress)] : []));
+}
+
+function renderTimeline(timeline, tenant, status) {
+  const range = findRange([timeline], 0, Date.parse(status.time));
+  setChildren('tenant-timeline', ...(timeline ? [createTimeline(timeline, range), createAxis(range)] : []));
+  renderTable('windows', [
+    ['From', 'code cut', (span) => formatCut(span.from)],
+    ['To', 'code cut', (span) => formatCut(span.to)],
+    ['Length', 'number', (span) => formatDuration((Date.parse(span.to) - Date.parse(span.from)) / 1000)],
+    ['', 'action', (span) => createRestoreButton('time', formatCut(span.to))],
+  ], timeline && [...timeline.restorable].reverse(), 'No time is restorable yet.');
+  const pending = (tenant.backfill?.pending ?? []).map((span) => ({ ...span, label: 'pending', message: 'the backfill has not arrived yet' }));
+  renderTable('gaps', [
+    ['Cause', 'type', (gap) => formatLabel(gap.label)],
+    ['From', 'code cut', (gap) => formatCut(gap.from)],
+    ['To', 'code cut', (gap) => (gap.to ? formatCut(gap.to) : 'the next full')],
+    ['Id', 'code cut', (gap) => gap.id],
+    ['Message', '', (gap) => gap.message],
+  ], timeline && [...timeline.gaps, ...pending].reverse(), 'No gaps.');
+}
+
+/** Resolves to a function that renders the page of the one tenant in `status`. */
+export async function loadTenant(status, session) {
+  const [tenant] = status.tenants;
+  // The remote site does not know a tenant until its first log arrives.
+  const fetchPart = (route, query, emptyValue) => (status.remote_reachable
+    ? fetchJson(`${getTenantPath(tenant)}/${route}`, query).catch((error) => (error.status === 404 ? emptyValue : null)) : null);
+  const [timeline, fulls, incrementals, jobs] = await Promise.all([
+    fetchPart('timeline', { max_incrementals: INCREMENTAL_MARK_COUNT }, EMPTY_TIMELINE),
+    fetchPart('backups', { type: 'full', limit: fullTable.limit }, []),
+    fetchPart('backups', { type: 'incremental', limit: incrementalTable.limit }, []),
+    status.remote_reachable ? fetchOptionalJson('restores') : null,
+  ]);
+  return () => {
+    showsRestoreButtons = canRestore(session);
+    renderSummary(tenant, status);
+    renderRunningFull(fulls);
+    renderTimeline(timeline, tenant, status);
+    renderRestores(tenant, jobs, timeline, session);
+    fullTable.renderItems(fulls);
+    incrementalTable.renderItems(incrementals);
+  };
+}
