@@ -50,6 +50,26 @@ groups:
         annotations:
           summary: "The {{ $labels.site }} site has a failing plugin or an unreadable commit log. Run 'tallow status'."
 
+      - alert: TallowJobStalled
+        expr: max by (site) (tallow_stalled_jobs) > 0 and on () (max(tallow_link_up) == 1)
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "Jobs at the {{ $labels.site }} site make no progress. Run 'tallow status'."
+
+      # It fires for a day, because the full that finds the fault may also repair it within seconds.
+      - alert: TallowChainDisproved
+        expr: count(time() - max by (tenant) (tallow_tenant_chain_disproved_timestamp_seconds) < 86400)
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} tenants have suspect backups. Run 'tallow events'."
+
+      - alert: TallowDrillFailed
+        expr: count(max by (tenant) (tallow_tenant_drill_failed) == 1)
+        labels: {severity: critical}
+        annotations:
+          summary: "The last drill of {{ $value }} tenants failed. Run 'tallow events'."
+
       - alert: TallowStandbyBehind
         expr: |
           count(

@@ -36,7 +36,7 @@ final class EventsCommand extends Subcommand {
     list.problems()
         .forEach(problem -> System.err.println("tallow: events are missing because " + problem));
     print(list.events(), () -> formatEvents(list.events()));
-    return list.problems().isEmpty() ? 0 : TallowCommand.FAILURE;
+    return list.isComplete() ? 0 : TallowCommand.FAILURE;
   }
 
   static String formatEvents(List<EventView> events) {

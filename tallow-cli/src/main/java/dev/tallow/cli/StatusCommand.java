@@ -26,34 +26,12 @@ final class StatusCommand extends Subcommand {
   public Integer call() throws IOException, InterruptedException {
     Status status = FallbackReader.newStatusReader(getSettings()).readStatus(tenant);
     print(status, () -> formatSummary(status) + "\n" + formatTenants(status));
-    List<String> failures = check ? listFailures(status) : List.of();
+    List<String> failures = check ? status.listFailures() : List.of();
     failures.forEach(failure -> System.err.println("tallow: check failed: " + failure));
     return failures.isEmpty() ? 0 : TallowCommand.FAILURE;
   }
 
-  private static List<String> listFailures(Status status) {
-    List<String> failures = new ArrayList<>(status.problems());
-    if (!status.link().up()) {
-      failures.add("the link is down");
-      return failures;
-    }
-    for (Status.Tenant tenant : status.tenants()) {
-      if (tenant.state() == Status.State.STALLED
-          || tenant.state() == Status.State.NEEDS_REBASELINE) {
-        failures.add("tenant " + tenant.name() + " is " + tenant.state() + ": " + tenant.cause());
-      } else if (tenant.restorableTo() == null) {
-        failures.add("tenant " + tenant.name() + " has no restorable point yet");
-      } else if (tenant.missesTarget()) {
-        failures.add(
-            "the recovery point of tenant %s is %s old; its target is %s"
-                .formatted(
-                    tenant.name(),
-                    TextTable.formatSeconds(tenant.recoveryPointAgeSeconds()),
-                    TextTable.formatSeconds(tenant.targetSeconds())));
-      }
-    }
-    return failures;
-  }
+
 
   static String formatSummary(Status status) {
     StringBuilder text =

@@ -1,5 +1,6 @@
 package dev.tallow.agent.api;
 
+import dev.tallow.operations.status.Coverage;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.agent.capture.CaptureService;
 import dev.tallow.agent.full.FullService;
@@ -19,7 +20,7 @@ final class AgentProbe implements SourceProbe {
   private final SpoolProbe spool;
   private final CaptureService capture;
   private final FullService fulls;
-  private volatile List<String> coverageFaults = List.of();
+  private volatile Coverage coverage = Coverage.COMPLETE;
 
   private AgentProbe(SpoolProbe spool, CaptureService capture, FullService fulls) {
     this.spool = spool;
@@ -40,7 +41,7 @@ final class AgentProbe implements SourceProbe {
         .repeat(
             "plugin-coverage",
             () -> COVERAGE_INTERVAL,
-            () -> probe.coverageFaults = plugin.checkCoverage());
+            () -> probe.coverage = plugin.readCoverage());
     return probe;
   }
 
@@ -51,7 +52,7 @@ final class AgentProbe implements SourceProbe {
         health.retainedBytes(),
         fulls.getPinnedBytes(),
         health.link(),
-        coverageFaults,
+        coverage,
         health.events());
   }
 

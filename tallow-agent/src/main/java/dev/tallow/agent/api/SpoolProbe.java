@@ -1,5 +1,6 @@
 package dev.tallow.agent.api;
 
+import dev.tallow.operations.status.Coverage;
 import dev.tallow.common.link.LinkStatus;
 import dev.tallow.common.store.CachedValue;
 import dev.tallow.common.store.ObjectStore;
@@ -41,8 +42,7 @@ public final class SpoolProbe implements SourceProbe {
         measureBatches() + plugin.getHeldBytes(),
         null,
         LinkStatus.read(storage, clock.millis()),
-        List.of(),
-        plugin.listLossEvents());
+        Coverage.COMPLETE, plugin.listLossEvents());
   }
 
   private long measureBatches() throws IOException {

@@ -24,7 +24,7 @@ public final class SendQueue {
   /** A full's transfer takes turns with others until at most this much of it is unsent. */
   private static final long MAX_UNINTERRUPTED_BYTES = 32 << 20;
 
-  private static final Duration RATE_DECAY = Duration.ofSeconds(10);
+  public static final Duration RATE_DECAY = Duration.ofSeconds(10);
 
   private final Priorities priorities;
   private final InstantSource clock;

@@ -101,4 +101,9 @@ public record Event(
   public Event withRange(long from, long to) {
     return new Event(time, type, tenant, consumer, from, to, gapId, message);
   }
+
+  /** Stands for the events that {@code problem} hides. */
+  public static Event ofUnreadable(long time, String problem) {
+    return new Event(time, Type.UNREADABLE, null, null, null, null, problem);
+  }
 }

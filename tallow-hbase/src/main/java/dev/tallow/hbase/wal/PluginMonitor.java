@@ -1,5 +1,8 @@
 package dev.tallow.hbase.wal;
 
+import dev.tallow.operations.status.Coverage;
+import java.util.Map;
+import java.util.TreeMap;
 import com.google.common.collect.Sets;
 import dev.tallow.common.model.Event;
 import dev.tallow.operations.status.SourceProbe;
@@ -45,21 +48,25 @@ public final class PluginMonitor {
     cluster.flags().setDisabled(disabled);
   }
 
-  /** Asks the master and every live RegionServer. Returns no faults if all are covered. */
+    /** As {@link #readCoverage}, with one line for each problem. */
   public List<String> checkCoverage() throws IOException {
+    return readCoverage().listProblems();
+  }
+
+  /** Asks the master and every live RegionServer. */
+  public Coverage readCoverage() throws IOException {
     if (cluster.flags().isDisabled()) {
-      return List.of("the plugin's kill switch is set");
+      return new Coverage(List.of("the plugin's kill switch is set"), Map.of());
     }
-    List<String> faults = new ArrayList<>();
+    Coverage coverage = new Coverage(new ArrayList<>(), new TreeMap<>());
     try (SampleClient client = new SampleClient(cluster.configuration())) {
-      faults.addAll(
-          listFaults("the master", () -> client.sampleMaster(SampleService.Purpose.COVERAGE)));
+      addSample(coverage, "the master", () -> client.sampleMaster(SampleService.Purpose.COVERAGE));
       coveredServers.retainAll(cluster.control().listServers());
       for (String server : cluster.wals().listServers().live()) {
-        faults.addAll(listFaults(server, () -> sampleRegionServer(client, server)));
+        addSample(coverage, server, () -> sampleRegionServer(client, server));
       }
     }
-    return faults;
+    return coverage;
   }
 
   /** Lists the live RegionServers whose plugin cannot detect an emptied or older spool. */
@@ -84,12 +91,11 @@ public final class PluginMonitor {
     return sample;
   }
 
-  private static List<String> listFaults(String server, Callable<ServerSample> sampler) {
+  private static void addSample(Coverage coverage, String server, Callable<ServerSample> sampler) {
     try {
-      return sampler.call().faults().stream().map(fault -> server + ": " + fault).toList();
+      sampler.call().faults().forEach(fault -> coverage.faults().add(server + ": " + fault));
     } catch (Exception e) {
-      String cause = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
-      return List.of(server + SourceProbe.NO_ANSWER + cause);
+      coverage.silentProcesses().put(server, String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
     }
   }
 

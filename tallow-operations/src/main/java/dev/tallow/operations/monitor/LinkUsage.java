@@ -1,5 +1,8 @@
 package dev.tallow.operations.monitor;
 
+import java.util.EnumMap;
+import dev.tallow.common.link.RateMeter;
+import dev.tallow.common.link.SendQueue;
 import com.google.common.base.Ascii;
 import com.google.common.collect.EvictingQueue;
 import dev.tallow.common.link.LinkPresence;
@@ -24,7 +27,7 @@ public final class LinkUsage {
   private final InstantSource clock;
   private final EvictingQueue<Sample> samples = EvictingQueue.create(SAMPLE_COUNT);
   private Map<TrafficClass, Long> previousBytes = Map.of();
-  private Map<String, Double> shares = Map.of();
+  private final Map<TrafficClass, RateMeter> meters = new EnumMap<>(TrafficClass.class);
 
   /** Rates in bytes per second, by the lower-case name of the class. */
   public record Sample(Instant time, boolean up, long bandwidth, Map<String, Long> rates) {}
@@ -42,25 +45,26 @@ public final class LinkUsage {
     return List.copyOf(samples);
   }
 
-  /**
-   * Reports arrive at irregular times, so the counters give only each class's share of the rate.
+    /**
+   * Reports arrive at irregular times, so the counters give only each class's share of the rate. The
+   * shares decay like that rate, which otherwise counts as control traffic between two bursts of log.
    */
-  private synchronized void addSample(LinkStatus link) {
-    Map<TrafficClass, Long> increases = new HashMap<>();
-    link.sentBytes()
-        .forEach(
-            (type, bytes) ->
-                increases.put(type, Math.max(0, bytes - previousBytes.getOrDefault(type, 0L))));
-    double total = increases.values().stream().mapToLong(Long::longValue).sum();
-    if (total > 0) {
-      shares = new HashMap<>();
-      increases.forEach((type, bytes) -> shares.put(Ascii.toLowerCase(type.name()), bytes / total));
-    }
+  synchronized void addSample(LinkStatus link) {
+    long now = clock.millis();
     if (link.up()) {
+      link.sentBytes()
+          .forEach(
+              (type, bytes) ->
+                  meters
+                      .computeIfAbsent(type, key -> new RateMeter(SendQueue.RATE_DECAY))
+                      .add(previousBytes.isEmpty() ? 0 : Math.max(0, bytes - previousBytes.getOrDefault(type, 0L)), now));
       previousBytes = link.sentBytes();
     }
+    double total = meters.values().stream().mapToDouble(meter -> meter.getWeightedBytes(now)).sum();
     Map<String, Long> rates = new TreeMap<>();
-    shares.forEach((type, share) -> rates.put(type, Math.round(share * link.sendRate())));
+    meters.forEach(
+        (type, meter) ->
+            rates.put(Ascii.toLowerCase(type.name()), Math.round(link.sendRate() * meter.getWeightedBytes(now) / Math.max(1, total))));
     samples.add(new Sample(clock.instant(), link.up(), link.bandwidth(), rates));
   }
 }

@@ -1,5 +1,7 @@
 package dev.tallow.operations.monitor;
 
+import java.time.Duration;
+import dev.tallow.common.work.Stall;
 import com.google.common.base.Ascii;
 import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Settings;
@@ -26,15 +28,16 @@ public final class Metrics {
   private final StringBuilder text = new StringBuilder();
   private final String site;
 
-  private Metrics(String site, LinkStatus link, List<String> problems) {
+  private Metrics(String site, LinkStatus link, List<String> problems, List<Stall> stalls) {
     this.site = site;
     addGauge("link_up", "Whether an agent and a server are connected.", toNumber(link.up()));
     addGauge("problems", "Faults that 'tallow status' lists for this site.", problems.size());
+ addGauge("stalled_jobs", "Jobs that have missed their progress deadline.", stalls.size());
   }
 
   /** Formats the source site; {@code agents} holds the link reports by agent name. */
   public static String formatSource(SourceReport report, Map<String, AgentLinkReport> agents) {
-    Metrics metrics = new Metrics("source", report.link(), report.problems());
+    Metrics metrics = new Metrics("source", report.link(), report.problems(), report.stalls());
     metrics.addGauge("retained_bytes", "Log retained at the source.", report.retainedBytes());
     metrics.addGauge("cap_bytes", "The value of log.cap.", report.capBytes());
     metrics.addGauge(
@@ -46,7 +49,7 @@ public final class Metrics {
     metrics.addGauge(
         "plugin_faults",
         "HBase processes whose plugin is missing or failing.",
-        report.coverageFaults().size());
+        report.getCoverage().listProblems().size());
     metrics.addGauge(
         "link_bandwidth_bytes_per_second",
         "The value of link.bandwidth.",
@@ -81,7 +84,7 @@ public final class Metrics {
   }
 
   public static String formatRemote(RemoteReport report, Settings settings, long now) {
-    Metrics metrics = new Metrics("remote", report.link(), report.problems());
+    Metrics metrics = new Metrics("remote", report.link(), report.problems(), report.stalls());
 
     List<RemoteTenant> tenants =
         report.selectCurrentTenants().values().stream()
@@ -105,8 +108,10 @@ public final class Metrics {
         "needs_rebaseline",
         "Whether log was lost and no baseline repairs it yet.",
         tenant -> toNumber(tenant.window() != null && !tenant.live()));
-    gauges.add(
-        "full_running",
+    gauges.add("suspect_backups", "Backups of a chain that a full or a drill disproved.", tenant -> tenant.suspicion() == null ? 0 : tenant.suspicion().backupCount());
+    gauges.add("chain_disproved_timestamp_seconds", "When a full or a drill last disproved a retained chain.", tenant -> tenant.suspicion() == null ? null : tenant.suspicion().disproof().time() / 1000);
+    gauges.add("drill_failed", "Whether the last drill failed.", tenant -> toNumber(tenant.hasFailedDrill()));
+    gauges.add( "full_running",
         "Whether a full is running.",
         tenant -> toNumber(tenant.runningFull() != null));
     gauges.add(
@@ -121,10 +126,8 @@ public final class Metrics {
   }
 
   private static @Nullable Double findStandbyLagSeconds(RemoteTenant tenant) {
-    RemoteTenant.Standby standby = tenant.standby();
-    return standby == null || standby.phase() != StandbyState.Phase.FOLLOWING
-        ? null
-        : Math.max(0, tenant.logEnd().time() - standby.watermark().time()) / 1000.0;
+    Duration lag = tenant.findStandbyLag();
+    return lag == null ? null : lag.toMillis() / 1000.0;
   }
 
   private record TenantGauges<T>(Metrics metrics, List<T> tenants, Function<T, String> getName) {

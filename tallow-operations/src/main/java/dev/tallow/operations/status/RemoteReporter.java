@@ -1,5 +1,11 @@
 package dev.tallow.operations.status;
 
+import dev.tallow.remote.catalog.Disproof;
+import com.google.common.collect.Iterables;
+import dev.tallow.remote.catalog.NetSegments;
+import java.util.Objects;
+import java.util.stream.Stream;
+import dev.tallow.remote.catalog.Suspects;
 import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.link.LinkPresence;
@@ -57,8 +63,8 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
     return new RemoteReport(
         LinkPresence.readStatus(storage, clock.millis()),
         all.reports().stream().mapToLong(report -> report.logEnd().advancedAt()).max().orElse(0),
-        all.problems(),
-        new StallReports(storage, clock).readStalls(),
+        all.listProblems(),
+        Stream.concat(all.stalls().stream(), new StallReports(storage, clock).readStalls().stream()).toList(),
         all.reports().stream()
             .filter(report -> reports.matches(report.key(), tenant))
             .map(report -> Map.entry(report.getId(), report))
@@ -104,35 +110,61 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
       long now = clock.millis();
       Window window = Chains.findNewestWindow(state).orElse(null);
       Gap lastGap = state.log().isEmpty() ? null : state.log().get(state.log().size() - 1).gap();
-      return new RemoteTenant(
-          key,
+      boolean isLive = window != null && window.to() == state.logEnd();
+ return new RemoteTenant( key,
           now,
           TenantReports.findNewestTime(state.events()),
           state.dropped(),
           lastGap != null && lastGap.cause() == Gap.Cause.TENANT_REMOVED,
           window,
-          window != null && window.to() == state.logEnd(),
+          isLive,
           state.findRunningFull().map(Backup::id).orElse(null),
           RemoteTenant.Position.of(
               state.logEnd(), previous == null ? null : previous.logEnd(), now),
           settings.get().get(PolicySettings.STANDBY, id.name())
               ? describeStandby(state, previous == null ? null : previous.standby(), now)
               : null,
-          measureUsage(id, state),
-          state.controls(),
-          PendingBackfill.of(state));
+          measureUsage(id, state), describeSuspicion(state), state.controls(), PendingBackfill.of(state));
+    }
+
+    private static RemoteTenant.@Nullable Suspicion describeSuspicion(CatalogState state) {
+      Disproof newest = Iterables.getLast(state.conditions().disproofs(), null);
+      return newest == null
+          ? null
+          : new RemoteTenant.Suspicion(
+              newest,
+              Suspects.findUnrepairedDisproof(state).isEmpty(),
+              state.backups().stream().filter(backup -> backup.state() == Backup.State.SUSPECT).count());
     }
 
     private static RemoteTenant.Standby describeStandby(
         CatalogState state, RemoteTenant.@Nullable Standby previous, long now) {
       StandbyState standby = state.standby();
       StandbyStatus status = StandbyStatus.compute(state);
+      long progressedAt =
+          previous == null
+                  || previous.phase() != standby.phase()
+                  || previous.watermark().time() != status.syncPoint()
+                  || !Objects.equals(previous.progress(), standby.progress())
+                  || !hasStandbyWork(state, status.syncPoint())
+              ? now
+              : previous.getProgressTime();
       return new RemoteTenant.Standby(
           standby.phase(),
-          RemoteTenant.Position.of(
-              status.syncPoint(), previous == null ? null : previous.watermark(), now),
+          RemoteTenant.Position.of(status.syncPoint(), previous == null ? null : previous.watermark(), now),
           status.retainedBytes(),
-          standby.error());
+          standby.error(),
+          standby.progress(),
+          progressedAt);
+    }
+
+    /** Whether the repository has something for the standby, which otherwise waits for log, backfill or a full. */
+    private static boolean hasStandbyWork(CatalogState state, long syncPoint) {
+      PendingBackfill backfill = PendingBackfill.of(state);
+ return syncPoint < (backfill == null ? state.logEnd() : backfill.getWatermark())
+          && state.controls().hold() == null
+          
+          && Chains.findNewestWindow(state).filter(window -> window.to() == state.logEnd()).isPresent();
     }
 
     private static RemoteTenant.Usage measureUsage(TenantId id, CatalogState state) {

@@ -1,5 +1,8 @@
 package dev.tallow.operations.status;
 
+import dev.tallow.remote.catalog.Disproof;
+import java.time.Duration;
+import dev.tallow.source.capture.Progress;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.Controls;
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param standby null if the tenant's policy has no standby
  * @param usage rates over the last hour of log
  * @param backfill null unless cuts await backfill
+ * @param suspicion null unless the repository holds a disproved chain
  */
 public record RemoteTenant(
     String key,
@@ -30,9 +34,8 @@ public record RemoteTenant(
     @Nullable String runningFull,
     Position logEnd,
     @Nullable Standby standby,
-    Usage usage,
-    Controls controls,
-    @Nullable PendingBackfill backfill)
+    Usage usage, @Nullable Suspicion suspicion,
+    Controls controls, @Nullable PendingBackfill backfill)
     implements TenantReport {
 
   /** A stored report may lack {@code controls}. */
@@ -52,9 +55,25 @@ public record RemoteTenant(
     }
   }
 
-  /** The standby consumer; {@code retainedBytes} is the log after its watermark. */
+    /**
+   * The standby consumer.
+   *
+   * @param retainedBytes the log after its watermark
+   * @param progress of its pending step or load
+   * @param progressedAt when it was last seen to make any progress, or to have no work
+   */
   public record Standby(
-      StandbyState.Phase phase, Position watermark, long retainedBytes, @Nullable String error) {}
+      StandbyState.Phase phase, Position watermark, long retainedBytes, @Nullable String error,
+      StandbyState.@Nullable Progress progress, long progressedAt) {
+
+    /** The report of an earlier release lacks {@code progressedAt}. */
+    long getProgressTime() {
+      return Math.max(progressedAt, watermark.advancedAt());
+    }
+  }
+
+  /** The newest disproof, whether a full has completed since, and the number of suspect backups. */
+  public record Suspicion(Disproof disproof, boolean repaired, long backupCount) {}
 
   /** The input of capacity planning; {@code fullBytes} is the size of the newest full. */
   public record Usage(double rawBytesPerSecond, double storedBytesPerSecond, long fullBytes) {}
@@ -68,4 +87,31 @@ public record RemoteTenant(
   public TenantId getId() {
     return TenantId.parse(key);
   }
+
+  /**
+   * Returns the received log that the standby lacks, or null if no standby should follow it. Without
+   * a copy, it lacks everything since the tenant became restorable.
+   */
+  public @Nullable Duration findStandbyLag() {
+    if (standby == null || controls.failover() != null) {
+      return null;
+    }
+    long syncPoint = standby.watermark().time();
+    long appliedTo = syncPoint > 0 ? syncPoint : window != null ? window.from() : logEnd.time();
+    return switch (standby.phase()) {
+      case NEEDS_BASELINE, BASELINING, FOLLOWING -> Duration.ofMillis(Math.max(0, logEnd.time() - appliedTo));
+      case DISABLED, PROMOTED, DROPPED -> null;
+    };
+  }
+
+  public boolean hasFailedDrill() {
+    return controls.drill() != null && Boolean.FALSE.equals(controls.drill().passed());
+  }
+
+  RemoteTenant withStandbyErrorText(String text) {
+if (standby == null || standby.error() == null) {
+ return this;
+}
+ return new RemoteTenant(key, reportedAt, newestEventTime, dropped, removed, window, live, runningFull, logEnd, new Standby(standby.phase(), standby.watermark(), standby.retainedBytes(), text, standby.progress(), standby.progressedAt()), usage, suspicion, controls, backfill);
+ }
 }

@@ -9,8 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the source site knows beyond the tenants' queues. */
 public interface SourceProbe {
-  /** Marks a coverage fault of a process that may only be paused or restarting. */
-  String NO_ANSWER = ": the plugin does not answer: ";
 
   /**
    * The state of the plugin, of capture and of the link.
@@ -23,7 +21,7 @@ public interface SourceProbe {
       long retainedBytes,
       @Nullable Long snapshotBytes,
       LinkStatus link,
-      List<String> problems,
+      Coverage coverage,
       List<Event> events) {}
 
   /** How far a tenant is captured, and the RegionServer whose WAL holds it back. */

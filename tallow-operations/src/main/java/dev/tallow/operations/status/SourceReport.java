@@ -1,5 +1,6 @@
 package dev.tallow.operations.status;
 
+import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tallow.common.link.LinkStatus;
 import dev.tallow.common.work.Stall;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param headroomBytes what the tenants' queues may grow by until the first eviction
  * @param problems faults that concern more than one tenant's state
- * @param coverageFaults those of the problems that are faults of the plugin
+ * @param coverageFaults those of the problems that a plugin reports
+ * @param silentProcesses see {@link Coverage}
  */
 public record SourceReport(
     long retainedBytes,
@@ -24,12 +26,13 @@ public record SourceReport(
     long headroomBytes,
     LinkStatus link,
     List<String> problems,
-    List<String> coverageFaults,
+    List<String> coverageFaults, Map<String, String> silentProcesses,
     List<Stall> stalls,
     List<SourceTenant> tenants) {
 
-  /** The report of an earlier release lacks {@code stalls}. */
-  public SourceReport {
+  /** The report of an earlier release lacks {@code silentProcesses} and {@code stalls}. */
+ public SourceReport {
+ silentProcesses = Objects.requireNonNullElse(silentProcesses, Map.of());
     stalls = Objects.requireNonNullElse(stalls, List.of());
   }
 
@@ -55,8 +58,12 @@ public record SourceReport(
         headroomBytes,
         link,
         Stream.concat(Stream.of(problem), problems.stream()).toList(),
-        coverageFaults,
-        stalls,
+        coverageFaults, silentProcesses, stalls,
         tenants);
+  }
+
+  @JsonIgnore
+  public Coverage getCoverage() {
+    return new Coverage(coverageFaults, silentProcesses);
   }
 }

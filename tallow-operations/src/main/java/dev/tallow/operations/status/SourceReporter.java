@@ -65,9 +65,8 @@ public final class SourceReporter implements SiteReader<SourceReport> {
         all.reports().stream().mapToDouble(SourceTenant::growthBytesPerSecond).sum(),
         Math.max(0, budget.getQuotaBytes() - segmentBytes),
         health.link(),
-        Stream.concat(health.problems().stream(), all.problems().stream()).toList(),
-        health.problems(),
-        stalls.readStalls(),
+        Stream.concat(health.coverage().listProblems().stream(), all.listProblems().stream()).toList(),
+        health.coverage().faults(), health.coverage().silentProcesses(), Stream.concat(all.stalls().stream(), stalls.readStalls().stream()).toList(),
         all.reports().stream().filter(report -> reports.matches(report.key(), namespace)).toList());
   }
 

@@ -25,4 +25,8 @@ public record SourceTenant(
     long releasedTo,
     long retainedBytes,
     double growthBytesPerSecond)
-    implements TenantReport {}
+    implements TenantReport {
+  SourceTenant withBlockingServer(String server) {
+ return new SourceTenant(key, reportedAt, newestEventTime, id, mode, loss, capturedTo, server, releasedTo, retainedBytes, growthBytesPerSecond);
+ }
+}

@@ -1,6 +1,8 @@
 package dev.tallow.operations.status;
 
 import dev.tallow.remote.catalog.PendingBackfill;
+import java.util.ArrayList;
+import java.util.Optional;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -25,6 +27,22 @@ public record Status(
     boolean remoteReachable,
     List<String> problems,
     List<Tenant> tenants) {
+
+  public Status withoutDepartedTenants() {
+    return new Status(time, retainedBytes, capBytes, secondsUntilCap, snapshotBytes, link, sourceReachable, remoteReachable, problems,
+        tenants.stream().filter(tenant -> !tenant.departed()).toList());
+  }
+
+  /** Lists what needs attention. It is empty only on evidence that every consumer is current or paused. */
+  public List<String> listFailures() {
+    List<String> failures = new ArrayList<>(problems);
+    if (link.up()) {
+      tenants.forEach(tenant -> tenant.findFailure().ifPresent(failures::add));
+    } else {
+      failures.add("the link is down");
+    }
+    return failures;
+  }
 
   /** The states of a consumer, worst first. */
   public enum State {
@@ -51,6 +69,7 @@ public record Status(
    * @param nextStep what the operator can do about it
    * @param catchUpSeconds until the backlog is shipped, at the current rates
    * @param backfill null unless cuts await backfill
+   * @param departed whether its namespace was dropped, or it was removed from protection
    */
   public record Tenant(
       String name,
@@ -66,9 +85,21 @@ public record Status(
       @Nullable String cause,
       @Nullable String nextStep,
       @Nullable Long catchUpSeconds,
-      boolean held,
-      boolean promoted,
-      @Nullable Backfill backfill) {
+      boolean departed, boolean held,
+      boolean promoted, @Nullable Backfill backfill) {
+    private Optional<String> findFailure() {
+      if (state != State.HEALTHY && state != State.PAUSED) {
+        return Optional.of("tenant " + name + " is " + state + ": " + cause);
+      }
+      if (recoveryPointAgeSeconds == null) {
+        return Optional.of("tenant " + name + " has no restorable point yet");
+      }
+      return missesTarget()
+          ? Optional.of("the recovery point of tenant %s is %s old; its target is %s"
+              .formatted(name, Times.formatDuration(recoveryPointAgeSeconds), Times.formatDuration((double) targetSeconds)))
+          : Optional.empty();
+    }
+
     public boolean missesTarget() {
       return recoveryPointAgeSeconds != null && recoveryPointAgeSeconds > targetSeconds;
     }

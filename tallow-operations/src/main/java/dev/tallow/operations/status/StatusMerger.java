@@ -1,5 +1,7 @@
 package dev.tallow.operations.status;
 
+import java.util.Collection;
+import java.util.Optional;
 import com.google.common.collect.Sets;
 import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.config.PolicySettings;
@@ -20,12 +22,20 @@ import org.jspecify.annotations.Nullable;
 public final class StatusMerger {
   private static final long LAG_ALLOWANCE_MILLIS = 10_000;
 
+  /** Every tenant outside its target precedes those inside, whatever their states. */
+  private static final Comparator<Status.Tenant> WORST_FIRST =
+      Comparator.comparing(Status.Tenant::departed)
+          .thenComparing(tenant -> !tenant.missesTarget())
+          .thenComparing(Status.Tenant::state)
+          .thenComparing(Comparator.comparingDouble(StatusMerger::getUsedTargetFraction).reversed())
+          .thenComparing(Status.Tenant::name);
+
   private StatusMerger() {}
 
   /**
    * Builds the status from at least one report.
    *
-   * @param requestedTenant if null, dropped and removed tenants are omitted
+   * @param requestedTenant the name or id that the reports are limited to, if any
    * @param accessProblems why a report is missing, or was not made by a running process
    */
   public static Status mergeReports(
@@ -50,6 +60,7 @@ public final class StatusMerger {
       problems.addAll(remote.problems());
       stalls.addAll(remote.stalls());
       catalogs.putAll(remote.selectCurrentTenants());
+ describeFailedDrills(catalogs.values()).ifPresent(problems::add);
     }
     problems.addAll(StallReports.describeStalls(stalls));
     Map<String, Stall> oldestStalls = findOldestStalls(stalls);
@@ -77,27 +88,15 @@ public final class StatusMerger {
               remote != null,
               remote != null && now - remote.lastReceivedAt() <= maxLagMillis,
               link,
-              source == null ? List.of() : source.coverageFaults(),
+              source == null ? Coverage.COMPLETE : source.getCoverage(),
               oldestStalls.get(name),
               now,
               maxLagMillis,
               settings.get(PolicySettings.TARGET, name));
-      if (requestedTenant != null || !(view.isDropped() || view.isRemoved())) {
-        tenants.add(view.buildStatus());
-      }
+      tenants.add(view.buildStatus());
     }
-    tenants.sort(
-        Comparator.comparing(Status.Tenant::state)
-            .thenComparing(
-                Comparator.comparingDouble(StatusMerger::getUsedTargetFraction).reversed())
-            .thenComparing(Status.Tenant::name));
-    boolean isBacklogged =
-        !link.up()
-            || tenants.stream()
-                .anyMatch(
-                    tenant ->
-                        tenant.state() != Status.State.HEALTHY
-                            && tenant.state() != Status.State.BASELINING);
+    tenants.sort(WORST_FIRST);
+    boolean isBacklogged = !link.up() || tenants.stream().anyMatch(StatusMerger::accumulatesLog);
     return new Status(
         Instant.ofEpochMilli(now),
         source == null ? null : source.retainedBytes(),
@@ -137,5 +136,22 @@ public final class StatusMerger {
       }
     }
     return oldest;
+  }
+
+  private static boolean accumulatesLog(Status.Tenant tenant) {
+    Status.State backupState = tenant.consumers().get(0).state();
+    return !tenant.departed() && backupState != Status.State.HEALTHY && backupState != Status.State.BASELINING;
+  }
+
+  private static Optional<String> describeFailedDrills(Collection<RemoteTenant> tenants) {
+    List<String> names =
+        tenants.stream()
+            .filter(tenant -> tenant.hasFailedDrill() && !tenant.dropped() && !tenant.removed())
+            .map(tenant -> tenant.getId().name())
+            .sorted()
+            .toList();
+    return names.isEmpty()
+        ? Optional.empty()
+        : Optional.of("the last drill of " + StallReports.describeTenants(names) + " failed; see 'tallow events', then repeat it with 'tallow drill'");
   }
 }

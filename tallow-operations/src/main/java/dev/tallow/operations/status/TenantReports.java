@@ -1,5 +1,7 @@
 package dev.tallow.operations.status;
 
+import java.util.concurrent.ConcurrentHashMap;
+import dev.tallow.common.work.Stall;
 import com.google.common.net.UrlEscapers;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.store.CachedValue;
@@ -56,6 +58,7 @@ public final class TenantReports<T extends TenantReport> {
    */
   private final Map<String, T> ownReports = new HashMap<>();
 
+  private final Map<String, Long> unreadableSince = new ConcurrentHashMap<>();
   private long lastBuildTime;
   private long cleanupTime;
 
@@ -73,8 +76,12 @@ public final class TenantReports<T extends TenantReport> {
     List<Event> readEvents(String key) throws IOException;
   }
 
-  /** The reports that could be built, and one problem for each tenant that is unreadable. */
-  record Result<T>(List<T> reports, List<String> problems) {}
+  /** The reports that could be built, and a stall for each tenant that is unreadable. */
+  record Result<T>(List<T> reports, List<Stall> stalls) {
+    List<String> listProblems() {
+      return stalls.stream().map(Stall::cause).toList();
+    }
+  }
 
   TenantReports(Storage storage, InstantSource clock, Executor executor, Reporter<T> reporter) {
     this.storage = storage;
@@ -139,7 +146,7 @@ public final class TenantReports<T extends TenantReport> {
     }
     Result<T> rebuilt = waitForAll(pending);
     reports.addAll(rebuilt.reports());
-    return new Result<>(reports, rebuilt.problems());
+    return new Result<>(reports, rebuilt.stalls());
   }
 
   /** Whether {@code key} belongs to {@code tenant}, which is a namespace or a tenant id. */
@@ -161,12 +168,11 @@ public final class TenantReports<T extends TenantReport> {
     Result<List<Event>> read = waitForAll(pending);
     List<Event> events = new ArrayList<>();
     read.reports().forEach(events::addAll);
-    Stream.concat(all.problems().stream(), read.problems().stream())
+    Stream.concat(all.listProblems().stream(), read.listProblems().stream())
         .forEach(
             problem ->
                 events.add(
-                    new Event(
-                        clock.millis(), Event.Type.UNREADABLE, null, null, null, null, problem)));
+                    Event.ofUnreadable(clock.millis(), problem)));
     return events;
   }
 
@@ -180,16 +186,16 @@ public final class TenantReports<T extends TenantReport> {
     return future;
   }
 
-  private static <V> Result<V> waitForAll(Map<String, Future<V>> pending)
+  private <V> Result<V> waitForAll(Map<String, Future<V>> pending)
       throws InterruptedException {
     Result<V> result = new Result<>(new ArrayList<>(), new ArrayList<>());
     for (Map.Entry<String, Future<V>> entry : pending.entrySet()) {
       try {
         result.reports().add(entry.getValue().get());
+ unreadableSince.remove(entry.getKey());
       } catch (ExecutionException e) {
-        result
-            .problems()
-            .add("the commit log of tenant " + entry.getKey() + " is unreadable: " + e.getCause());
+        String cause = "the commit log of tenant " + entry.getKey() + " is unreadable: " + e.getCause();
+        result.stalls().add(new Stall("commit-log", reporter.getNamespace(entry.getKey()), unreadableSince.computeIfAbsent(entry.getKey(), key -> clock.millis()), cause, "check the site's storage, or put the object back from a copy"));
       }
     }
     return result;

@@ -1,5 +1,10 @@
 package dev.tallow.operations.status;
 
+import java.util.concurrent.Callable;
+import java.util.HashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import com.google.common.collect.Maps;
 import dev.tallow.common.link.LinkStatus;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.TenantId;
@@ -11,16 +16,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Reduces what a site reports to what the holder of a tenant's token may see. */
 public record TenantScope(TenantId tenant) {
-  private static final String HIDDEN_CAUSE = "the operator's status has the cause";
+  private static final Logger LOG = LoggerFactory.getLogger(TenantScope.class);
+ private static final String HIDDEN_CAUSE = "the operator's status has the cause";
 
   public SiteReader<SourceReport> restrictSource(SiteReader<SourceReport> site) {
     return new SiteReader<>() {
       @Override
       public SourceReport readReport(@Nullable String requested)
           throws IOException, InterruptedException {
-        SourceReport report = site.readReport(tenant.toString());
+        SourceReport report = hideFailure(() -> site.readReport(tenant.toString()));
         List<SourceTenant> own =
-            report.tenants().stream().filter(queue -> tenant.equals(queue.id())).toList();
+            report.tenants().stream().filter(queue -> tenant.equals(queue.id())).map(TenantScope::hideServer).toList();
         long retainedBytes = own.stream().mapToLong(SourceTenant::retainedBytes).sum();
         return new SourceReport(
             retainedBytes,
@@ -30,7 +36,7 @@ public record TenantScope(TenantId tenant) {
             0,
             restrictLink(report.link()),
             List.of(),
-            report.coverageFaults(),
+            report.coverageFaults().isEmpty() ? List.of() : List.of(HIDDEN_CAUSE), Map.of(),
             restrictStalls(report.stalls()),
             own);
       }
@@ -53,13 +59,12 @@ public record TenantScope(TenantId tenant) {
       @Override
       public RemoteReport readReport(@Nullable String requested)
           throws IOException, InterruptedException {
-        RemoteReport report = site.readReport(tenant.toString());
+        RemoteReport report = hideFailure(() -> site.readReport(tenant.toString()));
         return new RemoteReport(
             restrictLink(report.link()),
             report.lastReceivedAt(),
             List.of(),
-            restrictStalls(report.stalls()),
-            report.tenants());
+            restrictStalls(report.stalls()), report.tenants().stream().map(catalog -> catalog.withStandbyErrorText(HIDDEN_CAUSE)).toList());
       }
 
       @Override
@@ -72,13 +77,33 @@ public record TenantScope(TenantId tenant) {
 
   private List<Event> readOwnEvents(SiteReader<?> site, int limit)
       throws IOException, InterruptedException {
-    return site.readEvents(tenant.toString(), limit).stream()
+    return hideFailure(() -> site.readEvents(tenant.toString(), limit)).stream()
         .filter(event -> tenant.name().equals(event.tenant()))
         .toList();
   }
 
-  private static LinkStatus restrictLink(LinkStatus link) {
-    return new LinkStatus(link.up(), 0, 0, Map.of(), Map.of());
+  /** Keeps only whether other tenants have backlogs, which decides whether this one is queued. */
+  private LinkStatus restrictLink(LinkStatus link) {
+    Map<String, LinkStatus.Backlog> backlogs = new HashMap<>(Maps.filterKeys(link.backlogs(), tenant.name()::equals));
+    if (backlogs.size() < link.backlogs().size()) {
+      backlogs.put("other tenants", new LinkStatus.Backlog(0, null));
+    }
+    return new LinkStatus(link.up(), 0, 0, Map.of(), backlogs);
+  }
+
+  private static SourceTenant hideServer(SourceTenant queue) {
+    return queue.blockingServer() == null ? queue : queue.withBlockingServer("a RegionServer");
+  }
+
+  private <T> T hideFailure(Callable<T> read) throws IOException, InterruptedException {
+    try {
+      return read.call();
+    } catch (InterruptedException e) {
+      throw e;
+    } catch (Exception e) {
+      LOG.warn("cannot read a site for tenant {}: {}", tenant, e.toString());
+      throw new IOException(HIDDEN_CAUSE, e);
+    }
   }
 
   /** A cause can name hosts, paths and other tenants. */

@@ -35,7 +35,7 @@ record TenantView(
     boolean remoteReachable,
     boolean remoteReceiving,
     LinkStatus link,
-    List<String> coverageFaults,
+    Coverage coverage,
     @Nullable Stall stall,
     long now,
     long maxLagMillis,
@@ -73,17 +73,18 @@ record TenantView(
     Diagnosis overall = backup;
     Instant syncPoint = null;
     if (remote != null && remote.standby() != null) {
-      Diagnosis standby = diagnoseStandby(remote.standby(), remote.logEnd().time(), backup);
+      Diagnosis standby = new StandbyView(remote, remote.standby(), now, maxLagMillis).diagnoseStandby(backup);
       syncPoint = Times.toInstant(remote.standby().watermark().time());
       consumers.add(
           new Status.Consumer(
               "standby", standby.state(), syncPoint, remote.standby().retainedBytes()));
-      if (backup.state() == State.HEALTHY && standby.state() == State.STALLED) {
+      if (backup.state() == State.HEALTHY ? standby.state() != State.PAUSED
+          : backup.state() == State.CATCHING_UP && standby.state() == State.STALLED) {
         overall = standby;
       }
     }
     PendingBackfill backfill = remote == null ? null : remote.backfill();
-    if (backfill != null && overall.state() == State.HEALTHY) {
+    if (backfill != null && backup.state() == State.HEALTHY && (overall.state() == State.HEALTHY || overall.state() == State.CATCHING_UP)) {
       overall =
           new Diagnosis(
               State.CATCHING_UP,
@@ -119,11 +120,10 @@ record TenantView(
         overall.cause(),
         overall.nextStep(),
         Optional.ofNullable(link.backlogs().get(name))
-            .map(LinkStatus.Backlog::etaSeconds)
+            .filter(backlog -> backup.state() != State.STALLED && stall == null).map(LinkStatus.Backlog::etaSeconds)
             .orElse(null),
-        getControls().hold() != null,
-        getControls().isActiveBranch(),
-        backfill == null ? null : Status.Backfill.of(backfill));
+        isDropped() || isRemoved(), getControls().hold() != null,
+        getControls().isActiveBranch(), backfill == null ? null : Status.Backfill.of(backfill));
   }
 
   private Controls getControls() {
@@ -150,7 +150,7 @@ record TenantView(
         ? new Diagnosis(
             State.STALLED,
             "the promoted copy's newest full is outside the target",
-            "read the servers' logs")
+            "check the remote HBase cluster, and see 'tallow backup list " + name + "'")
         : new Diagnosis(State.HEALTHY, "the tenant runs on its promoted copy", failback);
   }
 
@@ -185,9 +185,14 @@ record TenantView(
       return new Diagnosis(
           State.PAUSED, "an operator paused the tenant; its log is kept under the cap", resume);
     }
-    if (remote != null
-        && !remote.live()
-        && remote.window() != null
+    RemoteTenant.Suspicion suspicion = remote == null ? null : remote.suspicion();
+    if (suspicion != null && !suspicion.repaired()) {
+      return new Diagnosis(
+          State.NEEDS_REBASELINE,
+          "the cuts after " + Instant.ofEpochMilli(suspicion.disproof().provenTo()) + " are suspect: " + suspicion.disproof().cause(),
+          "tallow backup list " + name);
+    }
+    if (remote != null && !remote.live() && remote.window() != null
         && remote.runningFull() == null) {
       return new Diagnosis(
           State.NEEDS_REBASELINE,
@@ -205,15 +210,9 @@ record TenantView(
     if (!link.up()) {
       return progress;
     }
-    return coverageFaults.stream()
-        .filter(
-            fault ->
-                !fault.contains(SourceProbe.NO_ANSWER)
-                    || (source != null
-                        && source.blockingServer() != null
-                        && progress.state() == State.STALLED
-                        && fault.startsWith(source.blockingServer())))
-        .findFirst()
+    Optional<String> blockingServer =
+        Optional.ofNullable(source == null || progress.state() != State.STALLED ? null : source.blockingServer());
+    return coverage.faults().stream().findFirst().or(() -> blockingServer.flatMap(coverage::describeSilence))
         .map(
             fault ->
                 new Diagnosis(
@@ -260,18 +259,19 @@ record TenantView(
         : Diagnosis.HEALTHY;
   }
 
-  /** The smallest backlog is shipped first, so it alone has no reason to wait. */
+  /** A tenant is only queued while log arrives, and the link is full or has other backlogs. */
   private Diagnosis diagnoseStall() {
     LinkStatus.Backlog backlog = link.backlogs().get(name);
-    if (backlog != null
-        && remoteReceiving
-        && link.backlogs().values().stream().anyMatch(other -> other.bytes() < backlog.bytes())) {
+    long queuedBytes = backlog != null ? backlog.bytes() : source != null ? source.retainedBytes() : 0;
+    boolean sharesLink = link.backlogs().size() > (backlog == null ? 0 : 1);
+    boolean overloadsLink = backlog != null && backlog.etaSeconds() == null && link.isSaturated();
+    if (queuedBytes > 0 && (sharesLink ? remoteReceiving || link.isSaturated() : link.isSaturated() && !overloadsLink)) {
       return new Diagnosis(
           State.CATCHING_UP,
-          Units.formatSize(backlog.bytes()) + " of log is queued behind smaller backlogs",
+          Units.formatSize(queuedBytes) + " of log is queued for the link",
           "tallow wait " + name + " --time now");
     }
-    if (backlog != null && backlog.etaSeconds() == null && link.isSaturated()) {
+    if (overloadsLink) {
       return new Diagnosis(
           State.STALLED,
           "the tenant writes more than the link can carry; "
@@ -283,7 +283,7 @@ record TenantView(
       return new Diagnosis(
           State.STALLED,
           Units.formatSize(source.retainedBytes()) + " of log is not being shipped",
-          "read the logs of the agents and the servers");
+          "check the link, and the repository's storage");
     }
     if (source != null && source.blockingServer() != null) {
       return new Diagnosis(
@@ -295,37 +295,5 @@ record TenantView(
         State.STALLED, "no new log has arrived", "check the agents and the source cluster");
   }
 
-  private Diagnosis diagnoseStandby(RemoteTenant.Standby standby, long logEnd, Diagnosis backup) {
-    if (getControls().hold() != null) {
-      return new Diagnosis(State.PAUSED, null, null);
-    }
-    RemoteTenant.Position watermark = standby.watermark();
-    if (standby.error() != null
-        && (standby.phase() == StandbyState.Phase.FOLLOWING || watermark.time() == 0)) {
-      return new Diagnosis(
-          State.STALLED,
-          "the standby fails: " + standby.error(),
-          "check the remote HBase cluster and the servers' logs");
-    }
-    if (standby.phase() == StandbyState.Phase.NEEDS_BASELINE
-        || standby.phase() == StandbyState.Phase.BASELINING) {
-      return new Diagnosis(
-          watermark.time() == 0 ? State.BASELINING : State.NEEDS_REBASELINE, null, null);
-    }
-    if (standby.phase() != StandbyState.Phase.FOLLOWING) {
-      return new Diagnosis(State.PAUSED, null, null);
-    }
-    // A table that awaits its full holds the sync point too.
-    if (logEnd - watermark.time() <= maxLagMillis || backup.state() == State.BASELINING) {
-      return backup;
-    }
-    PendingBackfill backfill = remote == null ? null : remote.backfill();
-    return now - watermark.advancedAt() <= maxLagMillis
-            || (backfill != null && watermark.time() >= backfill.getWatermark())
-        ? new Diagnosis(State.CATCHING_UP, null, null)
-        : new Diagnosis(
-            State.STALLED,
-            "the standby is not applying log; backups are current",
-            "check the remote HBase cluster and the servers' logs");
-  }
+
 }

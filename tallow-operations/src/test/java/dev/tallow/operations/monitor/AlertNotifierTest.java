@@ -64,7 +64,7 @@ class AlertNotifierTest {
   private AlertNotifier newNotifier() throws IOException {
     Settings settings = new Settings(Map.of());
     return new AlertNotifier(
-        new AlertSource.Remote(site),
+        new AlertSource.Remote(site, () -> new Settings(Map.of())),
         alert -> {
           if (isReceiverDown) {
             throw new IOException("connection refused");

@@ -1,5 +1,8 @@
 package dev.tallow.operations.status;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.tallow.common.work.Stall;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -60,7 +63,7 @@ class StatusMergerTest {
   }
 
   @Test
-  void tenantBehindASmallerBacklogIsCatchingUpOnlyWhileLogArrives() {
+  void queuedTenantIsCatchingUpOnlyWhileLogArrives() {
     LinkStatus link =
         new LinkStatus(
             true,
@@ -93,7 +96,7 @@ class StatusMergerTest {
 
     assertThat(receiving.tenants())
         .extracting(Status.Tenant::name, Status.Tenant::state)
-        .containsExactly(tuple("small", State.STALLED), tuple("large", State.CATCHING_UP));
+        .containsExactly(tuple("large", State.CATCHING_UP), tuple("small", State.CATCHING_UP));
     assertThat(silent.tenants()).extracting(Status.Tenant::state).containsOnly(State.STALLED);
   }
 
@@ -119,7 +122,7 @@ class StatusMergerTest {
   @Test
   void stalledStandbyIsNotHealthy() {
     RemoteTenant.Standby standby =
-        new RemoteTenant.Standby(StandbyState.Phase.FOLLOWING, new Position(OLD, OLD), 7, null);
+        new RemoteTenant.Standby(StandbyState.Phase.FOLLOWING, new Position(OLD, OLD), 7, null, null, OLD);
     Status.Tenant tenant =
         merge(newSource(true, newQueue("acme", null)), newCatalog("acme", RECENT, RECENT, standby))
             .tenants()
@@ -184,15 +187,15 @@ class StatusMergerTest {
 
   @Test
   void reportedPluginFaultStallsACurrentTenantButAnUnrelatedSilentServerDoesNot() {
-    Status.Tenant faulty = mergeWithFault("the master: the WAL cleaner is not loaded");
+    Status.Tenant faulty = mergeWithCoverage(new Coverage(List.of("the master: the WAL cleaner is not loaded"), Map.of()));
 
     assertThat(faulty.state()).isEqualTo(State.STALLED);
     assertThat(faulty.cause()).contains("the WAL cleaner is not loaded");
-    assertThat(mergeWithFault("rs1" + SourceProbe.NO_ANSWER + "timeout").state())
+    assertThat(mergeWithCoverage(new Coverage(List.of(), Map.of("rs1", "timeout"))).state())
         .isEqualTo(State.HEALTHY);
   }
 
-  private static Status.Tenant mergeWithFault(String fault) {
+  private static Status.Tenant mergeWithCoverage(Coverage coverage) {
     SourceReport source =
         new SourceReport(
             100,
@@ -201,11 +204,61 @@ class StatusMergerTest {
             10,
             500,
             newLink(true),
-            List.of(fault),
-            List.of(fault),
+            coverage.listProblems(), coverage.faults(), coverage.silentProcesses(),
             List.of(),
             List.of(newQueue("acme", null)));
     return merge(source, newCatalog("acme", RECENT, RECENT, null)).tenants().get(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NEEDS_BASELINE,true,2000,NEEDS_REBASELINE",
+    "NEEDS_BASELINE,true,600000,STALLED",
+    "BASELINING,true,2000,NEEDS_REBASELINE",
+    "BASELINING,false,2000,BASELINING",
+    "BASELINING,false,600000,STALLED",
+    "FOLLOWING,true,100000,CATCHING_UP"
+  })
+  void standbyThatIsNotCurrentFailsTheCheckAndHasALag(StandbyState.Phase phase, boolean hasCopy, long millisSinceProgress, State expected) {
+    RemoteTenant catalog =
+        newCatalog("acme", RECENT, RECENT, new RemoteTenant.Standby(phase, new Position(hasCopy ? OLD : 0, OLD), 7, null, null, NOW - millisSinceProgress));
+
+    Status status = merge(newSource(true, newQueue("acme", null)), catalog);
+
+    assertThat(status.tenants().get(0).state()).isEqualTo(expected);
+    assertThat(status.listFailures()).singleElement().asString().contains("the standby");
+    assertThat(status.secondsUntilCap()).isNull();
+    assertThat(catalog.findStandbyLag()).isGreaterThanOrEqualTo(Duration.ofMillis(RECENT - OLD));
+  }
+
+  @Test
+  void tenantOutsideItsTargetPrecedesThoseInWorseStatesInsideTheirs() {
+    Status status =
+        merge(
+            newSource(true, newQueue("inside", null), newQueue("outside", null)),
+            newCatalog("inside", OLD, OLD, null),
+            newCatalog("outside", NOW - 4_000_000, RECENT, null));
+
+    assertThat(status.tenants())
+        .extracting(Status.Tenant::name, Status.Tenant::state)
+        .containsExactly(tuple("outside", State.CATCHING_UP), tuple("inside", State.STALLED));
+  }
+
+  @Test
+  void stalledJobGivesItsCauseToItsTenantAlone() {
+    RemoteReport remote =
+        new RemoteReport(
+            newLink(true),
+            RECENT,
+            List.of(),
+            List.of(new Stall("snapshot", "acme", OLD, "region r1 is offline", "assign it")),
+            List.of(newCatalog("acme", RECENT, RECENT, null), newCatalog("other", RECENT, RECENT, null)));
+
+    Status status = StatusMerger.mergeReports(null, remote, null, List.of(), SETTINGS, NOW);
+
+    assertThat(status.tenants()).extracting(Status.Tenant::state).containsExactly(State.STALLED, State.HEALTHY);
+    assertThat(status.tenants().get(0).cause()).contains("region r1 is offline");
+    assertThat(status.problems()).singleElement().asString().contains("tenant acme", "assign it");
   }
 
   private static Status merge(SourceReport source, RemoteTenant... catalogs) {
@@ -216,7 +269,7 @@ class StatusMergerTest {
 
   private static SourceReport newSource(boolean linkUp, SourceTenant... queues) {
     return new SourceReport(
-        100, 0L, 1000, 10, 500, newLink(linkUp), List.of(), List.of(), List.of(), List.of(queues));
+        100, 0L, 1000, 10, 500, newLink(linkUp), List.of(), List.of(), Map.of(), List.of(), List.of(queues));
   }
 
   private static LinkStatus newLink(boolean up) {
@@ -251,8 +304,6 @@ class StatusMergerTest {
         null,
         new Position(logEnd, advancedAt),
         standby,
-        USAGE,
-        Controls.NONE,
-        null);
+        USAGE, null, Controls.NONE, null);
   }
 }

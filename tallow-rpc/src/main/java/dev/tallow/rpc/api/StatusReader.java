@@ -41,7 +41,17 @@ public record StatusReader(
   private record Results<S, R>(@Nullable S source, @Nullable R remote, List<String> problems) {}
 
   /** Events, oldest first, with the reason if one site's are missing. */
-  public record EventList(List<EventView> events, List<String> problems) {}
+  public record EventList(List<EventView> events, List<String> problems) {
+    /** Whether no site and no commit log was unreadable. */
+    public boolean isComplete() {
+      return problems.isEmpty() && events.stream().noneMatch(event -> Event.Type.parse(event.type()) == Event.Type.UNREADABLE);
+    }
+
+    /** Appends an event for each site whose events are missing. */
+    List<EventView> listWithProblems() {
+      return Stream.concat(events.stream(), problems.stream().map(problem -> EventView.of(Event.ofUnreadable(System.currentTimeMillis(), problem)))).toList();
+    }
+  }
 
   /** Lists the routes that both kinds of process serve; {@code site} is source or remote. */
   public static List<Route> listRoutes(String site, Supplier<StatusReader> readers) {
@@ -53,14 +63,12 @@ public record StatusReader(
     return Stream.of(
             Route.ofGet(
                 "/v1/status",
-                request -> both.apply(request).readStatus(request.findParameter("tenant")),
-                "tenant"),
+                request -> request.isSet("all") ? both.apply(request).readStatusWithDeparted(request.findParameter("tenant")) : both.apply(request).readStatus(request.findParameter("tenant")), "tenant", "all"),
             Route.ofGet(
                 "/v1/events",
                 request ->
                     both.apply(request)
-                        .readEvents(request.findParameter("tenant"), getLimit(request))
-                        .events(),
+                        .readEvents(request.findParameter("tenant"), getLimit(request)).listWithProblems(),
                 "tenant",
                 "limit"),
             Route.ofGet(
@@ -88,7 +96,13 @@ public record StatusReader(
     return request.parseParameter("limit", Units::parseCount, DEFAULT_EVENT_LIMIT);
   }
 
+  /** Omits dropped and removed tenants, unless {@code tenant} names one. */
   public Status readStatus(@Nullable String tenant) throws IOException, InterruptedException {
+    Status status = readStatusWithDeparted(tenant);
+    return tenant == null ? status.withoutDepartedTenants() : status;
+  }
+
+  private Status readStatusWithDeparted(@Nullable String tenant) throws IOException, InterruptedException {
     Results<SourceReport, RemoteReport> reports =
         readBoth(() -> source.readReport(tenant), () -> remote.readReport(tenant));
     Status status =

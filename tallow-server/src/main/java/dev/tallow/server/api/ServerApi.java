@@ -57,7 +57,7 @@ public final class ServerApi {
  routes.addAll(recoveryRoutes);
     return site.start(
         () -> reporter.publish(context.ownership()),
-        new AlertSource.Remote(reporter),
+        new AlertSource.Remote(reporter, settings),
         () -> new StatusReader(HttpSiteReader.ofSource(settings.get()), reporter, settings.get()),
         routes,
         AccessControl.ofServer(settings, context.storage(), context.clock()));
