@@ -6,7 +6,6 @@ import dev.tallow.operations.status.Times;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -30,8 +29,6 @@ final class StatusCommand extends Subcommand {
     failures.forEach(failure -> System.err.println("tallow: check failed: " + failure));
     return failures.isEmpty() ? 0 : TallowCommand.FAILURE;
   }
-
-
 
   static String formatSummary(Status status) {
     StringBuilder text =

@@ -1,16 +1,15 @@
 package dev.tallow.agent.api;
 
-import dev.tallow.operations.status.Coverage;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.agent.capture.CaptureService;
 import dev.tallow.agent.full.FullService;
 import dev.tallow.common.config.SiteSettings;
 import dev.tallow.hbase.wal.PluginMonitor;
+import dev.tallow.operations.status.Coverage;
 import dev.tallow.operations.status.SourceProbe;
 import dev.tallow.source.capture.Progress;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 
 /** Adds what a running agent knows to the health that the spool shows. */
@@ -49,11 +48,7 @@ final class AgentProbe implements SourceProbe {
   public Health readHealth() throws IOException {
     Health health = spool.readHealth();
     return new Health(
-        health.retainedBytes(),
-        fulls.getPinnedBytes(),
-        health.link(),
-        coverage,
-        health.events());
+        health.retainedBytes(), fulls.getPinnedBytes(), health.link(), coverage, health.events());
   }
 
   @Override

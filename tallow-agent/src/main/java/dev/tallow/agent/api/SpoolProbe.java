@@ -1,16 +1,15 @@
 package dev.tallow.agent.api;
 
-import dev.tallow.operations.status.Coverage;
 import dev.tallow.common.link.LinkStatus;
 import dev.tallow.common.store.CachedValue;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
 import dev.tallow.hbase.wal.PluginMonitor;
+import dev.tallow.operations.status.Coverage;
 import dev.tallow.operations.status.SourceProbe;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.List;
 import java.util.Optional;
 
 /** Reads the source's health from the spool directory alone, so it works with every agent down. */
@@ -42,7 +41,8 @@ public final class SpoolProbe implements SourceProbe {
         measureBatches() + plugin.getHeldBytes(),
         null,
         LinkStatus.read(storage, clock.millis()),
-        Coverage.COMPLETE, plugin.listLossEvents());
+        Coverage.COMPLETE,
+        plugin.listLossEvents());
   }
 
   private long measureBatches() throws IOException {

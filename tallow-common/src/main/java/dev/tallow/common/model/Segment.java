@@ -97,7 +97,9 @@ public record Segment(
     return parts.stream().mapToLong(ObjectRef::rawBytes).sum();
   }
 
-  /** Returns {@code from}, or the tenant's registration for its first segment, which starts at zero. */
+  /**
+   * Returns {@code from}, or the tenant's registration for its first segment, which starts at zero.
+   */
   public long getStartTime(TenantId tenant) {
     return from > 0 ? from : Math.min(tenant.incarnation(), to - 1);
   }

@@ -1,11 +1,8 @@
 package dev.tallow.hbase.wal;
 
-import dev.tallow.operations.status.Coverage;
-import java.util.Map;
-import java.util.TreeMap;
 import com.google.common.collect.Sets;
 import dev.tallow.common.model.Event;
-import dev.tallow.operations.status.SourceProbe;
+import dev.tallow.operations.status.Coverage;
 import dev.tallow.plugin.PluginSettings;
 import dev.tallow.plugin.source.LossRecord;
 import dev.tallow.plugin.source.SampleService;
@@ -15,7 +12,9 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -48,7 +47,7 @@ public final class PluginMonitor {
     cluster.flags().setDisabled(disabled);
   }
 
-    /** As {@link #readCoverage}, with one line for each problem. */
+  /** As {@link #readCoverage}, with one line for each problem. */
   public List<String> checkCoverage() throws IOException {
     return readCoverage().listProblems();
   }
@@ -95,7 +94,9 @@ public final class PluginMonitor {
     try {
       sampler.call().faults().forEach(fault -> coverage.faults().add(server + ": " + fault));
     } catch (Exception e) {
-      coverage.silentProcesses().put(server, String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
+      coverage
+          .silentProcesses()
+          .put(server, String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
     }
   }
 

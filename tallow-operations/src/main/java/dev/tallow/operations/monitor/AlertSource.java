@@ -1,20 +1,20 @@
 package dev.tallow.operations.monitor;
 
-import java.time.Duration;
 import com.google.common.collect.Maps;
-import dev.tallow.common.config.PolicySettings;
-import dev.tallow.operations.status.RemoteTenant;
-import dev.tallow.common.work.Stall;
-import dev.tallow.operations.status.StallReports;
 import dev.tallow.common.config.MonitoringSettings;
+import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.Units;
 import dev.tallow.common.model.Event;
+import dev.tallow.common.work.Stall;
 import dev.tallow.operations.status.RemoteReport;
+import dev.tallow.operations.status.RemoteTenant;
 import dev.tallow.operations.status.SiteReader;
 import dev.tallow.operations.status.SourceReport;
+import dev.tallow.operations.status.StallReports;
 import dev.tallow.operations.status.Times;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,7 +31,10 @@ public interface AlertSource {
   /** Lists the retained events that this site reports. */
   List<Event> listLosses() throws IOException, InterruptedException;
 
-  /** An outage stalls many jobs and has its own alert, so callers add stalls only while the link is up. */
+  /**
+   * An outage stalls many jobs and has its own alert, so callers add stalls only while the link is
+   * up.
+   */
   private static void addStalls(Map<String, String> conditions, List<Stall> stalls) {
     if (!stalls.isEmpty()) {
       conditions.put("job_stalled", String.join(". ", StallReports.describeStalls(stalls)));
@@ -52,7 +55,10 @@ public interface AlertSource {
       Map<String, String> conditions = new TreeMap<>();
       if (!report.link().up()) {
         conditions.put(
-            "link_down", "no agent reaches a server; check the link and the remote site"); } else { addStalls(conditions, report.stalls()); }
+            "link_down", "no agent reaches a server; check the link and the remote site");
+      } else {
+        addStalls(conditions, report.stalls());
+      }
       Long seconds = report.isBacklogged() ? report.estimateSecondsUntilCap() : null;
       if (seconds != null
           && seconds < settings.get().get(MonitoringSettings.TIME_TO_CAP).toSeconds()) {
@@ -77,8 +83,12 @@ public interface AlertSource {
     }
   }
 
-  /** The remote site reports silence, stalls, late standbys, and the losses that the source has not reported already. */
-  record Remote(SiteReader<RemoteReport> reader, Supplier<Settings> settings) implements AlertSource {
+  /**
+   * The remote site reports silence, stalls, late standbys, and the losses that the source has not
+   * reported already.
+   */
+  record Remote(SiteReader<RemoteReport> reader, Supplier<Settings> settings)
+      implements AlertSource {
     @Override
     public String getSite() {
       return "remote";
@@ -91,12 +101,18 @@ public interface AlertSource {
       if (report.link().up()) {
         addStalls(conditions, report.stalls());
       } else {
-        conditions.put("source_silent", "no server hears an agent; check the link and the source site");
+        conditions.put(
+            "source_silent", "no server hears an agent; check the link and the source site");
       }
       List<String> late =
-          List.copyOf(Maps.filterValues(report.selectCurrentTenants(), this::hasLateStandby).keySet());
+          List.copyOf(
+              Maps.filterValues(report.selectCurrentTenants(), this::hasLateStandby).keySet());
       if (!late.isEmpty()) {
-        conditions.put("standby_behind", "the standby of " + StallReports.describeTenants(late) + " lags by more than policy.target; run 'tallow status'");
+        conditions.put(
+            "standby_behind",
+            "the standby of "
+                + StallReports.describeTenants(late)
+                + " lags by more than policy.target; run 'tallow status'");
       }
       return conditions;
     }
@@ -114,7 +130,13 @@ public interface AlertSource {
       return reader.readEvents(null, Integer.MAX_VALUE).stream()
           .filter(
               event ->
-                  Set.of(Event.Type.CHAIN_MISMATCH, Event.Type.DRILL_FAILED, Event.Type.STANDBY_DATA_LOSS, Event.Type.CORRUPTION, Event.Type.REPOSITORY_LOSS).contains(event.type())
+                  Set.of(
+                              Event.Type.CHAIN_MISMATCH,
+                              Event.Type.DRILL_FAILED,
+                              Event.Type.STANDBY_DATA_LOSS,
+                              Event.Type.CORRUPTION,
+                              Event.Type.REPOSITORY_LOSS)
+                          .contains(event.type())
                       || (event.type() == Event.Type.CAP_BREACH
                           && "standby".equals(event.consumer())))
           .toList();

@@ -1,19 +1,18 @@
 package dev.tallow.operations.monitor;
 
-import java.util.EnumMap;
-import dev.tallow.common.link.RateMeter;
-import dev.tallow.common.link.SendQueue;
 import com.google.common.base.Ascii;
 import com.google.common.collect.EvictingQueue;
 import dev.tallow.common.link.LinkPresence;
 import dev.tallow.common.link.LinkStatus;
+import dev.tallow.common.link.RateMeter;
+import dev.tallow.common.link.SendQueue;
 import dev.tallow.common.link.TrafficClass;
 import dev.tallow.common.store.Storage;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.HashMap;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -45,9 +44,10 @@ public final class LinkUsage {
     return List.copyOf(samples);
   }
 
-    /**
-   * Reports arrive at irregular times, so the counters give only each class's share of the rate. The
-   * shares decay like that rate, which otherwise counts as control traffic between two bursts of log.
+  /**
+   * Reports arrive at irregular times, so the counters give only each class's share of the rate.
+   * The shares decay like that rate, which otherwise counts as control traffic between two bursts
+   * of log.
    */
   synchronized void addSample(LinkStatus link) {
     long now = clock.millis();
@@ -57,14 +57,20 @@ public final class LinkUsage {
               (type, bytes) ->
                   meters
                       .computeIfAbsent(type, key -> new RateMeter(SendQueue.RATE_DECAY))
-                      .add(previousBytes.isEmpty() ? 0 : Math.max(0, bytes - previousBytes.getOrDefault(type, 0L)), now));
+                      .add(
+                          previousBytes.isEmpty()
+                              ? 0
+                              : Math.max(0, bytes - previousBytes.getOrDefault(type, 0L)),
+                          now));
       previousBytes = link.sentBytes();
     }
     double total = meters.values().stream().mapToDouble(meter -> meter.getWeightedBytes(now)).sum();
     Map<String, Long> rates = new TreeMap<>();
     meters.forEach(
         (type, meter) ->
-            rates.put(Ascii.toLowerCase(type.name()), Math.round(link.sendRate() * meter.getWeightedBytes(now) / Math.max(1, total))));
+            rates.put(
+                Ascii.toLowerCase(type.name()),
+                Math.round(link.sendRate() * meter.getWeightedBytes(now) / Math.max(1, total))));
     samples.add(new Sample(clock.instant(), link.up(), link.bandwidth(), rates));
   }
 }

@@ -1,18 +1,17 @@
 package dev.tallow.operations.monitor;
 
-import java.time.Duration;
-import dev.tallow.common.work.Stall;
 import com.google.common.base.Ascii;
 import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.link.AgentLinkReport;
 import dev.tallow.common.link.LinkStatus;
+import dev.tallow.common.work.Stall;
 import dev.tallow.operations.status.RemoteReport;
 import dev.tallow.operations.status.RemoteTenant;
 import dev.tallow.operations.status.SourceReport;
 import dev.tallow.operations.status.SourceTenant;
-import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.source.spool.SpoolState;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -32,7 +31,7 @@ public final class Metrics {
     this.site = site;
     addGauge("link_up", "Whether an agent and a server are connected.", toNumber(link.up()));
     addGauge("problems", "Faults that 'tallow status' lists for this site.", problems.size());
- addGauge("stalled_jobs", "Jobs that have missed their progress deadline.", stalls.size());
+    addGauge("stalled_jobs", "Jobs that have missed their progress deadline.", stalls.size());
   }
 
   /** Formats the source site; {@code agents} holds the link reports by agent name. */
@@ -108,10 +107,20 @@ public final class Metrics {
         "needs_rebaseline",
         "Whether log was lost and no baseline repairs it yet.",
         tenant -> toNumber(tenant.window() != null && !tenant.live()));
-    gauges.add("suspect_backups", "Backups of a chain that a full or a drill disproved.", tenant -> tenant.suspicion() == null ? 0 : tenant.suspicion().backupCount());
-    gauges.add("chain_disproved_timestamp_seconds", "When a full or a drill last disproved a retained chain.", tenant -> tenant.suspicion() == null ? null : tenant.suspicion().disproof().time() / 1000);
-    gauges.add("drill_failed", "Whether the last drill failed.", tenant -> toNumber(tenant.hasFailedDrill()));
-    gauges.add( "full_running",
+    gauges.add(
+        "suspect_backups",
+        "Backups of a chain that a full or a drill disproved.",
+        tenant -> tenant.suspicion() == null ? 0 : tenant.suspicion().backupCount());
+    gauges.add(
+        "chain_disproved_timestamp_seconds",
+        "When a full or a drill last disproved a retained chain.",
+        tenant -> tenant.suspicion() == null ? null : tenant.suspicion().disproof().time() / 1000);
+    gauges.add(
+        "drill_failed",
+        "Whether the last drill failed.",
+        tenant -> toNumber(tenant.hasFailedDrill()));
+    gauges.add(
+        "full_running",
         "Whether a full is running.",
         tenant -> toNumber(tenant.runningFull() != null));
     gauges.add(

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+
 /**
  * What the plugins of the source's HBase processes report.
  *
@@ -15,11 +16,13 @@ public record Coverage(List<String> faults, Map<String, String> silentProcesses)
 
   public List<String> listProblems() {
     return Stream.concat(
-            faults.stream(), silentProcesses.keySet().stream().flatMap(process -> describeSilence(process).stream()))
+            faults.stream(),
+            silentProcesses.keySet().stream().flatMap(process -> describeSilence(process).stream()))
         .toList();
   }
 
   Optional<String> describeSilence(String process) {
-    return Optional.ofNullable(silentProcesses.get(process)).map(cause -> process + ": the plugin does not answer: " + cause);
+    return Optional.ofNullable(silentProcesses.get(process))
+        .map(cause -> process + ": the plugin does not answer: " + cause);
   }
 }

@@ -1,11 +1,6 @@
 package dev.tallow.operations.status;
 
-import dev.tallow.remote.catalog.Disproof;
 import com.google.common.collect.Iterables;
-import dev.tallow.remote.catalog.NetSegments;
-import java.util.Objects;
-import java.util.stream.Stream;
-import dev.tallow.remote.catalog.Suspects;
 import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.link.LinkPresence;
@@ -19,16 +14,20 @@ import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.Catalog;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.Disproof;
 import dev.tallow.remote.catalog.PendingBackfill;
 import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.catalog.Suspects;
 import dev.tallow.remote.catalog.Window;
 import dev.tallow.remote.standby.StandbyStatus;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reports on the repository. */
@@ -64,7 +63,8 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
         LinkPresence.readStatus(storage, clock.millis()),
         all.reports().stream().mapToLong(report -> report.logEnd().advancedAt()).max().orElse(0),
         all.listProblems(),
-        Stream.concat(all.stalls().stream(), new StallReports(storage, clock).readStalls().stream()).toList(),
+        Stream.concat(all.stalls().stream(), new StallReports(storage, clock).readStalls().stream())
+            .toList(),
         all.reports().stream()
             .filter(report -> reports.matches(report.key(), tenant))
             .map(report -> Map.entry(report.getId(), report))
@@ -111,7 +111,8 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
       Window window = Chains.findNewestWindow(state).orElse(null);
       Gap lastGap = state.log().isEmpty() ? null : state.log().get(state.log().size() - 1).gap();
       boolean isLive = window != null && window.to() == state.logEnd();
- return new RemoteTenant( key,
+      return new RemoteTenant(
+          key,
           now,
           TenantReports.findNewestTime(state.events()),
           state.dropped(),
@@ -124,7 +125,10 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
           settings.get().get(PolicySettings.STANDBY, id.name())
               ? describeStandby(state, previous == null ? null : previous.standby(), now)
               : null,
-          measureUsage(id, state), describeSuspicion(state), state.controls(), PendingBackfill.of(state));
+          measureUsage(id, state),
+          describeSuspicion(state),
+          state.controls(),
+          PendingBackfill.of(state));
     }
 
     private static RemoteTenant.@Nullable Suspicion describeSuspicion(CatalogState state) {
@@ -134,7 +138,9 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
           : new RemoteTenant.Suspicion(
               newest,
               Suspects.findUnrepairedDisproof(state).isEmpty(),
-              state.backups().stream().filter(backup -> backup.state() == Backup.State.SUSPECT).count());
+              state.backups().stream()
+                  .filter(backup -> backup.state() == Backup.State.SUSPECT)
+                  .count());
     }
 
     private static RemoteTenant.Standby describeStandby(
@@ -151,20 +157,25 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
               : previous.getProgressTime();
       return new RemoteTenant.Standby(
           standby.phase(),
-          RemoteTenant.Position.of(status.syncPoint(), previous == null ? null : previous.watermark(), now),
+          RemoteTenant.Position.of(
+              status.syncPoint(), previous == null ? null : previous.watermark(), now),
           status.retainedBytes(),
           standby.error(),
           standby.progress(),
           progressedAt);
     }
 
-    /** Whether the repository has something for the standby, which otherwise waits for log, backfill or a full. */
+    /**
+     * Whether the repository has something for the standby, which otherwise waits for log, backfill
+     * or a full.
+     */
     private static boolean hasStandbyWork(CatalogState state, long syncPoint) {
       PendingBackfill backfill = PendingBackfill.of(state);
- return syncPoint < (backfill == null ? state.logEnd() : backfill.getWatermark())
+      return syncPoint < (backfill == null ? state.logEnd() : backfill.getWatermark())
           && state.controls().hold() == null
-          
-          && Chains.findNewestWindow(state).filter(window -> window.to() == state.logEnd()).isPresent();
+          && Chains.findNewestWindow(state)
+              .filter(window -> window.to() == state.logEnd())
+              .isPresent();
     }
 
     private static RemoteTenant.Usage measureUsage(TenantId id, CatalogState state) {

@@ -1,14 +1,13 @@
 package dev.tallow.operations.status;
 
-import dev.tallow.remote.catalog.Disproof;
-import java.time.Duration;
-import dev.tallow.source.capture.Progress;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.Controls;
+import dev.tallow.remote.catalog.Disproof;
 import dev.tallow.remote.catalog.PendingBackfill;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.Window;
+import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +33,10 @@ public record RemoteTenant(
     @Nullable String runningFull,
     Position logEnd,
     @Nullable Standby standby,
-    Usage usage, @Nullable Suspicion suspicion,
-    Controls controls, @Nullable PendingBackfill backfill)
+    Usage usage,
+    @Nullable Suspicion suspicion,
+    Controls controls,
+    @Nullable PendingBackfill backfill)
     implements TenantReport {
 
   /** A stored report may lack {@code controls}. */
@@ -55,7 +56,7 @@ public record RemoteTenant(
     }
   }
 
-    /**
+  /**
    * The standby consumer.
    *
    * @param retainedBytes the log after its watermark
@@ -63,8 +64,12 @@ public record RemoteTenant(
    * @param progressedAt when it was last seen to make any progress, or to have no work
    */
   public record Standby(
-      StandbyState.Phase phase, Position watermark, long retainedBytes, @Nullable String error,
-      StandbyState.@Nullable Progress progress, long progressedAt) {
+      StandbyState.Phase phase,
+      Position watermark,
+      long retainedBytes,
+      @Nullable String error,
+      StandbyState.@Nullable Progress progress,
+      long progressedAt) {
 
     /** The report of an earlier release lacks {@code progressedAt}. */
     long getProgressTime() {
@@ -89,8 +94,8 @@ public record RemoteTenant(
   }
 
   /**
-   * Returns the received log that the standby lacks, or null if no standby should follow it. Without
-   * a copy, it lacks everything since the tenant became restorable.
+   * Returns the received log that the standby lacks, or null if no standby should follow it.
+   * Without a copy, it lacks everything since the tenant became restorable.
    */
   public @Nullable Duration findStandbyLag() {
     if (standby == null || controls.failover() != null) {
@@ -99,7 +104,8 @@ public record RemoteTenant(
     long syncPoint = standby.watermark().time();
     long appliedTo = syncPoint > 0 ? syncPoint : window != null ? window.from() : logEnd.time();
     return switch (standby.phase()) {
-      case NEEDS_BASELINE, BASELINING, FOLLOWING -> Duration.ofMillis(Math.max(0, logEnd.time() - appliedTo));
+      case NEEDS_BASELINE, BASELINING, FOLLOWING ->
+          Duration.ofMillis(Math.max(0, logEnd.time() - appliedTo));
       case DISABLED, PROMOTED, DROPPED -> null;
     };
   }
@@ -109,9 +115,29 @@ public record RemoteTenant(
   }
 
   RemoteTenant withStandbyErrorText(String text) {
-if (standby == null || standby.error() == null) {
- return this;
-}
- return new RemoteTenant(key, reportedAt, newestEventTime, dropped, removed, window, live, runningFull, logEnd, new Standby(standby.phase(), standby.watermark(), standby.retainedBytes(), text, standby.progress(), standby.progressedAt()), usage, suspicion, controls, backfill);
- }
+    if (standby == null || standby.error() == null) {
+      return this;
+    }
+    return new RemoteTenant(
+        key,
+        reportedAt,
+        newestEventTime,
+        dropped,
+        removed,
+        window,
+        live,
+        runningFull,
+        logEnd,
+        new Standby(
+            standby.phase(),
+            standby.watermark(),
+            standby.retainedBytes(),
+            text,
+            standby.progress(),
+            standby.progressedAt()),
+        usage,
+        suspicion,
+        controls,
+        backfill);
+  }
 }

@@ -1,11 +1,11 @@
 package dev.tallow.operations.status;
 
-import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tallow.common.link.LinkStatus;
 import dev.tallow.common.work.Stall;
 import dev.tallow.source.spool.SpoolState;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +26,14 @@ public record SourceReport(
     long headroomBytes,
     LinkStatus link,
     List<String> problems,
-    List<String> coverageFaults, Map<String, String> silentProcesses,
+    List<String> coverageFaults,
+    Map<String, String> silentProcesses,
     List<Stall> stalls,
     List<SourceTenant> tenants) {
 
   /** The report of an earlier release lacks {@code silentProcesses} and {@code stalls}. */
- public SourceReport {
- silentProcesses = Objects.requireNonNullElse(silentProcesses, Map.of());
+  public SourceReport {
+    silentProcesses = Objects.requireNonNullElse(silentProcesses, Map.of());
     stalls = Objects.requireNonNullElse(stalls, List.of());
   }
 
@@ -58,7 +59,9 @@ public record SourceReport(
         headroomBytes,
         link,
         Stream.concat(Stream.of(problem), problems.stream()).toList(),
-        coverageFaults, silentProcesses, stalls,
+        coverageFaults,
+        silentProcesses,
+        stalls,
         tenants);
   }
 

@@ -65,8 +65,11 @@ public final class SourceReporter implements SiteReader<SourceReport> {
         all.reports().stream().mapToDouble(SourceTenant::growthBytesPerSecond).sum(),
         Math.max(0, budget.getQuotaBytes() - segmentBytes),
         health.link(),
-        Stream.concat(health.coverage().listProblems().stream(), all.listProblems().stream()).toList(),
-        health.coverage().faults(), health.coverage().silentProcesses(), Stream.concat(all.stalls().stream(), stalls.readStalls().stream()).toList(),
+        Stream.concat(health.coverage().listProblems().stream(), all.listProblems().stream())
+            .toList(),
+        health.coverage().faults(),
+        health.coverage().silentProcesses(),
+        Stream.concat(all.stalls().stream(), stalls.readStalls().stream()).toList(),
         all.reports().stream().filter(report -> reports.matches(report.key(), namespace)).toList());
   }
 

@@ -27,6 +27,17 @@ public record SourceTenant(
     double growthBytesPerSecond)
     implements TenantReport {
   SourceTenant withBlockingServer(String server) {
- return new SourceTenant(key, reportedAt, newestEventTime, id, mode, loss, capturedTo, server, releasedTo, retainedBytes, growthBytesPerSecond);
- }
+    return new SourceTenant(
+        key,
+        reportedAt,
+        newestEventTime,
+        id,
+        mode,
+        loss,
+        capturedTo,
+        server,
+        releasedTo,
+        retainedBytes,
+        growthBytesPerSecond);
+  }
 }

@@ -1,9 +1,9 @@
 package dev.tallow.operations.status;
 
+import dev.tallow.operations.status.Status.State;
+import dev.tallow.remote.catalog.StandbyState;
 import java.time.Duration;
 import java.time.Instant;
-import dev.tallow.remote.catalog.StandbyState;
-import dev.tallow.operations.status.Status.State;
 
 /**
  * Derives the state of one tenant's standby consumer.
@@ -27,19 +27,29 @@ record StandbyView(RemoteTenant tenant, RemoteTenant.Standby standby, long now, 
     }
     boolean isFollowing = standby.phase() == StandbyState.Phase.FOLLOWING;
     // A table that awaits its full holds the sync point too.
-    if (isFollowing && ((hasCopy() && lag.toMillis() <= maxLagMillis) || backup.state() == State.BASELINING)) {
+    if (isFollowing
+        && ((hasCopy() && lag.toMillis() <= maxLagMillis) || backup.state() == State.BASELINING)) {
       return backup;
     }
     if (now - standby.getProgressTime() > Math.max(maxLagMillis, PROGRESS_DEADLINE.toMillis())) {
       return new Diagnosis(
-          State.STALLED, "the standby has made no progress since " + Instant.ofEpochMilli(standby.getProgressTime()), CHECK_CLUSTER);
+          State.STALLED,
+          "the standby has made no progress since "
+              + Instant.ofEpochMilli(standby.getProgressTime()),
+          CHECK_CLUSTER);
     }
     if (isFollowing) {
-      return describeWork(State.CATCHING_UP, "the standby is " + Times.formatDuration(lag.toMillis() / 1000.0) + " behind the backups");
+      return describeWork(
+          State.CATCHING_UP,
+          "the standby is "
+              + Times.formatDuration(lag.toMillis() / 1000.0)
+              + " behind the backups");
     }
     return hasCopy()
-        ? describeWork(State.NEEDS_REBASELINE, "the standby must be loaded again from the repository")
-        : describeWork(State.BASELINING, "the standby has no copy until it is loaded from the repository");
+        ? describeWork(
+            State.NEEDS_REBASELINE, "the standby must be loaded again from the repository")
+        : describeWork(
+            State.BASELINING, "the standby has no copy until it is loaded from the repository");
   }
 
   private boolean hasCopy() {
@@ -50,7 +60,10 @@ record StandbyView(RemoteTenant tenant, RemoteTenant.Standby standby, long now, 
     StandbyState.Progress progress = standby.progress();
     return new Diagnosis(
         state,
-        progress == null ? cause : "%s; %d of %d parts are done".formatted(cause, progress.completedCount(), progress.totalCount()),
+        progress == null
+            ? cause
+            : "%s; %d of %d parts are done"
+                .formatted(cause, progress.completedCount(), progress.totalCount()),
         "tallow wait " + tenant.getId().name() + " --time now --consumer standby");
   }
 }

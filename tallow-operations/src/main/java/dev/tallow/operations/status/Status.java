@@ -1,11 +1,11 @@
 package dev.tallow.operations.status;
 
 import dev.tallow.remote.catalog.PendingBackfill;
-import java.util.ArrayList;
-import java.util.Optional;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +29,23 @@ public record Status(
     List<Tenant> tenants) {
 
   public Status withoutDepartedTenants() {
-    return new Status(time, retainedBytes, capBytes, secondsUntilCap, snapshotBytes, link, sourceReachable, remoteReachable, problems,
+    return new Status(
+        time,
+        retainedBytes,
+        capBytes,
+        secondsUntilCap,
+        snapshotBytes,
+        link,
+        sourceReachable,
+        remoteReachable,
+        problems,
         tenants.stream().filter(tenant -> !tenant.departed()).toList());
   }
 
-  /** Lists what needs attention. It is empty only on evidence that every consumer is current or paused. */
+  /**
+   * Lists what needs attention. It is empty only on evidence that every consumer is current or
+   * paused.
+   */
   public List<String> listFailures() {
     List<String> failures = new ArrayList<>(problems);
     if (link.up()) {
@@ -85,8 +97,10 @@ public record Status(
       @Nullable String cause,
       @Nullable String nextStep,
       @Nullable Long catchUpSeconds,
-      boolean departed, boolean held,
-      boolean promoted, @Nullable Backfill backfill) {
+      boolean departed,
+      boolean held,
+      boolean promoted,
+      @Nullable Backfill backfill) {
     private Optional<String> findFailure() {
       if (state != State.HEALTHY && state != State.PAUSED) {
         return Optional.of("tenant " + name + " is " + state + ": " + cause);
@@ -95,8 +109,12 @@ public record Status(
         return Optional.of("tenant " + name + " has no restorable point yet");
       }
       return missesTarget()
-          ? Optional.of("the recovery point of tenant %s is %s old; its target is %s"
-              .formatted(name, Times.formatDuration(recoveryPointAgeSeconds), Times.formatDuration((double) targetSeconds)))
+          ? Optional.of(
+              "the recovery point of tenant %s is %s old; its target is %s"
+                  .formatted(
+                      name,
+                      Times.formatDuration(recoveryPointAgeSeconds),
+                      Times.formatDuration((double) targetSeconds)))
           : Optional.empty();
     }
 

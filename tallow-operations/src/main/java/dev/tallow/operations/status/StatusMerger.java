@@ -1,7 +1,5 @@
 package dev.tallow.operations.status;
 
-import java.util.Collection;
-import java.util.Optional;
 import com.google.common.collect.Sets;
 import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.config.PolicySettings;
@@ -11,11 +9,13 @@ import dev.tallow.common.link.LinkStatus;
 import dev.tallow.common.work.Stall;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Combines the reports of the two sites, either of which may be missing. */
@@ -60,7 +60,7 @@ public final class StatusMerger {
       problems.addAll(remote.problems());
       stalls.addAll(remote.stalls());
       catalogs.putAll(remote.selectCurrentTenants());
- describeFailedDrills(catalogs.values()).ifPresent(problems::add);
+      describeFailedDrills(catalogs.values()).ifPresent(problems::add);
     }
     problems.addAll(StallReports.describeStalls(stalls));
     Map<String, Stall> oldestStalls = findOldestStalls(stalls);
@@ -140,7 +140,9 @@ public final class StatusMerger {
 
   private static boolean accumulatesLog(Status.Tenant tenant) {
     Status.State backupState = tenant.consumers().get(0).state();
-    return !tenant.departed() && backupState != Status.State.HEALTHY && backupState != Status.State.BASELINING;
+    return !tenant.departed()
+        && backupState != Status.State.HEALTHY
+        && backupState != Status.State.BASELINING;
   }
 
   private static Optional<String> describeFailedDrills(Collection<RemoteTenant> tenants) {
@@ -152,6 +154,9 @@ public final class StatusMerger {
             .toList();
     return names.isEmpty()
         ? Optional.empty()
-        : Optional.of("the last drill of " + StallReports.describeTenants(names) + " failed; see 'tallow events', then repeat it with 'tallow drill'");
+        : Optional.of(
+            "the last drill of "
+                + StallReports.describeTenants(names)
+                + " failed; see 'tallow events', then repeat it with 'tallow drill'");
   }
 }

@@ -1,13 +1,12 @@
 package dev.tallow.operations.status;
 
-import java.util.concurrent.ConcurrentHashMap;
-import dev.tallow.common.work.Stall;
 import com.google.common.net.UrlEscapers;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.store.CachedValue;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Ownership;
+import dev.tallow.common.work.Stall;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -18,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -169,10 +169,7 @@ public final class TenantReports<T extends TenantReport> {
     List<Event> events = new ArrayList<>();
     read.reports().forEach(events::addAll);
     Stream.concat(all.listProblems().stream(), read.listProblems().stream())
-        .forEach(
-            problem ->
-                events.add(
-                    Event.ofUnreadable(clock.millis(), problem)));
+        .forEach(problem -> events.add(Event.ofUnreadable(clock.millis(), problem)));
     return events;
   }
 
@@ -186,16 +183,24 @@ public final class TenantReports<T extends TenantReport> {
     return future;
   }
 
-  private <V> Result<V> waitForAll(Map<String, Future<V>> pending)
-      throws InterruptedException {
+  private <V> Result<V> waitForAll(Map<String, Future<V>> pending) throws InterruptedException {
     Result<V> result = new Result<>(new ArrayList<>(), new ArrayList<>());
     for (Map.Entry<String, Future<V>> entry : pending.entrySet()) {
       try {
         result.reports().add(entry.getValue().get());
- unreadableSince.remove(entry.getKey());
+        unreadableSince.remove(entry.getKey());
       } catch (ExecutionException e) {
-        String cause = "the commit log of tenant " + entry.getKey() + " is unreadable: " + e.getCause();
-        result.stalls().add(new Stall("commit-log", reporter.getNamespace(entry.getKey()), unreadableSince.computeIfAbsent(entry.getKey(), key -> clock.millis()), cause, "check the site's storage, or put the object back from a copy"));
+        String cause =
+            "the commit log of tenant " + entry.getKey() + " is unreadable: " + e.getCause();
+        result
+            .stalls()
+            .add(
+                new Stall(
+                    "commit-log",
+                    reporter.getNamespace(entry.getKey()),
+                    unreadableSince.computeIfAbsent(entry.getKey(), key -> clock.millis()),
+                    cause,
+                    "check the site's storage, or put the object back from a copy"));
       }
     }
     return result;

@@ -1,23 +1,23 @@
 package dev.tallow.operations.status;
 
-import java.util.concurrent.Callable;
-import java.util.HashMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import com.google.common.collect.Maps;
 import dev.tallow.common.link.LinkStatus;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.work.Stall;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reduces what a site reports to what the holder of a tenant's token may see. */
 public record TenantScope(TenantId tenant) {
   private static final Logger LOG = LoggerFactory.getLogger(TenantScope.class);
- private static final String HIDDEN_CAUSE = "the operator's status has the cause";
+  private static final String HIDDEN_CAUSE = "the operator's status has the cause";
 
   public SiteReader<SourceReport> restrictSource(SiteReader<SourceReport> site) {
     return new SiteReader<>() {
@@ -26,7 +26,10 @@ public record TenantScope(TenantId tenant) {
           throws IOException, InterruptedException {
         SourceReport report = hideFailure(() -> site.readReport(tenant.toString()));
         List<SourceTenant> own =
-            report.tenants().stream().filter(queue -> tenant.equals(queue.id())).map(TenantScope::hideServer).toList();
+            report.tenants().stream()
+                .filter(queue -> tenant.equals(queue.id()))
+                .map(TenantScope::hideServer)
+                .toList();
         long retainedBytes = own.stream().mapToLong(SourceTenant::retainedBytes).sum();
         return new SourceReport(
             retainedBytes,
@@ -36,7 +39,8 @@ public record TenantScope(TenantId tenant) {
             0,
             restrictLink(report.link()),
             List.of(),
-            report.coverageFaults().isEmpty() ? List.of() : List.of(HIDDEN_CAUSE), Map.of(),
+            report.coverageFaults().isEmpty() ? List.of() : List.of(HIDDEN_CAUSE),
+            Map.of(),
             restrictStalls(report.stalls()),
             own);
       }
@@ -64,7 +68,10 @@ public record TenantScope(TenantId tenant) {
             restrictLink(report.link()),
             report.lastReceivedAt(),
             List.of(),
-            restrictStalls(report.stalls()), report.tenants().stream().map(catalog -> catalog.withStandbyErrorText(HIDDEN_CAUSE)).toList());
+            restrictStalls(report.stalls()),
+            report.tenants().stream()
+                .map(catalog -> catalog.withStandbyErrorText(HIDDEN_CAUSE))
+                .toList());
       }
 
       @Override
@@ -84,7 +91,8 @@ public record TenantScope(TenantId tenant) {
 
   /** Keeps only whether other tenants have backlogs, which decides whether this one is queued. */
   private LinkStatus restrictLink(LinkStatus link) {
-    Map<String, LinkStatus.Backlog> backlogs = new HashMap<>(Maps.filterKeys(link.backlogs(), tenant.name()::equals));
+    Map<String, LinkStatus.Backlog> backlogs =
+        new HashMap<>(Maps.filterKeys(link.backlogs(), tenant.name()::equals));
     if (backlogs.size() < link.backlogs().size()) {
       backlogs.put("other tenants", new LinkStatus.Backlog(0, null));
     }

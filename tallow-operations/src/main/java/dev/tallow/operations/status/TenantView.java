@@ -8,7 +8,6 @@ import dev.tallow.common.work.Stall;
 import dev.tallow.operations.status.Status.State;
 import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.PendingBackfill;
-import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.Window;
 import dev.tallow.source.spool.SpoolState;
 import java.time.Duration;
@@ -73,18 +72,22 @@ record TenantView(
     Diagnosis overall = backup;
     Instant syncPoint = null;
     if (remote != null && remote.standby() != null) {
-      Diagnosis standby = new StandbyView(remote, remote.standby(), now, maxLagMillis).diagnoseStandby(backup);
+      Diagnosis standby =
+          new StandbyView(remote, remote.standby(), now, maxLagMillis).diagnoseStandby(backup);
       syncPoint = Times.toInstant(remote.standby().watermark().time());
       consumers.add(
           new Status.Consumer(
               "standby", standby.state(), syncPoint, remote.standby().retainedBytes()));
-      if (backup.state() == State.HEALTHY ? standby.state() != State.PAUSED
+      if (backup.state() == State.HEALTHY
+          ? standby.state() != State.PAUSED
           : backup.state() == State.CATCHING_UP && standby.state() == State.STALLED) {
         overall = standby;
       }
     }
     PendingBackfill backfill = remote == null ? null : remote.backfill();
-    if (backfill != null && backup.state() == State.HEALTHY && (overall.state() == State.HEALTHY || overall.state() == State.CATCHING_UP)) {
+    if (backfill != null
+        && backup.state() == State.HEALTHY
+        && (overall.state() == State.HEALTHY || overall.state() == State.CATCHING_UP)) {
       overall =
           new Diagnosis(
               State.CATCHING_UP,
@@ -120,10 +123,13 @@ record TenantView(
         overall.cause(),
         overall.nextStep(),
         Optional.ofNullable(link.backlogs().get(name))
-            .filter(backlog -> backup.state() != State.STALLED && stall == null).map(LinkStatus.Backlog::etaSeconds)
+            .filter(backlog -> backup.state() != State.STALLED && stall == null)
+            .map(LinkStatus.Backlog::etaSeconds)
             .orElse(null),
-        isDropped() || isRemoved(), getControls().hold() != null,
-        getControls().isActiveBranch(), backfill == null ? null : Status.Backfill.of(backfill));
+        isDropped() || isRemoved(),
+        getControls().hold() != null,
+        getControls().isActiveBranch(),
+        backfill == null ? null : Status.Backfill.of(backfill));
   }
 
   private Controls getControls() {
@@ -189,10 +195,15 @@ record TenantView(
     if (suspicion != null && !suspicion.repaired()) {
       return new Diagnosis(
           State.NEEDS_REBASELINE,
-          "the cuts after " + Instant.ofEpochMilli(suspicion.disproof().provenTo()) + " are suspect: " + suspicion.disproof().cause(),
+          "the cuts after "
+              + Instant.ofEpochMilli(suspicion.disproof().provenTo())
+              + " are suspect: "
+              + suspicion.disproof().cause(),
           "tallow backup list " + name);
     }
-    if (remote != null && !remote.live() && remote.window() != null
+    if (remote != null
+        && !remote.live()
+        && remote.window() != null
         && remote.runningFull() == null) {
       return new Diagnosis(
           State.NEEDS_REBASELINE,
@@ -211,8 +222,11 @@ record TenantView(
       return progress;
     }
     Optional<String> blockingServer =
-        Optional.ofNullable(source == null || progress.state() != State.STALLED ? null : source.blockingServer());
-    return coverage.faults().stream().findFirst().or(() -> blockingServer.flatMap(coverage::describeSilence))
+        Optional.ofNullable(
+            source == null || progress.state() != State.STALLED ? null : source.blockingServer());
+    return coverage.faults().stream()
+        .findFirst()
+        .or(() -> blockingServer.flatMap(coverage::describeSilence))
         .map(
             fault ->
                 new Diagnosis(
@@ -262,10 +276,14 @@ record TenantView(
   /** A tenant is only queued while log arrives, and the link is full or has other backlogs. */
   private Diagnosis diagnoseStall() {
     LinkStatus.Backlog backlog = link.backlogs().get(name);
-    long queuedBytes = backlog != null ? backlog.bytes() : source != null ? source.retainedBytes() : 0;
+    long queuedBytes =
+        backlog != null ? backlog.bytes() : source != null ? source.retainedBytes() : 0;
     boolean sharesLink = link.backlogs().size() > (backlog == null ? 0 : 1);
     boolean overloadsLink = backlog != null && backlog.etaSeconds() == null && link.isSaturated();
-    if (queuedBytes > 0 && (sharesLink ? remoteReceiving || link.isSaturated() : link.isSaturated() && !overloadsLink)) {
+    if (queuedBytes > 0
+        && (sharesLink
+            ? remoteReceiving || link.isSaturated()
+            : link.isSaturated() && !overloadsLink)) {
       return new Diagnosis(
           State.CATCHING_UP,
           Units.formatSize(queuedBytes) + " of log is queued for the link",
@@ -275,7 +293,7 @@ record TenantView(
       return new Diagnosis(
           State.STALLED,
           "the tenant writes more than the link can carry; "
-              + Units.formatSize(backlog.bytes())
+              + Units.formatSize(queuedBytes)
               + " of log is queued",
           "raise link.bandwidth, or lower the tenant's writes");
     }
@@ -294,6 +312,4 @@ record TenantView(
     return new Diagnosis(
         State.STALLED, "no new log has arrived", "check the agents and the source cluster");
   }
-
-
 }

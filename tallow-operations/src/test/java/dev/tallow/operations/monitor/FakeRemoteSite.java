@@ -33,8 +33,10 @@ final class FakeRemoteSite implements SiteReader<RemoteReport> {
             null,
             new RemoteTenant.Position(recoveryPoint, recoveryPoint),
             null,
-            new RemoteTenant.Usage(0, 0, 0), null,
-            Controls.NONE, null);
+            new RemoteTenant.Usage(0, 0, 0),
+            null,
+            Controls.NONE,
+            null);
     report = new RemoteReport(newLink(true), 0, List.of(), List.of(), List.of(tenant));
   }
 

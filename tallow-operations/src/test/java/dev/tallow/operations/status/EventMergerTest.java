@@ -100,8 +100,10 @@ class EventMergerTest {
         null,
         new RemoteTenant.Position(logEnd, 0),
         null,
-        new RemoteTenant.Usage(0, 0, 0), null,
-        Controls.NONE, null);
+        new RemoteTenant.Usage(0, 0, 0),
+        null,
+        Controls.NONE,
+        null);
   }
 
   @Test

@@ -1,8 +1,5 @@
 package dev.tallow.operations.status;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.tallow.common.work.Stall;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -10,6 +7,7 @@ import dev.tallow.common.config.Settings;
 import dev.tallow.common.link.LinkStatus;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.work.Stall;
 import dev.tallow.operations.status.RemoteTenant.Position;
 import dev.tallow.operations.status.Status.State;
 import dev.tallow.remote.catalog.Controls;
@@ -21,6 +19,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StatusMergerTest {
   private static final long NOW = 100_000_000;
@@ -122,7 +122,8 @@ class StatusMergerTest {
   @Test
   void stalledStandbyIsNotHealthy() {
     RemoteTenant.Standby standby =
-        new RemoteTenant.Standby(StandbyState.Phase.FOLLOWING, new Position(OLD, OLD), 7, null, null, OLD);
+        new RemoteTenant.Standby(
+            StandbyState.Phase.FOLLOWING, new Position(OLD, OLD), 7, null, null, OLD);
     Status.Tenant tenant =
         merge(newSource(true, newQueue("acme", null)), newCatalog("acme", RECENT, RECENT, standby))
             .tenants()
@@ -187,7 +188,9 @@ class StatusMergerTest {
 
   @Test
   void reportedPluginFaultStallsACurrentTenantButAnUnrelatedSilentServerDoesNot() {
-    Status.Tenant faulty = mergeWithCoverage(new Coverage(List.of("the master: the WAL cleaner is not loaded"), Map.of()));
+    Status.Tenant faulty =
+        mergeWithCoverage(
+            new Coverage(List.of("the master: the WAL cleaner is not loaded"), Map.of()));
 
     assertThat(faulty.state()).isEqualTo(State.STALLED);
     assertThat(faulty.cause()).contains("the WAL cleaner is not loaded");
@@ -204,7 +207,9 @@ class StatusMergerTest {
             10,
             500,
             newLink(true),
-            coverage.listProblems(), coverage.faults(), coverage.silentProcesses(),
+            coverage.listProblems(),
+            coverage.faults(),
+            coverage.silentProcesses(),
             List.of(),
             List.of(newQueue("acme", null)));
     return merge(source, newCatalog("acme", RECENT, RECENT, null)).tenants().get(0);
@@ -219,9 +224,20 @@ class StatusMergerTest {
     "BASELINING,false,600000,STALLED",
     "FOLLOWING,true,100000,CATCHING_UP"
   })
-  void standbyThatIsNotCurrentFailsTheCheckAndHasALag(StandbyState.Phase phase, boolean hasCopy, long millisSinceProgress, State expected) {
+  void standbyThatIsNotCurrentFailsTheCheckAndHasALag(
+      StandbyState.Phase phase, boolean hasCopy, long millisSinceProgress, State expected) {
     RemoteTenant catalog =
-        newCatalog("acme", RECENT, RECENT, new RemoteTenant.Standby(phase, new Position(hasCopy ? OLD : 0, OLD), 7, null, null, NOW - millisSinceProgress));
+        newCatalog(
+            "acme",
+            RECENT,
+            RECENT,
+            new RemoteTenant.Standby(
+                phase,
+                new Position(hasCopy ? OLD : 0, OLD),
+                7,
+                null,
+                null,
+                NOW - millisSinceProgress));
 
     Status status = merge(newSource(true, newQueue("acme", null)), catalog);
 
@@ -252,11 +268,15 @@ class StatusMergerTest {
             RECENT,
             List.of(),
             List.of(new Stall("snapshot", "acme", OLD, "region r1 is offline", "assign it")),
-            List.of(newCatalog("acme", RECENT, RECENT, null), newCatalog("other", RECENT, RECENT, null)));
+            List.of(
+                newCatalog("acme", RECENT, RECENT, null),
+                newCatalog("other", RECENT, RECENT, null)));
 
     Status status = StatusMerger.mergeReports(null, remote, null, List.of(), SETTINGS, NOW);
 
-    assertThat(status.tenants()).extracting(Status.Tenant::state).containsExactly(State.STALLED, State.HEALTHY);
+    assertThat(status.tenants())
+        .extracting(Status.Tenant::state)
+        .containsExactly(State.STALLED, State.HEALTHY);
     assertThat(status.tenants().get(0).cause()).contains("region r1 is offline");
     assertThat(status.problems()).singleElement().asString().contains("tenant acme", "assign it");
   }
@@ -269,7 +289,17 @@ class StatusMergerTest {
 
   private static SourceReport newSource(boolean linkUp, SourceTenant... queues) {
     return new SourceReport(
-        100, 0L, 1000, 10, 500, newLink(linkUp), List.of(), List.of(), Map.of(), List.of(), List.of(queues));
+        100,
+        0L,
+        1000,
+        10,
+        500,
+        newLink(linkUp),
+        List.of(),
+        List.of(),
+        Map.of(),
+        List.of(),
+        List.of(queues));
   }
 
   private static LinkStatus newLink(boolean up) {
@@ -304,6 +334,9 @@ class StatusMergerTest {
         null,
         new Position(logEnd, advancedAt),
         standby,
-        USAGE, null, Controls.NONE, null);
+        USAGE,
+        null,
+        Controls.NONE,
+        null);
   }
 }

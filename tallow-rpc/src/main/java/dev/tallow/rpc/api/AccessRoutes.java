@@ -1,9 +1,8 @@
 package dev.tallow.rpc.api;
 
-import org.jspecify.annotations.Nullable;
-import dev.tallow.common.model.TenantId;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.Units;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.operations.access.Actor;
 import dev.tallow.operations.access.AuditLog;
 import dev.tallow.operations.access.TokenStore;
@@ -11,13 +10,15 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Manages one site's tokens and reads its audit log. */
 record AccessRoutes(TokenStore tokens, AuditLog audit, String site, InstantSource clock) {
   private static final int MAX_AUDIT_LIMIT = 10_000;
 
   List<Route> listRoutes() {
-    return List.of(Route.ofGet("/v1/session", AccessRoutes::describeSession).withAccess(Route.Access.TENANT),
+    return List.of(
+        Route.ofGet("/v1/session", AccessRoutes::describeSession).withAccess(Route.Access.TENANT),
         Route.ofGet(
                 "/v1/tokens", request -> tokens.listTokens().stream().map(TokenView::of).toList())
             .withAccess(Route.Access.OPERATOR),

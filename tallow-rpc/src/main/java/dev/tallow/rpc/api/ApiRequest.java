@@ -21,7 +21,9 @@ public final class ApiRequest {
   private final byte[] body;
   private final AccessControl.@Nullable Credential credential;
 
-  ApiRequest(Map<String, String> parameters, byte[] body, AccessControl.@Nullable Credential credential) { this.credential = credential;
+  ApiRequest(
+      Map<String, String> parameters, byte[] body, AccessControl.@Nullable Credential credential) {
+    this.credential = credential;
     this.parameters = parameters;
     this.body = body;
   }
@@ -48,7 +50,8 @@ public final class ApiRequest {
 
   /** Returns the tenant that the request's token is bound to, if any. */
   public Optional<TenantId> findScope() {
-    return Optional.ofNullable(credential == null ? null : credential.actor().tenant()); }
+    return Optional.ofNullable(credential == null ? null : credential.actor().tenant());
+  }
 
   AccessControl.Credential getCredential() {
     return Objects.requireNonNull(credential, "a public route has no credential");

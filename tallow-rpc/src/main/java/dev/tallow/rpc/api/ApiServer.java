@@ -174,13 +174,23 @@ public final class ApiServer implements Closeable {
         throw e;
       }
       // The cause can name hosts and paths, which neither a tenant nor a stranger may learn.
-      ApiException hidden = new ApiException(getStatusCode(e), "the site cannot answer now; try again, or ask the operator");
+      ApiException hidden =
+          new ApiException(
+              getStatusCode(e),
+              (credential == null
+                      ? "the site cannot read its tokens"
+                      : "the site cannot answer now")
+                  + "; try again, or ask the operator");
       hidden.addSuppressed(e);
       throw hidden;
     }
   }
 
-  private Object handleRequest(HttpExchange exchange, Route route, Map<String, String> parameters, AccessControl.Credential credential)
+  private Object handleRequest(
+      HttpExchange exchange,
+      Route route,
+      Map<String, String> parameters,
+      AccessControl.Credential credential)
       throws IOException, InterruptedException {
     Actor actor = credential.actor();
     String address = exchange.getRemoteAddress().getAddress().getHostAddress();

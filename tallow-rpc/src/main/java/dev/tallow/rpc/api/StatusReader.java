@@ -44,12 +44,20 @@ public record StatusReader(
   public record EventList(List<EventView> events, List<String> problems) {
     /** Whether no site and no commit log was unreadable. */
     public boolean isComplete() {
-      return problems.isEmpty() && events.stream().noneMatch(event -> Event.Type.parse(event.type()) == Event.Type.UNREADABLE);
+      return problems.isEmpty()
+          && events.stream()
+              .noneMatch(event -> Event.Type.parse(event.type()) == Event.Type.UNREADABLE);
     }
 
     /** Appends an event for each site whose events are missing. */
     List<EventView> listWithProblems() {
-      return Stream.concat(events.stream(), problems.stream().map(problem -> EventView.of(Event.ofUnreadable(System.currentTimeMillis(), problem)))).toList();
+      return Stream.concat(
+              events.stream(),
+              problems.stream()
+                  .map(
+                      problem ->
+                          EventView.of(Event.ofUnreadable(System.currentTimeMillis(), problem))))
+          .toList();
     }
   }
 
@@ -63,12 +71,19 @@ public record StatusReader(
     return Stream.of(
             Route.ofGet(
                 "/v1/status",
-                request -> request.isSet("all") ? both.apply(request).readStatusWithDeparted(request.findParameter("tenant")) : both.apply(request).readStatus(request.findParameter("tenant")), "tenant", "all"),
+                request ->
+                    request.isSet("all")
+                        ? both.apply(request)
+                            .readStatusWithDeparted(request.findParameter("tenant"))
+                        : both.apply(request).readStatus(request.findParameter("tenant")),
+                "tenant",
+                "all"),
             Route.ofGet(
                 "/v1/events",
                 request ->
                     both.apply(request)
-                        .readEvents(request.findParameter("tenant"), getLimit(request)).listWithProblems(),
+                        .readEvents(request.findParameter("tenant"), getLimit(request))
+                        .listWithProblems(),
                 "tenant",
                 "limit"),
             Route.ofGet(
@@ -102,7 +117,8 @@ public record StatusReader(
     return tenant == null ? status.withoutDepartedTenants() : status;
   }
 
-  private Status readStatusWithDeparted(@Nullable String tenant) throws IOException, InterruptedException {
+  private Status readStatusWithDeparted(@Nullable String tenant)
+      throws IOException, InterruptedException {
     Results<SourceReport, RemoteReport> reports =
         readBoth(() -> source.readReport(tenant), () -> remote.readReport(tenant));
     Status status =

@@ -1,26 +1,27 @@
 package dev.tallow.rpc.api;
 
-import java.util.ArrayList;
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.operations.status.Times;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
-import java.util.Comparator;
 import dev.tallow.remote.catalog.Disproof;
-import dev.tallow.common.model.Gap;
-import java.time.Instant;
-import java.util.List;
-import com.google.common.collect.Lists;
-import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.tallow.common.model.Segment;
-import java.util.Set;
-import java.util.stream.Stream;
 import dev.tallow.remote.catalog.TableGap;
-import dev.tallow.common.model.TenantId;
-import dev.tallow.operations.status.Times;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A tenant's chain in time.
  *
@@ -40,9 +41,15 @@ public record TimelineView(
   }
 
   /** A range that is not restorable; {@code to} is null until a full ends it. */
-  public record GapSpan(Instant from, @Nullable Instant to, String label, @Nullable String id, String message) {
+  public record GapSpan(
+      Instant from, @Nullable Instant to, String label, @Nullable String id, String message) {
     static GapSpan of(long from, long to, String label, @Nullable String id, String message) {
-      return new GapSpan(Instant.ofEpochMilli(from), to == Long.MAX_VALUE ? null : Instant.ofEpochMilli(to), label, id, message);
+      return new GapSpan(
+          Instant.ofEpochMilli(from),
+          to == Long.MAX_VALUE ? null : Instant.ofEpochMilli(to),
+          label,
+          id,
+          message);
     }
   }
 
@@ -76,7 +83,9 @@ public record TimelineView(
         restorable,
         gaps,
         fulls,
-        Lists.partition(incrementals, Math.max(1, groupSize)).stream().map(group -> group.get(group.size() - 1)).toList());
+        Lists.partition(incrementals, Math.max(1, groupSize)).stream()
+            .map(group -> group.get(group.size() - 1))
+            .toList());
   }
 
   private static List<GapSpan> listLostRanges(TenantId tenant, CatalogState state) {
@@ -86,13 +95,21 @@ public record TimelineView(
       if (gap == null) {
         continue;
       }
-      GapSpan span = GapSpan.of(segment.getStartTime(tenant), segment.to(), gap.cause().getEventType().toString(), gap.id(), gap.message());
+      GapSpan span =
+          GapSpan.of(
+              segment.getStartTime(tenant),
+              segment.to(),
+              gap.cause().getEventType().toString(),
+              gap.id(),
+              gap.message());
       GapSpan last = spans.isEmpty() ? null : spans.get(spans.size() - 1);
       if (last != null
           && span.from().equals(last.to())
           && span.label().equals(last.label())
           && Objects.equals(span.id(), last.id())) {
-        spans.set(spans.size() - 1, new GapSpan(last.from(), span.to(), last.label(), last.id(), last.message()));
+        spans.set(
+            spans.size() - 1,
+            new GapSpan(last.from(), span.to(), last.label(), last.id(), last.message()));
       } else {
         spans.add(span);
       }
@@ -114,7 +131,13 @@ public record TimelineView(
       long nextCut = anchorCuts.tailSet(chain.anchor().requireCut(), false).first();
       for (TableGap gap : chain.tableGaps()) {
         if (gap.from() < nextCut) {
-          spans.add(GapSpan.of(gap.from(), Math.min(gap.to(), nextCut), "one_table", null, "table " + gap.table() + ": " + gap.cause()));
+          spans.add(
+              GapSpan.of(
+                  gap.from(),
+                  Math.min(gap.to(), nextCut),
+                  "one_table",
+                  null,
+                  "table " + gap.table() + ": " + gap.cause()));
         }
       }
     }

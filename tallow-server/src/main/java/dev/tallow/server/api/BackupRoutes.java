@@ -1,6 +1,5 @@
 package dev.tallow.server.api;
 
-import java.util.function.Predicate;
 import static dev.tallow.server.api.TenantParameter.requireTenant;
 
 import dev.tallow.common.config.CatalogSettings;
@@ -29,6 +28,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Starts, lists, cancels, expires and verifies backups. */
@@ -57,9 +57,11 @@ record BackupRoutes(
   private List<BackupView> listBackups(ApiRequest request) throws IOException {
     TenantId tenant = requireTenant(repository, request);
     List<BackupView> views = new ArrayList<>();
-    Predicate<Backup> filter = request.parseParameter("type", BackupRoutes::parseTypeFilter, backup -> true);
+    Predicate<Backup> filter =
+        request.parseParameter("type", BackupRoutes::parseTypeFilter, backup -> true);
     int limit = request.parseParameter("limit", Units::parseCount, Integer.MAX_VALUE);
-    List<Backup> backups = repository.open(tenant).refresh().backups().stream().filter(filter).toList();
+    List<Backup> backups =
+        repository.open(tenant).refresh().backups().stream().filter(filter).toList();
     for (Backup backup : backups.subList(Math.max(0, backups.size() - limit), backups.size())) {
       views.add(describeBackup(tenant, backup));
     }

@@ -1,17 +1,26 @@
 package dev.tallow.server.api;
 
-import java.util.ArrayList;
-import dev.tallow.rpc.api.Content;
-import java.io.IOException;
-import java.util.List;
-import dev.tallow.rpc.api.Route;
-import java.nio.charset.StandardCharsets;
 import com.google.common.io.Resources;
+import dev.tallow.rpc.api.Content;
+import dev.tallow.rpc.api.Route;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The dashboard's files. They hold no data, so they need no token. */
 final class DashboardRoutes {
   private static final List<String> SCRIPTS =
-      List.of("api", "charts", "components", "dashboard", "dom", "format", "overview", "restores", "tenant");
+      List.of(
+          "api",
+          "charts",
+          "components",
+          "dashboard",
+          "dom",
+          "format",
+          "overview",
+          "restores",
+          "tenant");
 
   private DashboardRoutes() {}
 
@@ -29,7 +38,9 @@ final class DashboardRoutes {
     Content content =
         new Content(
             type + "; charset=utf-8",
-            Resources.toString(Resources.getResource(DashboardRoutes.class, "dashboard/" + name), StandardCharsets.UTF_8));
+            Resources.toString(
+                Resources.getResource(DashboardRoutes.class, "dashboard/" + name),
+                StandardCharsets.UTF_8));
     return Route.ofGet(path, request -> content).withAccess(Route.Access.PUBLIC);
   }
 }

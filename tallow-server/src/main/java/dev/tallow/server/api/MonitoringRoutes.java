@@ -1,11 +1,10 @@
 package dev.tallow.server.api;
 
-import dev.tallow.common.model.TenantId;
-import dev.tallow.common.config.Units;
 import static dev.tallow.server.api.TenantParameter.requireTenant;
 
-import com.google.common.io.Resources;
 import dev.tallow.common.config.MonitoringSettings;
+import dev.tallow.common.config.Units;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.operations.monitor.ComplianceReport;
 import dev.tallow.operations.monitor.HistoryRecorder;
@@ -20,7 +19,6 @@ import dev.tallow.rpc.api.Route;
 import dev.tallow.rpc.api.TimelineView;
 import dev.tallow.server.ServerContext;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -62,8 +60,6 @@ record MonitoringRoutes(
             .withAccess(Route.Access.TENANT));
   }
 
-
-
   private Content readMetrics() throws IOException, InterruptedException {
     return new Content(
         Metrics.CONTENT_TYPE,
@@ -75,7 +71,8 @@ record MonitoringRoutes(
     long from = request.parseTime("from", context.clock().instant(), Instant.EPOCH);
     TenantId tenant = requireTenant(context.catalog(), request);
     return TimelineView.of(tenant, context.catalog().open(tenant).refresh(), from)
-        .limitIncrementals(request.parseParameter("max_incrementals", Units::parseCount, Integer.MAX_VALUE));
+        .limitIncrementals(
+            request.parseParameter("max_incrementals", Units::parseCount, Integer.MAX_VALUE));
   }
 
   private ComplianceReport computeReport(ApiRequest request) throws IOException {

@@ -54,7 +54,7 @@ public final class ServerApi {
     routes.addAll(new StandbyRoutes(repository, context.clock(), context.site()).listRoutes());
     routes.addAll(MonitoringRoutes.start(context, reporter).listRoutes());
     routes.addAll(DashboardRoutes.listRoutes());
- routes.addAll(recoveryRoutes);
+    routes.addAll(recoveryRoutes);
     return site.start(
         () -> reporter.publish(context.ownership()),
         new AlertSource.Remote(reporter, settings),

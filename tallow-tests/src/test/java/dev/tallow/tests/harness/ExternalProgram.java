@@ -9,16 +9,26 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
 
 /** Programs that the CI script installs. Elsewhere, their tests are skipped. */
 public final class ExternalProgram {
   private ExternalProgram() {}
 
   public static boolean isInstalled(String program) {
+    return findProgram(program).isPresent();
+  }
+
+  private static Optional<Path> findProgram(String program) {
     return Stream.of(System.getenv("PATH").split(File.pathSeparator))
-        .anyMatch(directory -> Files.isExecutable(Path.of(directory, program)));
+        .map(directory -> Path.of(directory, program))
+        .filter(Files::isExecutable)
+        .findFirst();
   }
 
   /** Runs a command that must succeed, and returns its standard output. */
@@ -51,9 +61,38 @@ public final class ExternalProgram {
   public static String renderPage(Path directory, String url)
       throws IOException, InterruptedException {
     List<String> command =
+        new ArrayList<>(List.of("chromium", "--virtual-time-budget=2000", "--dump-dom"));
+    command.addAll(listBrowserArguments(directory));
+    command.add(url);
+    return runCommand(directory, "", command);
+  }
+
+  /**
+   * Starts headless Chromium under ChromeDriver. It accepts the tests' self-signed certificates.
+   */
+  public static ChromeDriver startBrowser(Path directory) throws IOException {
+    ChromeOptions options =
+        new ChromeOptions()
+            .setBinary(requireProgram("chromium").toFile())
+            .addArguments(listBrowserArguments(directory));
+    options.setAcceptInsecureCerts(true);
+    return new ChromeDriver(
+        new ChromeDriverService.Builder()
+            .usingDriverExecutable(requireProgram("chromedriver").toFile())
+            .build(),
+        options);
+  }
+
+  private static Path requireProgram(String program) {
+    assumeTrue(isInstalled(program) || System.getenv("CI") != null, program + " is not installed");
+    return findProgram(program)
+        .orElseThrow(() -> new AssertionError(program + " is not installed"));
+  }
+
+  private static List<String> listBrowserArguments(Path directory) throws IOException {
+    List<String> arguments =
         new ArrayList<>(
             List.of(
-                "chromium",
                 "--headless",
                 "--disable-gpu",
                 "--disable-quic",
@@ -62,13 +101,10 @@ public final class ExternalProgram {
                 "--disable-component-update",
                 "--disable-sync",
                 "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-                "--user-data-dir=" + Files.createTempDirectory(directory, "profile"),
-                "--virtual-time-budget=2000",
-                "--dump-dom"));
+                "--user-data-dir=" + Files.createTempDirectory(directory, "profile")));
     if (System.getProperty("user.name").equals("root")) {
-      command.add("--no-sandbox");
+      arguments.add("--no-sandbox");
     }
-    command.add(url);
-    return runCommand(directory, "", command);
+    return arguments;
   }
 }

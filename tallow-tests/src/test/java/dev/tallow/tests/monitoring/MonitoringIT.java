@@ -3,6 +3,7 @@ package dev.tallow.tests.monitoring;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
 import com.sun.net.httpserver.HttpServer;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SettingsFile;
@@ -15,6 +16,8 @@ import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.store.RepositoryStore;
 import dev.tallow.operations.access.Tokens;
 import dev.tallow.operations.monitor.Alert;
+import dev.tallow.remote.catalog.CatalogChange;
+import dev.tallow.remote.catalog.CatalogMachine;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.rpc.api.ApiJson;
 import dev.tallow.tests.harness.ClusterFixture;
@@ -175,17 +178,7 @@ class MonitoringIT {
   @Order(2)
   void outageIsOneAlertPerSiteAndABreachIsDeliveredDuringIt() throws Exception {
     List<String> alerts = new CopyOnWriteArrayList<>();
-    HttpServer receiver =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    receiver.createContext(
-        "/",
-        exchange -> {
-          Alert alert = ApiJson.MAPPER.readValue(exchange.getRequestBody(), Alert.class);
-          alerts.add(alert.alert() + " " + alert.state() + " " + alert.tenants());
-          exchange.sendResponseHeaders(204, -1);
-          exchange.close();
-        });
-    receiver.start();
+    HttpServer receiver = startReceiver(alerts);
     DevCluster cluster = FIXTURE.getCluster();
     try {
       cluster.setLinkUp(false);
@@ -284,10 +277,7 @@ class MonitoringIT {
   @Order(5)
   void dashboardShowsTheGapAndKeepsMarkupAsText() throws Exception {
     String markup = "<img src=x>";
-    Settings settings = new SettingsFile(FIXTURE.getCluster().getConfigFile(), Map.of()).get();
-    Storage storage =
-        RepositoryStore.open(settings, FIXTURE.getCluster().loadConfiguration(Site.REMOTE))
-            .storage();
+    Storage storage = openRepository();
     Repository repository = new Repository(storage, InstantSource.system());
     repository
         .open(repository.findTenant("acme").orElseThrow())
@@ -299,7 +289,7 @@ class MonitoringIT {
 
     assertThat(page)
         .contains(
-            "<td class=\"name\">globex</td>",
+            "#tenant=globex",
             "title=\"Gap (Cap breach)",
             "title=\"Full (complete)",
             "title=\"Link down\"")
@@ -309,11 +299,95 @@ class MonitoringIT {
             ExternalProgram.renderPage(
                 directory,
                 getUrl(SERVER) + "/#token=" + createToken("acme-wall", "--tenant", "acme")))
-        .contains("<td class=\"name\">acme</td>", "title=\"Restorable")
+        .contains(">acme</h2>", "title=\"Restorable")
         .doesNotContain("globex", "Cannot refresh");
     assertThat(ExternalProgram.renderPage(directory, getUrl(SERVER) + "/"))
         .contains("<form id=\"sign-in\" class=\"card\">")
         .doesNotContain("globex");
+  }
+
+  @Test
+  @Order(6)
+  void fullThatDisprovesTheChainWithdrawsItsCutsRepairsTheStandbyAndAlerts() throws Exception {
+    List<String> alerts = new CopyOnWriteArrayList<>();
+    HttpServer receiver = startReceiver(alerts);
+    try {
+      FIXTURE
+          .getCluster()
+          .updateSetting(
+              "alerts.webhook", "http://127.0.0.1:" + receiver.getAddress().getPort() + "/");
+      FIXTURE.runJson("hold", "acme");
+      long from = System.currentTimeMillis();
+      writeRows("acme", 10);
+      String suspect =
+          FIXTURE.runJson("backup", "start", "acme", "--incremental", "--wait").get("id").asText();
+      removeCellsFromLog("acme", from);
+      FIXTURE.runJson("release", "acme");
+      assertThat(countStandbyRows("acme")).isEqualTo(4);
+
+      FIXTURE.runJson("backup", "start", "acme", "--full", "--wait");
+
+      assertThat(FIXTURE.runJson("backup", "show", suspect).get("state").asText())
+          .isEqualTo("suspect");
+      assertThat(
+              FIXTURE
+                  .runCommand("restore", "acme", "--backup", suspect, "--to-namespace", "suspect")
+                  .stderr())
+          .contains("--allow-suspect");
+      assertThat(
+              FIXTURE
+                  .runJson(
+                      "restore",
+                      "acme",
+                      "--backup",
+                      suspect,
+                      "--to-namespace",
+                      "suspect",
+                      "--allow-suspect")
+                  .get("row_count")
+                  .asInt())
+          .isEqualTo(4);
+      assertThat(countStandbyRows("acme")).isEqualTo(14);
+      assertThat(readMetrics(SERVER))
+          .contains("tallow_tenant_suspect_backups{site=\"remote\",tenant=\"acme\"} 1");
+      waitUntil(() -> alerts.contains("chain_mismatch FIRING [acme]"));
+    } finally {
+      receiver.stop(0);
+    }
+  }
+
+  /** Loses the log after {@code from} without a gap, as a fault of capture would. */
+  private static void removeCellsFromLog(String tenant, long from) throws IOException {
+    Storage storage = openRepository();
+    Repository repository = new Repository(storage, InstantSource.system());
+    String directory = repository.open(repository.findTenant(tenant).orElseThrow()).getDirectory();
+    storage
+        .logs()
+        .open(directory + "/catalog", CatalogMachine.INSTANCE)
+        .commit(
+            state ->
+                state.listSegments(from, Long.MAX_VALUE).stream()
+                    .<CatalogChange>map(
+                        segment ->
+                            new CatalogChange.ReplaceLog(
+                                segment.from(),
+                                segment.to(),
+                                List.of(segment.withParts(List.of()))))
+                    .toList());
+  }
+
+  private static Storage openRepository() throws IOException {
+    Settings settings = new SettingsFile(FIXTURE.getCluster().getConfigFile(), Map.of()).get();
+    return RepositoryStore.open(settings, FIXTURE.getCluster().loadConfiguration(Site.REMOTE))
+        .storage();
+  }
+
+  private static int countStandbyRows(String tenant) throws Exception {
+    FIXTURE.runJson("wait", tenant, "--time", "now", "--consumer", "standby");
+    try (Table table =
+        FIXTURE.getConnection(Site.REMOTE).getTable(TableName.valueOf(tenant, "data"))) {
+      return Iterables.size(table.getScanner(FAMILY));
+    }
   }
 
   private static String createToken(String name, String option, String value) throws Exception {
@@ -371,5 +445,20 @@ class MonitoringIT {
               .limit(rowCount)
               .toList());
     }
+  }
+
+  private static HttpServer startReceiver(List<String> alerts) throws IOException {
+    HttpServer receiver =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    receiver.createContext(
+        "/",
+        exchange -> {
+          Alert alert = ApiJson.MAPPER.readValue(exchange.getRequestBody(), Alert.class);
+          alerts.add(alert.alert() + " " + alert.state() + " " + alert.tenants());
+          exchange.sendResponseHeaders(204, -1);
+          exchange.close();
+        });
+    receiver.start();
+    return receiver;
   }
 }

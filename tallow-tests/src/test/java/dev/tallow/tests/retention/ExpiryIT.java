@@ -166,6 +166,60 @@ class ExpiryIT {
     assertThat(FIXTURE.runCommand("verify", TENANT).exitCode()).isZero();
   }
 
+  @Test
+  @Order(4)
+  void keptFullRestoresWithoutTheLogAfterIt() throws Exception {
+    FIXTURE.getCluster().updateSetting("policy.keep-yearly", "2");
+    String kept = runFull();
+    for (BackupStatus backup : listComplete()) {
+      if (!backup.id().equals(kept)) {
+        FIXTURE.runJson("backup", "expire", backup.id());
+      }
+    }
+    cli.runIncremental(TENANT);
+    BackupStatus between = cli.runIncremental(TENANT);
+    cli.runIncremental(TENANT);
+    runFull();
+
+    FIXTURE.getCluster().updateSetting("policy.retention", "1s");
+    await().atMost(TIMEOUT).until(() -> !cli.getBackup(between.id()).isComplete());
+
+    checkBackup(cli.getBackup(kept));
+    assertThat(
+            TallowCli.parseTime(
+                FIXTURE.runJson("status", TENANT).at("/tenants/0"), "restorable_from"))
+        .isGreaterThan(between.cut());
+    assertThat(FIXTURE.runCommand("verify", TENANT, "--deep").exitCode()).isZero();
+  }
+
+  @Test
+  @Order(5)
+  void repositoryThatIsEmptiedUnderARunningAndAPausedServerIsFilledAgain() throws Exception {
+    FIXTURE.getCluster().updateSetting("policy.retention", "1d");
+    FIXTURE.getCluster().pauseNode("remote-server-2");
+    repository.delete(new Path(FIXTURE.getCluster().getRepositoryUri()), true);
+    FIXTURE.getCluster().resumeNode("remote-server-2");
+
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                FIXTURE
+                    .runCommand("events", "--tenant", TENANT)
+                    .stdout()
+                    .contains("repository_loss"));
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> {
+              CommandResult check = FIXTURE.runCommand("status", "--check");
+              assertThat(check.exitCode()).as("%s", check).isZero();
+            });
+
+    assertThat(FIXTURE.runCommand("events").stdout()).doesNotContain("1970");
+    checkBackup(cli.runIncremental(TENANT));
+  }
+
   private static String runFull() throws Exception {
     return FIXTURE.runJson("backup", "start", TENANT, "--full", "--wait").path("id").asText();
   }

@@ -88,7 +88,7 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
 
   /** The API needs HTTPS outside loopback. */
   String getApiScheme() {
-    return spec.isMultiHost() ? "https://" : "http://";
+    return spec.usesHttps() ? "https://" : "http://";
   }
 
   private Path getKeyFile() {
@@ -113,7 +113,7 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
     writeTallowConfig();
     if (!Files.exists(getTlsDirectory())) {
       Certificates.generate(getTlsDirectory());
-      if (spec.isMultiHost()) {
+      if (spec.usesHttps()) {
         Certificates.generateApiCertificate(
             getTlsDirectory(),
             API_CERTIFICATE,
@@ -168,7 +168,7 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
     values.put("repository.key-file", getKeyFile().toString());
     values.put("api.token-file", getTokenFile().toString());
     values.put("api.source-token-file", getSourceTokenFile().toString());
-    if (spec.isMultiHost()) {
+    if (spec.usesHttps()) {
       String certificate = getTlsDirectory().resolve(API_CERTIFICATE + ".pem").toString();
       values.put("api.tls-certificate", certificate);
       values.put("api.tls-trust", certificate);

@@ -25,6 +25,7 @@ public final class ClusterSpec {
   private @Nullable Double lossPercent;
   private boolean pluginEnabled = true;
   private boolean hbaseProxied;
+  private boolean https;
   private boolean c2Disabled;
   private final List<String> hbaseJars = new ArrayList<>();
   private final List<String> codecJars = new ArrayList<>();
@@ -145,6 +146,16 @@ public final class ClusterSpec {
   public ClusterSpec withoutTallow() {
     hbaseProxied = true;
     return withoutPlugin().withAgents(0).withServers(0);
+  }
+
+  /** Serves the APIs over HTTPS, as a cluster on several hosts always does. */
+  public ClusterSpec withHttps() {
+    https = true;
+    return this;
+  }
+
+  boolean usesHttps() {
+    return https || isMultiHost();
   }
 
   /**

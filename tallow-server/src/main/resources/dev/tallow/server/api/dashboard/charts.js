@@ -11,7 +11,7 @@ const MAX_TICK_COUNT = 6;
 export function createBar(className, start, end, title = '') {
   const clamp = (fraction) => Math.min(1, Math.max(0, fraction)) * 100;
   const bar = createElement('i', className);
-  bar.style.left = `${clamp(start)}%`;
+  bar.style.left = `min(${clamp(start)}%, 100% - 4px)`;
   bar.style.width = `${clamp(end) - clamp(start)}%`;
   bar.title = title;
   return bar;
@@ -28,7 +28,7 @@ export function createAxis(range) {
   const axis = createElement('div', 'axis');
   for (let time = Math.ceil(range.from / step) * step; time < range.to; time += step) {
     const fraction = toFraction(time, range);
-    if (fraction > 0.04 && fraction < 0.96) {
+    if (fraction > 0.06 && fraction < 0.94) {
       const tick = createElement('span', '', formatTime(time).slice(start, end));
       tick.style.left = `${fraction * 100}%`;
       axis.append(tick);

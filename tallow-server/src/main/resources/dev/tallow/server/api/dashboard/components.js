@@ -8,7 +8,8 @@ export function createBadge(state) {
 }
 
 export function createTenantLink(name) {
-  return setAttributes(createElement('a', '', name), { href: `#${new URLSearchParams({ tenant: name })}` });
+  return setAttributes(createElement('a', '', ...name.split(/(?<=_)/).flatMap((part) => [part, createElement('wbr')])),
+    { href: `#${new URLSearchParams({ tenant: name })}` });
 }
 
 /** Describes a job that has done `fraction` of its work; `job` has a rate and an ETA. */

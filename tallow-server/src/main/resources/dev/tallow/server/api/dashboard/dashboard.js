@@ -84,23 +84,24 @@ async function refreshPage() {
   refreshTimer = setTimeout(refreshPage, REFRESH_MILLIS);
 }
 
-/** Loads the page again, so that nothing of the previous user stays in it. */
-function reloadPage(fragment) {
+/** Opens `fragment` for another user. A page that has fetched data is loaded again, so that none of it stays. */
+function restartSession(fragment) {
   history.replaceState(null, '', `${location.pathname}#${fragment}`);
-  location.reload();
+  if (refreshCount > 0) location.reload();
+  else openFragment();
 }
 
 function signIn(token) {
   storeToken(token);
   const fragment = getFragment();
   fragment.delete('token');
-  reloadPage(fragment);
+  restartSession(fragment);
 }
 
 function signOut(reason) {
   deleteToken();
   sessionStorage.setItem(SIGN_OUT_REASON_KEY, reason);
-  reloadPage('');
+  restartSession('');
 }
 
 function openFragment() {
