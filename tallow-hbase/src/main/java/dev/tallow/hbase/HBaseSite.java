@@ -45,6 +45,7 @@ public final class HBaseSite implements Closeable {
       }
     }
     HdfsClients.requireCurrentReads(configuration);
+    HdfsClients.limitConnectTimeout(configuration);
     CompressionCodecs.configure(configuration);
     KerberosLogin.logIn(settings, configuration);
     return new HBaseSite(configuration, Map.of());

@@ -97,7 +97,14 @@ public final class CaptureService implements CaptureClock {
 
   private void startShard(Shard shard, WalSource source, Executor sourceCalls) {
     ShardCapture capture =
-        new ShardCapture(shards, shard, source, context.ownership(), context.clock(), sourceCalls);
+        new ShardCapture(
+            shards,
+            shard,
+            source,
+            context.ownership(),
+            context.clock(),
+            context.stalls(),
+            sourceCalls);
     BatchCollector collector =
         new BatchCollector(
             shards,

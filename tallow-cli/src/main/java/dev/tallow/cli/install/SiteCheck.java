@@ -79,6 +79,13 @@ public abstract class SiteCheck {
       runTest(
           "hbase-site",
           output -> checkProperties(output, site.getConfiguration(), getPluginProperties()));
+      runTest(
+          "hdfs",
+          output ->
+              output.addAll(
+                  Finding.Result.WARNING,
+                  HdfsAdvice.listWarnings(site.getConfiguration()),
+                  "no setting on this host weakens a guarantee"));
       runSiteTests(site);
       runTest("api", output -> checkApi(output, profile.tokenFile()));
       runTest("certificate", output -> checkCertificate(output, profile.linkRole()));
@@ -99,8 +106,12 @@ public abstract class SiteCheck {
 
     /** Adds each fault as a failure, or {@code success} if there is none. */
     default void addFaults(List<String> faults, String success) {
-      faults.forEach(fault -> add(Finding.Result.FAILED, fault));
-      if (faults.isEmpty()) {
+      addAll(Finding.Result.FAILED, faults, success);
+    }
+
+    default void addAll(Finding.Result result, List<String> messages, String success) {
+      messages.forEach(message -> add(result, message));
+      if (messages.isEmpty()) {
         add(Finding.Result.OK, success);
       }
     }

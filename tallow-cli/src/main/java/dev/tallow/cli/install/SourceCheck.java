@@ -68,6 +68,17 @@ public final class SourceCheck extends SiteCheck {
             output.addFaults(
                 new PluginMonitor(configuration, getSpool()).checkCoverage(),
                 "runs on the master and every RegionServer"));
+    runTest(
+        "plugin",
+        output -> {
+          List<String> servers = new PluginMonitor(configuration, getSpool()).listOutdatedServers();
+          if (!servers.isEmpty()) {
+            output.add(
+                Finding.Result.WARNING,
+                "%d RegionServers, such as %s, run an older plugin, which cannot detect an emptied or older spool; upgrade it"
+                    .formatted(servers.size(), servers.get(0)));
+          }
+        });
     runTest("cleaner", output -> describeCleaner(output, configuration));
     runTest("durability", output -> checkDurability(output, site));
     runTest("codecs", output -> checkCodecs(output, site));
@@ -94,12 +105,14 @@ public final class SourceCheck extends SiteCheck {
                     / 1000));
   }
 
-  private static void checkDurability(Findings output, HBaseSite site) throws IOException {
+  private void checkDurability(Findings output, HBaseSite site) throws IOException {
     List<String> upgraded = new ArrayList<>();
     try (Admin admin = site.getConnection().getAdmin()) {
       for (TableDescriptor table : admin.listTableDescriptors()) {
         Durability durability = table.getDurability();
-        if (durability == Durability.SKIP_WAL || durability == Durability.ASYNC_WAL) {
+        if ((durability == Durability.SKIP_WAL || durability == Durability.ASYNC_WAL)
+            && SelectionSettings.isIncluded(
+                settings, table.getTableName().getNamespaceAsString())) {
           upgraded.add(table.getTableName() + " (" + durability + ")");
         }
       }

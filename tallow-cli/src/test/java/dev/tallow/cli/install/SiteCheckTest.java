@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
 import org.junit.jupiter.api.Test;
 
 class SiteCheckTest {
@@ -52,5 +53,22 @@ class SiteCheckTest {
         .checkOverrides((result, message) -> messages.add(message), List.of("acme", "globex"));
 
     assertThat(messages).singleElement().asString().contains("Acme").doesNotContain("globex");
+  }
+
+  @Test
+  void warnsOfEachHdfsSettingThatWeakensAGuarantee() {
+    Configuration configuration = new Configuration(false);
+    assertThat(HdfsAdvice.listWarnings(configuration)).hasSize(3);
+    for (String warning : HdfsAdvice.listWarnings(configuration)) {
+      configuration.set(
+          warning.substring(0, warning.indexOf(' ')), warning.substring(warning.lastIndexOf(' ')));
+    }
+    assertThat(HdfsAdvice.listWarnings(configuration)).isEmpty();
+
+    configuration.set("dfs.client.block.write.replace-datanode-on-failure.policy", " never ");
+    assertThat(HdfsAdvice.listWarnings(configuration))
+        .singleElement()
+        .asString()
+        .contains("one replica");
   }
 }

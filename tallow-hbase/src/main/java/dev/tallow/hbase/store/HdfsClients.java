@@ -1,12 +1,16 @@
 package dev.tallow.hbase.store;
 
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.CommonConfigurationKeysPublic;
 import org.apache.hadoop.hdfs.client.HdfsClientConfigKeys;
 
 /** The HDFS client settings in which Tallow differs from its site. */
 public final class HdfsClients {
   private static final String MSYNC_PERIOD_PREFIX =
       "dfs.client.failover.observer.auto-msync-period.";
+
+  private static final int WAL_TIMEOUT_MILLIS = 4_000;
+  private static final int STORE_TIMEOUT_MILLIS = 10_000;
 
   private HdfsClients() {}
 
@@ -33,5 +37,41 @@ public final class HdfsClients {
         .getPropsWithPrefix(HdfsClientConfigKeys.Failover.PROXY_PROVIDER_KEY_PREFIX + ".")
         .keySet()
         .forEach(nameService -> configuration.set(MSYNC_PERIOD_PREFIX + nameService, "0ms"));
+  }
+
+  /** Returns the configuration of an object store, which gives up a silent DataNode early. */
+  static Configuration deriveStoreConfiguration(Configuration siteConfiguration) {
+    Configuration configuration = deriveConfiguration(siteConfiguration);
+    // A write waits 5 s longer for each replica.
+    limitValue(
+        configuration, HdfsClientConfigKeys.DFS_CLIENT_SOCKET_TIMEOUT_KEY, STORE_TIMEOUT_MILLIS);
+    return configuration;
+  }
+
+  /**
+   * Returns the configuration for reading WALs. Opening a file that is being written asks a
+   * DataNode for its length, and Hadoop's default is 45 more attempts of 20 s to connect to a
+   * silent host. Here the next replica is tried at once, and the next capture pass is the retry.
+   */
+  public static Configuration deriveWalConfiguration(Configuration siteConfiguration) {
+    Configuration configuration = new Configuration(siteConfiguration);
+    limitValue(
+        configuration, HdfsClientConfigKeys.DFS_CLIENT_SOCKET_TIMEOUT_KEY, WAL_TIMEOUT_MILLIS);
+    configuration.setInt(CommonConfigurationKeysPublic.IPC_CLIENT_CONNECT_MAX_RETRIES_KEY, 0);
+    configuration.setInt(
+        CommonConfigurationKeysPublic.IPC_CLIENT_CONNECT_MAX_RETRIES_ON_SOCKET_TIMEOUTS_KEY, 0);
+    return configuration;
+  }
+
+  /** Must precede the first use of HDFS: all clients of a process share the first one's timeout. */
+  public static void limitConnectTimeout(Configuration configuration) {
+    limitValue(
+        configuration,
+        CommonConfigurationKeysPublic.IPC_CLIENT_CONNECT_TIMEOUT_KEY,
+        WAL_TIMEOUT_MILLIS);
+  }
+
+  private static void limitValue(Configuration configuration, String key, int maxValue) {
+    configuration.setInt(key, Math.min(maxValue, configuration.getInt(key, maxValue)));
   }
 }

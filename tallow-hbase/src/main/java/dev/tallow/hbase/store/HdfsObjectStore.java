@@ -31,7 +31,7 @@ final class HdfsObjectStore extends StagedObjectStore {
   private final Path root;
 
   HdfsObjectStore(URI uri, Configuration siteConfiguration) throws IOException {
-    Configuration configuration = HdfsClients.deriveConfiguration(siteConfiguration);
+    Configuration configuration = HdfsClients.deriveStoreConfiguration(siteConfiguration);
     fileSystem = (DistributedFileSystem) FileSystem.newInstance(uri, configuration);
     root = fileSystem.makeQualified(new Path(uri));
   }

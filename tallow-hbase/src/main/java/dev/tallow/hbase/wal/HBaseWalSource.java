@@ -254,6 +254,7 @@ public final class HBaseWalSource implements WalSource, Closeable {
   public void close() throws IOException {
     readers.invalidateAll();
     client.close();
+    cluster.wals().close();
   }
 
   private ServerCache getCache(String server) {

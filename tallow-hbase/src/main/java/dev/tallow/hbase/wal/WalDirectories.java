@@ -1,6 +1,8 @@
 package dev.tallow.hbase.wal;
 
+import dev.tallow.hbase.store.HdfsClients;
 import dev.tallow.plugin.source.WalFileName;
+import java.io.Closeable;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.List;
@@ -10,23 +12,28 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.jspecify.annotations.Nullable;
 
 /** Finds WAL files as HBase moves them from a server's directory to the archive. */
-final class WalDirectories {
+final class WalDirectories implements Closeable {
   private static final String SPLITTING_SUFFIX = "-splitting";
 
   private final FileSystem fileSystem;
   private final Path live;
   private final Path archive;
+  private final Configuration configuration;
+  private @Nullable FileSystem readClient;
 
   WalDirectories(Configuration configuration) throws IOException {
     Path root = CommonFSUtils.getWALRootDir(configuration);
+    this.configuration = configuration;
     this.fileSystem = root.getFileSystem(configuration);
     this.live = new Path(root, HConstants.HREGION_LOGDIR_NAME);
     this.archive = new Path(root, HConstants.HREGION_OLDLOGDIR_NAME);
@@ -98,6 +105,26 @@ final class WalDirectories {
       }
     }
     return action.apply(fileSystem, new Path(new Path(archive, file.server()), file.toString()));
+  }
+
+  FSDataInputStream openFile(WalFileName file) throws IOException {
+    return applyToFile(file, (system, path) -> getReadClient().open(path));
+  }
+
+  private synchronized FileSystem getReadClient() throws IOException {
+    if (readClient == null) {
+      readClient =
+          FileSystem.newInstance(
+              fileSystem.getUri(), HdfsClients.deriveWalConfiguration(configuration));
+    }
+    return readClient;
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    if (readClient != null) {
+      readClient.close();
+    }
   }
 
   /** Returns the file's final length, or empty while its writer or lease recovery has it open. */

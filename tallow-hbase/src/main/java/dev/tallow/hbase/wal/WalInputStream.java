@@ -6,7 +6,6 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSInputStream;
-import org.apache.hadoop.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,7 +118,7 @@ final class WalInputStream extends FSInputStream {
     int count = input == null ? -1 : readAtOffset(input, length);
     if (count < 0) {
       close();
-      input = directories.applyToFile(file, FileSystem::open);
+      input = directories.openFile(file);
       count = readAtOffset(input, length);
     }
     if (count < 0) {

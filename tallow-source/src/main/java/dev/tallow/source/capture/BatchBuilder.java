@@ -35,7 +35,7 @@ final class BatchBuilder implements AutoCloseable {
   private final List<Slice> slices = new ArrayList<>();
   private final Map<String, List<StreamRead.TenantEntries>> tenants = new TreeMap<>();
   private long storedBytes;
-  private long rawBytes;
+
   private long openRawBytes;
   private int sliceCount;
 
@@ -77,7 +77,6 @@ final class BatchBuilder implements AutoCloseable {
       return false;
     }
     storedBytes += size;
-    rawBytes += read.getRawBytes();
     openRawBytes += read.getRawBytes();
     read.removeTenants()
         .forEach(
@@ -86,9 +85,9 @@ final class BatchBuilder implements AutoCloseable {
     return true;
   }
 
-  /** Returns the size of all added reads before compression. */
-  long getRawBytes() {
-    return rawBytes;
+  /** Returns the size of all added reads after compression. */
+  long getStoredBytes() {
+    return storedBytes;
   }
 
   /** Returns the raw bytes that would fill the batch that is not stored yet. */

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the sampled streams of one pass, in rounds. A batch is stored while the next rounds read.
  *
- * <p>What a stream reads ahead of another cannot be sealed yet. Once that fills half of the shard,
- * a round reads only a window of time after the most delayed stream, so that all it stores can be
- * sealed and the shard keeps its full rate.
+ * <p>What a stream reads ahead of another cannot be sealed yet. Once that fills a quarter of the
+ * shard, a round reads only a window of time after the most delayed stream, so that all it stores
+ * can be sealed and the shard keeps its full rate.
  */
 final class PassReader {
   static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
@@ -46,7 +46,9 @@ final class PassReader {
   private final Map<StreamId, StreamRead> reads = new HashMap<>();
   private boolean outOfSpace;
 
-  /** The length of time that a round may read in a shard that is half full. Not thread-safe. */
+  /**
+   * The length of time that a round may read in a shard that is a quarter full. Not thread-safe.
+   */
   static final class Window {
     private long millis = 1000;
 
@@ -84,10 +86,10 @@ final class PassReader {
     for (int round = 0; round < MAX_ROUND_COUNT && !unread.isEmpty(); round++) {
       unread.sort(Comparator.comparingLong(this::getNextTime));
       long firstTime = getNextTime(unread.get(0));
-      boolean windowed = usedBytes > budget.getPinnedBytes();
+      boolean windowed = usedBytes + batches.getStoredBytes() > budget.getSealPressureBytes();
       long lastTime = windowed ? firstTime + window.millis : Long.MAX_VALUE;
       List<StreamId> streams = unread.stream().filter(id -> getNextTime(id) <= lastTime).toList();
-      long roundBytes = Math.min(passBytes - batches.getRawBytes(), batches.getOpenSpaceBytes());
+      long roundBytes = Math.min(passBytes - batches.getStoredBytes(), batches.getOpenSpaceBytes());
       Set<StreamId> continued = readRound(streams, budget, roundBytes, lastTime);
       unread.removeAll(Sets.difference(Set.copyOf(streams), continued));
       if (windowed && !continued.isEmpty()) {
@@ -95,7 +97,7 @@ final class PassReader {
             continued.stream().mapToLong(this::getNextTime).min().orElseThrow() - firstTime);
       }
       if (outOfSpace
-          || batches.getRawBytes() >= passBytes - passBytes / 8
+          || batches.getStoredBytes() >= passBytes - passBytes / 8
           || !hasTimeLeft.getAsBoolean()) {
         break;
       }

@@ -1,5 +1,6 @@
 package dev.tallow.source.capture;
 
+import dev.tallow.common.work.Stalls;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -22,6 +23,7 @@ final class ServerCalls {
   private static final Logger LOG = LoggerFactory.getLogger(ServerCalls.class);
 
   private final Executor executor;
+  private final Stalls stalls;
   private final Set<String> running = ConcurrentHashMap.newKeySet();
   private final Set<String> failing = ConcurrentHashMap.newKeySet();
 
@@ -30,7 +32,8 @@ final class ServerCalls {
     V call(K key) throws IOException;
   }
 
-  ServerCalls(Executor executor) {
+  ServerCalls(Executor executor, Stalls stalls) {
+    this.stalls = stalls;
     this.executor = executor;
   }
 
@@ -55,6 +58,8 @@ final class ServerCalls {
                 });
         futures.put(key, task);
         executor.execute(task);
+      } else {
+        recordFailure(name, new IOException("the previous call has not returned"));
       }
     }
     long deadline = System.nanoTime() + timeout.toNanos();
@@ -65,19 +70,25 @@ final class ServerCalls {
         long remainingNanos = deadline - System.nanoTime();
         results.put(entry.getKey(), entry.getValue().get(remainingNanos, TimeUnit.NANOSECONDS));
         failing.remove(name);
+        stalls.clear(formatJob(name), null);
       } catch (TimeoutException e) {
-        logFailure(name, new IOException("no answer within " + timeout));
+        recordFailure(name, new IOException("no answer within " + timeout));
       } catch (ExecutionException e) {
         if (e.getCause() instanceof Error error) {
           throw error;
         }
-        logFailure(name, Objects.requireNonNullElse(e.getCause(), e));
+        recordFailure(name, Objects.requireNonNullElse(e.getCause(), e));
       }
     }
     return results;
   }
 
-  private void logFailure(String name, Throwable cause) {
+  private static String formatJob(String name) {
+    return "capture (" + name + ")";
+  }
+
+  private void recordFailure(String name, Throwable cause) {
+    stalls.recordFailure(formatJob(name), null, cause);
     if (!(cause instanceof IOException)) {
       LOG.error("cannot {}", name, cause);
     } else if (failing.add(name)) {

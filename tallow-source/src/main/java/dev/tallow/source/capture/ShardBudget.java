@@ -33,7 +33,7 @@ public record ShardBudget(long totalBytes, long passBytes, long batchBytes) {
   }
 
   /**
-   * Returns the raw bytes that a pass may read. What is read ahead cannot be sealed until the most
+   * Returns the bytes that a pass may store. What is read ahead cannot be sealed until the most
    * delayed stream advances, so half of the free space stays free for that stream's next read.
    */
   long computePassLimit(long usedBytes) {
@@ -59,7 +59,10 @@ public record ShardBudget(long totalBytes, long passBytes, long batchBytes) {
     return totalBytes - passBytes;
   }
 
-  /** Above this, the tenants with the oldest slices are sealed before their seal interval ends. */
+  /**
+   * Above this, streams are read in time order, and the tenants with the oldest slices are sealed
+   * before their seal interval ends.
+   */
   public long getSealPressureBytes() {
     return totalBytes / 4;
   }
@@ -69,7 +72,7 @@ public record ShardBudget(long totalBytes, long passBytes, long batchBytes) {
     return totalBytes / 8;
   }
 
-  /** The most that stalled tenants, streams ahead in a backlog, or a single entry may occupy. */
+  /** The most that stalled tenants or a single entry may occupy. */
   public long getPinnedBytes() {
     return totalBytes / 2;
   }

@@ -1,6 +1,7 @@
 package dev.tallow.source.capture;
 
 import dev.tallow.common.work.Ownership;
+import dev.tallow.common.work.Stalls;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -47,13 +48,14 @@ public final class ShardCapture {
       WalSource source,
       Ownership ownership,
       InstantSource clock,
+      Stalls stalls,
       Executor executor) {
     this.shards = shards;
     this.shard = shard;
     this.source = source;
     this.ownership = ownership;
     this.clock = clock;
-    this.calls = new ServerCalls(executor);
+    this.calls = new ServerCalls(executor, stalls);
     this.executor = executor;
   }
 

@@ -12,6 +12,7 @@ import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.work.Ownership;
+import dev.tallow.common.work.Stalls;
 import dev.tallow.source.capture.CaptureView;
 import dev.tallow.source.capture.RegionEpoch;
 import dev.tallow.source.capture.Shard;
@@ -69,7 +70,13 @@ class ShardSpaceTest {
     Shards shards = Shards.open(Storages.open(store), () -> settings);
     Shard shard = shards.listShards().get(0);
     new ShardCapture(
-            shards, shard, new Backlog(), new SingleMember(), InstantSource.system(), Runnable::run)
+            shards,
+            shard,
+            new Backlog(),
+            new SingleMember(),
+            InstantSource.system(),
+            new Stalls(InstantSource.system()),
+            Runnable::run)
         .runOnce();
 
     assertThat(shard.getState().slices()).isNotEmpty();
@@ -120,7 +127,13 @@ class ShardSpaceTest {
 
   private static ShardCapture createCapture(Shards shards, Shard shard) {
     return new ShardCapture(
-        shards, shard, new Backlog(), new SingleMember(), InstantSource.system(), Runnable::run);
+        shards,
+        shard,
+        new Backlog(),
+        new SingleMember(),
+        InstantSource.system(),
+        new Stalls(InstantSource.system()),
+        Runnable::run);
   }
 
   private record SingleMember() implements Ownership {

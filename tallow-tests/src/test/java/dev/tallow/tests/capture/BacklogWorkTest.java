@@ -8,6 +8,7 @@ import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Ownership;
+import dev.tallow.common.work.Stalls;
 import dev.tallow.source.capture.CaptureClock;
 import dev.tallow.source.capture.Shard;
 import dev.tallow.source.capture.ShardCapture;
@@ -60,6 +61,19 @@ class BacklogWorkTest {
     assertThat(backlog.callCount()).isLessThan(live.callCount());
     assertThat(backlog.createCount()).isLessThan(live.createCount());
     assertThat(backlog.batchBytes()).isLessThan(live.batchBytes() * 5 / 4);
+  }
+
+  @Test
+  void slowPassesCatchUpUnderASmallCap() throws Exception {
+    long passMillis = 5_000;
+    Run run = new Run(directory, START_TIME + 80_000);
+    run.source.stopWriting(Long.MAX_VALUE);
+    for (int pass = 0; run.getCapturedTime("tenant0") < run.time - passMillis; pass++) {
+      assertThat(pass).as("passes").isLessThan(30);
+      run.shardSteps.forEach(steps -> steps.idleStepCount = STEPS_PER_INTERVAL - 1);
+      run.runStep();
+      run.time += passMillis;
+    }
   }
 
   @Test
@@ -164,7 +178,8 @@ class BacklogWorkTest {
       for (Shard shard : shards.listShards()) {
         shardSteps.add(
             new ShardSteps(
-                new ShardCapture(shards, shard, source, ownership, clock, Runnable::run),
+                new ShardCapture(
+                    shards, shard, source, ownership, clock, new Stalls(clock), Runnable::run),
                 new BatchCollector(
                     shards, shard, store, spool, source, () -> SETTINGS, clock, Runnable::run)));
       }

@@ -25,10 +25,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Follows the rolling upgrade of docs/install.md under load, from an earlier release to this build.
- * Run it with {@code -Dit.test=RollingUpgradeTrial -Dupgrade.from=DIRECTORY_OF_THAT_RELEASE}.
+ * The daemons change with a backlog in the spool and the earlier plugin running. One earlier agent
+ * and one earlier server stay for a while: they may stall tenants, and must harm nothing. Run it
+ * with {@code -Dit.test=RollingUpgradeTrial -Dupgrade.from=DIRECTORY_OF_THAT_RELEASE}.
  */
 class RollingUpgradeTrial {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration PHASE = Duration.ofSeconds(40);
   private static final List<String> TENANTS = List.of("acme", "globex", "initech", "umbrella");
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -72,17 +75,12 @@ class RollingUpgradeTrial {
       history.start();
       waitUntilCurrent(cli, "the start of the load");
       List<Long> cuts = new ArrayList<>(List.of(waitUntilCurrent(cli, "the baselines")));
-      for (Role role : List.of(Role.SERVER, Role.AGENT, Role.MASTER, Role.REGIONSERVER)) {
+      upgradeDaemons(cli, cuts);
+      for (Role role : List.of(Role.MASTER, Role.REGIONSERVER)) {
         for (Node node : cluster.getSpec().listNodes()) {
           if (node.role() == role) {
-            stopNode(node);
-            cluster.startNode(node.getName());
-
+            upgradeNode(node.getName());
             cuts.add(waitUntilCurrent(cli, node.getName()));
-            if (role == Role.SERVER || role == Role.AGENT) {
-              cli.runJson(
-                  "backup", "start", TENANTS.get(cuts.size() % TENANTS.size()), "--full", "--wait");
-            }
           }
         }
       }
@@ -102,8 +100,45 @@ class RollingUpgradeTrial {
       }
       cli.runJson("verify", "--deep");
       assertThat(cli.runJson("events").findValuesAsText("type"))
-          .doesNotContain("capture_loss", "cap_breach", "corruption", "repository_loss");
+          .doesNotContain(
+              "capture_loss", "cap_breach", "corruption", "repository_loss", "chain_mismatch");
     }
+  }
+
+  private void upgradeDaemons(TallowCli cli, List<Long> cuts) throws Exception {
+    runOldCommand("link", "--down");
+    cuts.add(runLoad());
+    upgradeNode("remote-server-1");
+    upgradeNode("source-agent-1");
+    cuts.add(runLoad());
+    runOldCommand("link", "--up");
+    cuts.add(runLoad());
+    upgradeNode("remote-server-2");
+    cuts.add(runLoad());
+    upgradeNode("source-agent-2");
+    cuts.add(waitUntilCurrent(cli, "the upgrade of the last daemon"));
+    for (String tenant : TENANTS) {
+      cli.runJson("backup", "start", tenant, "--full", "--wait");
+    }
+    assertThat(cli.runJson("check").toString()).contains("run an older plugin");
+  }
+
+  /** Lets the workload run for one phase, and returns a time in the middle of it. */
+  private static long runLoad() throws InterruptedException {
+    Thread.sleep(PHASE.toMillis());
+    return System.currentTimeMillis() - PHASE.toMillis() / 2;
+  }
+
+  private void upgradeNode(String name) throws Exception {
+    stopNode(cluster.getNode(name));
+    cluster.startNode(name);
+  }
+
+  private void runOldCommand(String command, String argument) throws Exception {
+    ExternalProgram.runCommand(
+        directory,
+        "",
+        List.of(oldLauncher, "dev", command, argument, "--dir=" + directory.resolve("cluster")));
   }
 
   /** The guide asks for an orderly stop of HBase's processes. Daemons may be killed. */
@@ -125,10 +160,7 @@ class RollingUpgradeTrial {
             .toList();
     for (String name : names) {
       cluster.killNode(name);
-      ExternalProgram.runCommand(
-          directory,
-          "",
-          List.of(oldLauncher, "dev", "start", name, "--dir=" + directory.resolve("cluster")));
+      runOldCommand("start", name);
     }
     TallowCli.Output verification =
         TallowCli.runLauncher(

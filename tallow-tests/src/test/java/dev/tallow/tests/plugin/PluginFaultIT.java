@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Closer;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.Operation;
 import dev.tallow.devcluster.ClusterSpec;
@@ -18,12 +19,18 @@ import dev.tallow.source.capture.WalSource;
 import dev.tallow.source.spool.CapBudget;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.Path;
@@ -154,6 +161,42 @@ class PluginFaultIT {
               loss ->
                   loss.tenants().contains("linked") && loss.gap().message().contains("outdated"));
     }
+  }
+
+  @Test
+  void readGivesUpADataNodeThatAcceptsNoConnection() throws Exception {
+    TableName table = rig.createTenant("silent", 1);
+    rig.probe.catchUp();
+    String server = rig.findServer(table).getServerName();
+    Map.Entry<String, WalPosition> start =
+        rig.source.sample(server).ends().entrySet().iterator().next();
+    rig.putValue(table, "value");
+    WalPosition end = rig.source.sample(server).ends().get(start.getKey());
+    int port = getFileSystem().getDataNodeStats()[0].getIpcPort();
+
+    FIXTURE.getCluster().pauseNode("source-datanode-1");
+    try (Closer sockets = Closer.create()) {
+      // Once its backlog is full, the kernel drops connection requests, as a dead host does.
+      assertThatThrownBy(
+              () -> {
+                while (true) {
+                  sockets
+                      .register(new Socket())
+                      .connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 500);
+                }
+              })
+          .isInstanceOf(SocketTimeoutException.class);
+      FutureTask<WalSource.Read> read =
+          new FutureTask<>(
+              () -> rig.source.read(server, start.getKey(), start.getValue(), end, Long.MAX_VALUE));
+      new Thread(read).start();
+      assertThatThrownBy(() -> read.get(1, TimeUnit.MINUTES)).hasCauseInstanceOf(IOException.class);
+    } finally {
+      FIXTURE.getCluster().resumeNode("source-datanode-1");
+    }
+    rig.probe.catchUp();
+    assertThat(rig.listValues("silent")).containsExactly("value");
+    assertThat(rig.probe.listGaps("silent")).isEmpty();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.tallow.tests.simulation;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.link.Priorities;
 import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Stalls;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.source.capture.CaptureClock;
 import dev.tallow.source.capture.Shard;
@@ -44,7 +45,8 @@ final class SimulatedAgent {
     Shards shards = Shards.open(storage, settings);
     for (Shard shard : shards.listShards()) {
       ShardCapture capture =
-          new ShardCapture(shards, shard, source, process, process, Runnable::run);
+          new ShardCapture(
+              shards, shard, source, process, process, new Stalls(process), Runnable::run);
       BatchCollector collector =
           new BatchCollector(
               shards, shard, storage.objects(), spool, source, settings, process, Runnable::run);
