@@ -109,8 +109,16 @@ public final class LogReceiver {
         break;
       }
     }
-    return new Shipment.Receipt(
-        tenant.appendSegments(segments, shipment.releasedTo()), partsMissing);
+    long logEnd = tenant.appendSegments(segments, shipment.releasedTo());
+    if (tenant.getState().dropped()) {
+      // An older copy of the spool ends the tenant a second time: with a gap and a later drop.
+      logEnd =
+          segments.stream()
+              .takeWhile(segment -> segment.gap() != null || segment.dropsNamespace())
+              .mapToLong(Segment::to)
+              .reduce(logEnd, Math::max);
+    }
+    return new Shipment.Receipt(logEnd, partsMissing);
   }
 
   /** Returns the raw bytes per second that this process has recently received, by namespace. */

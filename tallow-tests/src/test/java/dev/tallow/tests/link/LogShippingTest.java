@@ -16,7 +16,9 @@ import dev.tallow.common.store.Checksums;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.receive.LogReceiver;
+import dev.tallow.source.spool.Evictions;
 import dev.tallow.source.spool.SpoolState;
+import dev.tallow.source.spool.TenantSpool;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -206,5 +208,20 @@ class LogShippingTest {
             () -> link.sendIdleRanges(Map.of(new TenantId("a/b", 1), Segment.ofIdle(0, 1))).get())
         .hasMessageContaining("is not NAMESPACE@NUMBER");
     assertLogEquals("acme", List.of(original));
+  }
+
+  @Test
+  void secondDropFromAnOlderSpoolIsConfirmed() throws Exception {
+    TenantSpool queue = rig.spool.open("dropped");
+    Gap gap = new Gap(Gap.Cause.CAPTURE_LOSS, "the spool was replaced");
+    TenantCatalog catalog = rig.openRepository().open(queue.register().tenant());
+    catalog.appendSegments(Evictions.listGapSegments(0, 10, gap, true), 0);
+    for (Segment segment : Evictions.listGapSegments(0, 20, gap, true)) {
+      queue.append(segment);
+    }
+
+    rig.startAgents(1);
+    waitUntilDrained("dropped");
+    assertThat(catalog.refresh().logEnd()).isEqualTo(10);
   }
 }

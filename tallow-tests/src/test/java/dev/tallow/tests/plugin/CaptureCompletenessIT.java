@@ -3,6 +3,7 @@ package dev.tallow.tests.plugin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Paths;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FsShell;
@@ -137,8 +139,7 @@ class CaptureCompletenessIT {
       SourceRig.archiveWals(admin);
     }
     assertCopiesAreComplete(tenants);
-    assertThat(cli.runJson("events", "--tenant", "plain").findValuesAsText("type"))
-        .doesNotContain("capture_loss");
+    assertThat(listLosses("plain")).isEmpty();
   }
 
   @Test
@@ -234,8 +235,15 @@ class CaptureCompletenessIT {
       tenant.putRows();
     }
     assertCopiesAreComplete(tenants);
-    assertThat(cli.runJson("events", "--tenant", tenants[0].name).findValuesAsText("type"))
-        .contains("capture_loss");
+    assertThat(listLosses(tenants[0].name)).isNotEmpty();
+  }
+
+  private static List<JsonNode> listLosses(String tenant) throws Exception {
+    return cli.runJson("events", "--tenant", tenant)
+        .valueStream()
+        .filter(event -> event.path("tenant").asText().equals(tenant))
+        .filter(event -> event.path("type").asText().equals("capture_loss"))
+        .toList();
   }
 
   private static void assertRestoreIsRefused(Tenant tenant, long time) throws Exception {
