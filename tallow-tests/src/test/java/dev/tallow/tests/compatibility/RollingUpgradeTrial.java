@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Follows the rolling upgrade of docs/install.md under load, from an earlier release to this build.
  * The daemons change with a backlog in the spool and the earlier plugin running. One earlier agent
- * and one earlier server stay for a while: they may stall tenants, and must harm nothing. Run it
+ * and one earlier server stay for a while, and must harm nothing. Run it
  * with {@code -Dit.test=RollingUpgradeTrial -Dupgrade.from=DIRECTORY_OF_THAT_RELEASE}.
  */
 class RollingUpgradeTrial {
@@ -113,6 +113,8 @@ class RollingUpgradeTrial {
     cuts.add(runLoad());
     runOldCommand("link", "--up");
     cuts.add(runLoad());
+    cuts.add(waitUntilCurrent(cli, "the outage, beside the earlier daemons"));
+    cli.runJson("backup", "start", TENANTS.get(0), "--full", "--wait");
     upgradeNode("remote-server-2");
     cuts.add(runLoad());
     upgradeNode("source-agent-2");
