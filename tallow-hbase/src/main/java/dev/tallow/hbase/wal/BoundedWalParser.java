@@ -4,23 +4,32 @@ import static dev.tallow.hbase.wal.CellLengthChecks.readLength;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
+import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.KeyValue;
+import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.codec.Codec;
 import org.apache.hadoop.hbase.io.util.Dictionary;
-import org.apache.hadoop.hbase.regionserver.wal.ProtobufWALTailingReader;
+import org.apache.hadoop.hbase.regionserver.wal.AbstractProtobufWALReader;
+import org.apache.hadoop.hbase.regionserver.wal.CompressionContext.DictionaryIndex;
 import org.apache.hadoop.hbase.regionserver.wal.SecureWALCellCodec;
 import org.apache.hadoop.hbase.regionserver.wal.WALCellCodec;
 import org.apache.hadoop.hbase.shaded.protobuf.generated.WALProtos;
+import org.apache.hadoop.hbase.wal.WAL;
 import org.apache.hadoop.hbase.wal.WALEdit;
-import org.apache.hbase.thirdparty.com.google.protobuf.WireFormat;
+import org.apache.hadoop.hbase.wal.WALKeyImpl;
+import org.jspecify.annotations.Nullable;
 
 /**
  * HBase's WAL parser, which allocates whatever length the file declares, with a check before each
  * such allocation. One damaged length would otherwise exhaust the heap of every agent in turn.
  */
-final class BoundedWalParser extends ProtobufWALTailingReader {
+final class BoundedWalParser extends AbstractProtobufWALReader {
   /** A timestamp and a type, which no compression shortens. */
   private static final int MIN_CELL_BYTES = 9;
 
@@ -38,6 +47,9 @@ final class BoundedWalParser extends ProtobufWALTailingReader {
 
   private final WalInputStream input;
 
+  /** HBase's own look-up compares a name with every table that the process has seen. */
+  private final Map<ByteBuffer, TableName> tableNames = new HashMap<>();
+
   BoundedWalParser(WalInputStream input) {
     this.input = input;
   }
@@ -54,44 +66,71 @@ final class BoundedWalParser extends ProtobufWALTailingReader {
     }
   }
 
-  @Override
-  public Result next(long limit) {
+  /** Returns null if the input ends inside the next entry, after which this parser is unusable. */
+  WAL.@Nullable Entry readEntry() throws IOException {
     if (!(cellDecoder instanceof CheckingDecoder)) {
       cellDecoder = new CheckingDecoder(cellDecoder);
       if (hasCompression) {
         byteStringUncompressor = checkKeyFields(byteStringUncompressor);
       }
     }
+    if (!isMessageComplete(input)) {
+      return null;
+    }
+    WALProtos.WALKey message =
+        WALProtos.WALKey.parseFrom(input.readNBytes((int) readLength(input)));
+    int cellCount = message.getFollowingKvCount();
+    if (Integer.toUnsignedLong(cellCount) > input.available() / MIN_CELL_BYTES) {
+      return null;
+    }
+    WAL.Entry entry = new WAL.Entry(convertKey(message), new WALEdit());
     try {
-      return isMessageComplete(input) && doCellsFit()
-          ? super.next(limit)
-          : State.EOF_AND_RESET.getResult();
-    } catch (IOException e) {
-      return State.ERROR_AND_RESET.getResult();
+      return entry.getEdit().readFromCells(cellDecoder, cellCount) == cellCount ? entry : null;
+    } catch (IOException | RuntimeException e) {
+      if (extractHiddenEof(e) == null) {
+        throw e;
+      }
+      return null;
     }
   }
 
-  /** Tests the cell count of the next entry's key, for which HBase allocates a list. */
-  private boolean doCellsFit() throws IOException {
-    long position = input.getPos();
-    long end = readLength(input) + input.getPos();
-    long cellCount = 0;
-    while (input.getPos() < end) {
-      int tag = (int) readLength(input);
-      int wireType = WireFormat.getTagWireType(tag);
-      if (WireFormat.getTagFieldNumber(tag) == WALProtos.WALKey.FOLLOWING_KV_COUNT_FIELD_NUMBER) {
-        cellCount = Math.max(cellCount, readLength(input));
-      } else if (wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
-        long length = readLength(input);
-        input.seek(input.getPos() + length);
-      } else if (wireType == WireFormat.WIRETYPE_VARINT) {
-        while (input.read() >= 0x80) {}
-      } else {
-        throw new IOException("a key has a field of wire type " + wireType);
+  /** Decodes every compressed field, in the writer's order, because each changes a dictionary. */
+  private WALKeyImpl convertKey(WALProtos.WALKey message) throws IOException {
+    byte[] region =
+        byteStringUncompressor.uncompress(message.getEncodedRegionName(), DictionaryIndex.REGION);
+    byte[] table = byteStringUncompressor.uncompress(message.getTableName(), DictionaryIndex.TABLE);
+    for (WALProtos.FamilyScope scope : message.getScopesList()) {
+      byteStringUncompressor.uncompress(scope.getFamily(), DictionaryIndex.FAMILY);
+    }
+    WALKeyImpl key =
+        new WALKeyImpl(
+            region,
+            tableNames.computeIfAbsent(
+                ByteBuffer.wrap(table), name -> TableName.valueOf(name.array())),
+            message.getLogSequenceNumber(),
+            message.getWriteTime(),
+            HConstants.DEFAULT_CLUSTER_ID);
+    for (WALProtos.Attribute attribute : message.getExtendedAttributesList()) {
+      key.addExtendedAttribute(
+          attribute.getKey(),
+          byteStringUncompressor.uncompress(attribute.getValue(), DictionaryIndex.TABLE));
+    }
+    return key;
+  }
+
+  @Override
+  protected InputStream getCellCodecInputStream(FSDataInputStream stream) {
+    return input;
+  }
+
+  /** Rebuilds the dictionaries of a compressed WAL. */
+  @Override
+  protected void skipTo(long position) throws IOException {
+    while (input.getPos() != position) {
+      if (input.getPos() > position || readEntry() == null) {
+        throw new IOException("no entry ends at offset " + position);
       }
     }
-    input.seek(position);
-    return cellCount <= input.available() / MIN_CELL_BYTES;
   }
 
   private static WALCellCodec.ByteStringUncompressor checkKeyFields(

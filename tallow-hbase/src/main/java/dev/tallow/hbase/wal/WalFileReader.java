@@ -19,7 +19,6 @@ import org.apache.hadoop.hbase.regionserver.wal.WALHeaderEOFException;
 import org.apache.hadoop.hbase.shaded.protobuf.generated.WALProtos;
 import org.apache.hadoop.hbase.util.CompressionTest;
 import org.apache.hadoop.hbase.wal.WAL;
-import org.apache.hadoop.hbase.wal.WALTailingReader;
 import org.jspecify.annotations.Nullable;
 
 /** Parses one WAL file. Keeping it open keeps the dictionaries of a compressed WAL. */
@@ -50,7 +49,7 @@ final class WalFileReader implements Closeable {
   private final Configuration configuration;
   private final WalInputStream input;
   private final FileSystem view;
-  private @Nullable WALTailingReader parser;
+  private @Nullable BoundedWalParser parser;
   private long offset;
 
   /** The end of the header or of the last entry. */
@@ -129,27 +128,28 @@ final class WalFileReader implements Closeable {
     if (parser == null || input.available() <= TRAILER_BYTES) {
       return null;
     }
-    WALTailingReader.Result result;
+    WAL.Entry entry = null;
     try {
-      result = parser.next(limit);
-    } catch (RuntimeException e) {
-      result = WALTailingReader.State.ERROR_AND_RESET.getResult();
+      entry = parser.readEntry();
+    } catch (IOException | RuntimeException e) {
+      input.rethrowFailure();
+      throw new DamagedWalException("WAL " + file + " is damaged after offset " + offset, e);
     } catch (LinkageError e) {
       throw new UnsupportedWalException(file, e);
+    } finally {
+      if (entry == null) {
+        // A partial entry may have changed the dictionaries.
+        close();
+      }
     }
     input.rethrowFailure();
-    if (result.getState() == WALTailingReader.State.NORMAL) {
-      offset = result.getEntryEndPos();
+    if (entry == null) {
+      incompleteLimit = limit;
+    } else {
+      offset = input.getPos();
       parsedLength = offset;
-      return result.getEntry();
     }
-    // A partial entry may have changed the dictionaries.
-    close();
-    if (!result.getState().eof()) {
-      throw new DamagedWalException("WAL " + file + " is damaged after offset " + offset, null);
-    }
-    incompleteLimit = limit;
-    return null;
+    return entry;
   }
 
   @Override
@@ -161,7 +161,7 @@ final class WalFileReader implements Closeable {
     input.close();
   }
 
-  private @Nullable WALTailingReader openParser() throws IOException {
+  private @Nullable BoundedWalParser openParser() throws IOException {
     boolean encrypted = false;
     try {
       input.seek(MAGIC_BYTES);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import javax.crypto.spec.SecretKeySpec;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
@@ -39,6 +40,7 @@ final class LocalWal {
   private final Configuration configuration = HBaseConfiguration.create();
   private final Path path;
   private final boolean hasIndexCells;
+  private List<TableName> tables = List.of(TableName.valueOf("a:t"));
 
   enum Encoding {
     PLAIN,
@@ -94,6 +96,13 @@ final class LocalWal {
     algorithm.reload(configuration);
   }
 
+  void setTableCount(int tableCount) {
+    tables =
+        IntStream.range(0, tableCount)
+            .mapToObj(index -> TableName.valueOf("tenant" + index + ":t"))
+            .toList();
+  }
+
   void setMasterKey(String passphrase) {
     configuration.set(HConstants.CRYPTO_KEYPROVIDER_PARAMETERS_KEY, passphrase);
   }
@@ -127,10 +136,11 @@ final class LocalWal {
         WALKeyImpl key =
             new WALKeyImpl(
                 new byte[32],
-                TableName.valueOf("a:t"),
+                tables.get(sequenceId % tables.size()),
                 sequenceId,
                 1,
                 HConstants.DEFAULT_CLUSTER_ID);
+        key.addExtendedAttribute("name", Bytes.toBytes("value"));
         writer.append(new WAL.Entry(key, edit));
         ends.add(writer.getLength());
       }

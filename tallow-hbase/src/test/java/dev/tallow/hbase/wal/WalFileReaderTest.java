@@ -54,6 +54,7 @@ class WalFileReaderTest {
     List<Long> ends = wal.writeEntries(4, 2, 10);
     try (WalFileReader reader = wal.openReader(ends.get(1))) {
       WAL.Entry entry = reader.readEntry(ends.get(3));
+      assertThat(entry.getKey().getExtendedAttribute("name")).asString().isEqualTo("value");
       assertThat(EditConverter.convertCells(entry.getKey(), entry.getEdit()))
           .extracting(cell -> Bytes.toString(cell.row()))
           .containsExactly("row-3", "row-3");

@@ -15,9 +15,10 @@ class WalParseBenchmark {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource({"1, 20", "10, 100", "1, 1000"})
-  void measureParseRate(int cellCount, int valueBytes) throws IOException {
+  @CsvSource({"1, 20, 1", "1, 20, 400", "10, 100, 400", "1, 1000, 400", "1, 1000, 4000"})
+  void measureParseRate(int cellCount, int valueBytes, int tableCount) throws IOException {
     LocalWal wal = new LocalWal(directory, LocalWal.Encoding.PLAIN);
+    wal.setTableCount(tableCount);
     int entryCount = 100_000_000 / (70 + cellCount * (valueBytes + 40));
     long limit = wal.writeEntries(entryCount, cellCount, valueBytes).get(entryCount - 1);
     for (int round = 0; round < 4; round++) {
@@ -31,7 +32,8 @@ class WalParseBenchmark {
       long nanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
       assertThat(parsedCount).isEqualTo((long) entryCount * cellCount);
       System.out.printf(
-          "%d cells of %d B: %d MB/s%n", cellCount, valueBytes, limit * 1_000 / nanos);
+          "%d cells of %d B, %d tables: %d MB/s%n",
+          cellCount, valueBytes, tableCount, limit * 1_000 / nanos);
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.tallow.source.capture;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ final class StreamRead {
   private final Map<String, ShardState.Mark> previousMarks;
   private final Map<String, ShardState.Mark> marks = new HashMap<>();
   private final List<WalSource.Loss> losses = new ArrayList<>();
+  private final Map<@Nullable RegionEpoch, EpochKeys> keysByEpoch = new IdentityHashMap<>();
   private Map<String, TenantEntries> tenants = new TreeMap<>();
   private WalPosition position;
   private @Nullable Lookahead lookahead;
@@ -31,6 +33,9 @@ final class StreamRead {
   private long walBytes;
   private long lastTime;
   private long order;
+
+  /** The names of an epoch in a slice and among the marks, which are costly to build per entry. */
+  private record EpochKeys(String tenant, String table, String sliceKey, String markKey) {}
 
   /** What the read holds for one tenant. */
   static final class TenantEntries {
@@ -95,9 +100,23 @@ final class StreamRead {
     tenants.values().forEach(entries -> entries.cells.closeFrame());
   }
 
+  private EpochKeys getKeys(WalEntry entry) {
+    EpochKeys keys = keysByEpoch.get(entry.epoch());
+    if (keys == null
+        || !keys.tenant().equals(entry.tenant())
+        || !keys.table().equals(entry.table())) {
+      String sliceKey = Slice.formatEpochKey(entry.table(), entry.epoch());
+      keys =
+          new EpochKeys(entry.tenant(), entry.table(), sliceKey, entry.tenant() + ":" + sliceKey);
+      keysByEpoch.put(entry.epoch(), keys);
+    }
+    return keys;
+  }
+
   private void add(WalEntry entry) {
-    String epochKey = Slice.formatEpochKey(entry.table(), entry.epoch());
-    if (markRewritten(entry, epochKey)) {
+    EpochKeys keys = getKeys(entry);
+    String epochKey = keys.sliceKey();
+    if (markRewritten(entry, keys.markKey())) {
       return;
     }
     lastTime = Math.max(lastTime, Math.min(entry.writeTime(), latestTime));
@@ -128,7 +147,7 @@ final class StreamRead {
    * Records the entry and returns whether it was seen before. Operations are idempotent, and an
    * opening is synced before its epoch has other entries, so both may repeat.
    */
-  private boolean markRewritten(WalEntry entry, String epochKey) {
+  private boolean markRewritten(WalEntry entry, String key) {
     if (entry.payload() instanceof WalEntry.BulkLoad load) {
       return !advanceMark(load.reference(), 0);
     }
@@ -138,7 +157,7 @@ final class StreamRead {
     if (entry.epoch() == null || entry.payload() instanceof WalEntry.Change) {
       return false;
     }
-    String key = entry.tenant() + ":" + epochKey;
+
     if (entry.payload() instanceof WalEntry.Cells) {
       return !advanceMark(key, entry.sequenceId());
     }

@@ -109,7 +109,9 @@ class ShardSpaceTest {
     AtomicLong time = new AtomicLong(1);
     InstantSource clock = () -> Instant.ofEpochMilli(time.getAndSet(ENTRY_COUNT));
 
-    new ShardCapture(shards, shard, deadServer, new SingleMember(), clock, Runnable::run).runOnce();
+    new ShardCapture(
+            shards, shard, deadServer, new SingleMember(), clock, new Stalls(clock), Runnable::run)
+        .runOnce();
 
     assertThat(shard.getState().isBacklogged()).isTrue();
     assertThat(retiredServers).isEmpty();

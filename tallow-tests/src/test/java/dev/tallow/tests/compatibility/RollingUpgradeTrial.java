@@ -26,8 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Follows the rolling upgrade of docs/install.md under load, from an earlier release to this build.
  * The daemons change with a backlog in the spool and the earlier plugin running. One earlier agent
- * and one earlier server stay for a while, and must harm nothing. Run it
- * with {@code -Dit.test=RollingUpgradeTrial -Dupgrade.from=DIRECTORY_OF_THAT_RELEASE}.
+ * and one earlier server stay for a while, and must harm nothing. Run it with {@code
+ * -Dit.test=RollingUpgradeTrial -Dupgrade.from=DIRECTORY_OF_THAT_RELEASE}.
  */
 class RollingUpgradeTrial {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
