@@ -15,7 +15,7 @@ public final class StandbySettings {
       Setting.ofSize(
           "standby.load-batch-size",
           "2GiB",
-          "raw bytes of an invalidated table that are loaded before the tenant's log is applied again");
+          "raw bytes of an invalidated table that each server loads before the tenant's log is applied again");
   public static final Setting<Long> CAP =
       Setting.ofSize(
           "standby.cap",
@@ -27,6 +27,12 @@ public final class StandbySettings {
           "standby.bulk-load-threshold",
           "32MB",
           "raw bytes of one table's log, for every eight regions that it spans, from which it is applied as HFiles");
+  public static final Setting<Long> JOB_THRESHOLD =
+      Setting.ofSize(
+          "standby.job-threshold",
+          "256MB",
+          "raw bytes of one tenant's unapplied log from which all servers apply it together");
+
   public static final Setting<Duration> CHECK_INTERVAL =
       Setting.ofDuration(
           "standby.check-interval",

@@ -40,6 +40,10 @@ public record TableSchema(String name, byte[] descriptor, List<Family> families)
     return new TableSchema("", Cell.EMPTY, List.of(family));
   }
 
+  public TableSchema withName(String newName) {
+    return new TableSchema(newName, descriptor, families);
+  }
+
   public Optional<Family> findFamily(byte[] familyName) {
     return families.stream().filter(family -> Arrays.equals(family.name(), familyName)).findAny();
   }

@@ -51,7 +51,7 @@ import org.jspecify.annotations.Nullable;
 public final class HBaseRestoreTarget implements RestoreTarget {
 
   private static final int MAX_STAGING_NAME_BYTES = 100;
-  static final int MAX_CLONE_NAME_BYTES =
+  public static final int MAX_CLONE_NAME_BYTES =
       TableLoader.MAX_FILE_NAME_BYTES - RegionInfo.MD5_HEX_LENGTH - 1;
 
   private final HBaseSite site;

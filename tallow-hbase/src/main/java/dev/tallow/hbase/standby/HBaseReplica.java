@@ -12,9 +12,11 @@ import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.adapt.NamespaceAdapter;
 import dev.tallow.hbase.adapt.TableAdapter;
+import dev.tallow.hbase.restore.HBaseRestoreTarget;
 import dev.tallow.hbase.restore.TableLoader;
 import dev.tallow.plugin.standby.Fence;
 import dev.tallow.plugin.standby.StandbyPluginSettings;
+import dev.tallow.remote.standby.StagingTables;
 import dev.tallow.remote.standby.StandbyCluster;
 import dev.tallow.remote.standby.StandbyReplica;
 import java.io.IOException;
@@ -22,8 +24,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.TableNotFoundException;
@@ -33,7 +40,9 @@ import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.RegionLocator;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.client.SnapshotDescription;
 import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.FutureUtils;
 import org.jspecify.annotations.Nullable;
@@ -213,6 +222,9 @@ final class HBaseReplica implements StandbyReplica {
   @Override
   public void dropTable(String table) throws IOException {
     schemas.remove(table);
+    if (table.startsWith(StagingTables.PREFIX)) {
+      deleteSnapshots(table);
+    }
     loader.dropTable(qualify(table));
     getMaskedPuts(table).removeAllEntries();
   }
@@ -256,10 +268,59 @@ final class HBaseReplica implements StandbyReplica {
   }
 
   @Override
-  public void dropAllTables() throws IOException {
+  public Set<String> listTables() throws IOException {
     try (Admin admin = openAdmin()) {
-      for (TableName table : admin.listTableNamesByNamespace(namespace)) {
-        dropTable(table.getQualifierAsString());
+      return listTables(admin, namespace);
+    }
+  }
+
+  static Set<String> listTables(Admin admin, String namespace) throws IOException {
+    return Stream.of(admin.listTableNamesByNamespace(namespace))
+        .map(TableName::getQualifierAsString)
+        .collect(Collectors.toSet());
+  }
+
+  @Override
+  public boolean canReplaceTable(String table) {
+    return qualify(table).getName().length <= HBaseRestoreTarget.MAX_CLONE_NAME_BYTES;
+  }
+
+  /** A clone of a split parent can lose its files, so the regions stay as they are. */
+  @Override
+  public void createStagingTable(TableSchema schema, List<byte[]> splitKeys) throws IOException {
+    TableDescriptorBuilder table =
+        TableDescriptorBuilder.newBuilder(SchemaConverter.toHBase(schema, qualify(schema.name())));
+    createTable(
+        SchemaConverter.fromHBase(table.setSplitEnabled(false).setMergeEnabled(false).build()),
+        splitKeys);
+  }
+
+  /** HBase cannot rename a table, so this clones a snapshot, which copies no file. */
+  @Override
+  public void replaceTable(TableSchema schema, String stagingTable) throws IOException {
+    setTableEnabled(stagingTable, false);
+    alterTable(schema.withName(stagingTable));
+    String snapshot = formatSnapshotPrefix(stagingTable) + fence.epoch();
+    try (Admin admin = openAdmin()) {
+      admin.snapshot(snapshot, qualify(stagingTable));
+      dropTable(schema.name());
+      admin.cloneSnapshot(snapshot, qualify(schema.name()));
+    }
+    reloadFences(qualify(schema.name()));
+  }
+
+  private String formatSnapshotPrefix(String table) {
+    return "tallow_standby_" + UUID.nameUUIDFromBytes(qualify(table).getName()) + "_";
+  }
+
+  /** Snapshots are not fenced, so those of later epochs stay. */
+  private void deleteSnapshots(String table) throws IOException {
+    String prefix = formatSnapshotPrefix(table);
+    try (Admin admin = openAdmin()) {
+      for (SnapshotDescription snapshot : admin.listSnapshots(Pattern.compile(prefix + "\\d+"))) {
+        if (Long.parseLong(snapshot.getName().substring(prefix.length())) <= fence.epoch()) {
+          admin.deleteSnapshot(snapshot.getName());
+        }
       }
     }
   }

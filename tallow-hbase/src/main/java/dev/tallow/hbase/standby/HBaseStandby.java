@@ -1,17 +1,18 @@
 package dev.tallow.hbase.standby;
 
+import com.google.common.collect.MapMaker;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.plugin.standby.Fence;
 import dev.tallow.plugin.standby.NamespaceRows;
+import dev.tallow.remote.standby.JobRecords;
 import dev.tallow.remote.standby.StandbyCluster;
 import dev.tallow.remote.standby.StandbyReplica;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.hadoop.hbase.NamespaceNotFoundException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
@@ -24,6 +25,7 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
   static final String FROZEN_SESSION = "frozen";
 
   private final HBaseSite site;
+  private final Map<String, Session> sessionsById = new MapMaker().weakValues().makeMap();
   private Session session;
 
   public HBaseStandby(HBaseSite site) {
@@ -38,10 +40,7 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
       if (fence == null) {
         return Optional.empty();
       }
-      Set<String> tables =
-          Stream.of(admin.listTableNamesByNamespace(namespace))
-              .map(TableName::getQualifierAsString)
-              .collect(Collectors.toSet());
+      Set<String> tables = HBaseReplica.listTables(admin, namespace);
       StandbyMarks marks =
           StandbyMarks.read(
               site.getConnection(), new TenantId(namespace, fence.incarnation()), fence.epoch());
@@ -78,6 +77,33 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
       replica.close();
       throw e;
     }
+  }
+
+  @Override
+  public StandbyReplica join(TenantId tenant, long epoch) throws IOException {
+    Fence fence = readFence(tenant.name());
+    if (fence == null
+        || fence.promoted()
+        || fence.incarnation() != tenant.incarnation()
+        || fence.epoch() != epoch) {
+      throw new IOException(
+          "the standby of %s has fence %s, not one of epoch %d".formatted(tenant, fence, epoch));
+    }
+    return new HBaseReplica(joinSession(fence.session()), site, tenant, epoch);
+  }
+
+  private synchronized Session joinSession(String id) {
+    Session joined = sessionsById.get(id);
+    if (joined == null || !joined.tryRetain()) {
+      joined = new Session(site, id);
+      sessionsById.put(id, joined);
+    }
+    return joined;
+  }
+
+  @Override
+  public JobRecords openJob(TenantId tenant, String jobId) {
+    return new HBaseJobRecords(site, tenant, jobId);
   }
 
   /** Makes a promoted copy read-only. When this returns, no write or DDL is in flight. */
@@ -119,6 +145,7 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
       session = new Session(site);
       previous.release();
     }
+    sessionsById.put(session.getId(), session);
     return session;
   }
 

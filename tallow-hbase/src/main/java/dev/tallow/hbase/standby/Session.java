@@ -31,14 +31,21 @@ final class Session {
           TableLoader.AVAILABILITY_CHECK_KEY,
           "false");
 
-  private final String id = UUID.randomUUID().toString();
-  private final Map<String, byte[]> attributes = Map.of(Fence.SESSION_ATTRIBUTE, Bytes.toBytes(id));
+  private final String id;
+  private final Map<String, byte[]> attributes;
   private final HBaseSite site;
   private final Set<String> usedNamespaces = new HashSet<>();
   private @Nullable AsyncConnection asyncConnection;
   private int referenceCount = 1;
 
   Session(HBaseSite remote) {
+    this(remote, UUID.randomUUID().toString());
+  }
+
+  /** Opens more connections of a session that may belong to another server. */
+  Session(HBaseSite remote, String id) {
+    this.id = id;
+    attributes = Map.of(Fence.SESSION_ATTRIBUTE, Bytes.toBytes(id));
     site = remote.deriveSite(OVERRIDES, attributes);
   }
 
@@ -69,6 +76,14 @@ final class Session {
       referenceCount++;
     }
     return unused;
+  }
+
+  /** Takes a reference, unless the session is closed. */
+  synchronized boolean tryRetain() {
+    if (referenceCount > 0) {
+      referenceCount++;
+    }
+    return referenceCount > 0;
   }
 
   synchronized void release() throws IOException {

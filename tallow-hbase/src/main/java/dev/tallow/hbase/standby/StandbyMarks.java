@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.standby.StandbyCluster;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -85,8 +86,9 @@ public final class StandbyMarks {
       return StandbyCluster.Target.NONE;
     }
     Cell last = targets.get(targets.size() - 1);
+    ByteBuffer value = ByteBuffer.wrap(CellUtil.cloneValue(last));
     return new StandbyCluster.Target(
-        last.getTimestamp(), Bytes.toBoolean(CellUtil.cloneValue(last)));
+        last.getTimestamp(), value.get() != 0, value.hasRemaining() ? value.getLong() : null);
   }
 
   /** Writes the mark, and deletes the targets that a later epoch has replaced. */
@@ -109,10 +111,13 @@ public final class StandbyMarks {
       Connection connection, TenantId tenant, long epoch, StandbyCluster.Target target)
       throws IOException {
     byte[] qualifier = Bytes.add(TARGET_PREFIX, Bytes.toBytes(epoch));
+    Long watermark = target.shortStepWatermark();
+    byte[] value =
+        Bytes.add(
+            Bytes.toBytes(target.baselining()),
+            watermark == null ? EMPTY : Bytes.toBytes(watermark));
     writePut(
-        connection,
-        new Put(formatRow(tenant))
-            .addColumn(FAMILY, qualifier, target.time(), Bytes.toBytes(target.baselining())));
+        connection, new Put(formatRow(tenant)).addColumn(FAMILY, qualifier, target.time(), value));
   }
 
   private static void writePut(Connection connection, Put put) throws IOException {
@@ -147,13 +152,14 @@ public final class StandbyMarks {
    * Deletes the records in the rows with {@code prefix} whose timestamp is at most {@code epoch}.
    */
   static void deleteRecords(Connection connection, String prefix, long epoch) throws IOException {
-    Scan scan =
-        new Scan()
-            .setStartStopRowForPrefixScan(Bytes.toBytes(prefix))
-            .setTimeRange(0, epoch + 1)
-            .setAllowPartialResults(true);
+    deleteRecords(
+        connection,
+        new Scan().setStartStopRowForPrefixScan(Bytes.toBytes(prefix)).setTimeRange(0, epoch + 1));
+  }
+
+  static void deleteRecords(Connection connection, Scan scan) throws IOException {
     try (Table table = connection.getTable(TABLE);
-        ResultScanner scanner = table.getScanner(scan)) {
+        ResultScanner scanner = table.getScanner(scan.setAllowPartialResults(true))) {
       for (List<Result> results : Iterables.partition(scanner, DELETE_BATCH_SIZE)) {
         List<Delete> deletes = new ArrayList<>();
         for (Result result : results) {

@@ -1,5 +1,6 @@
 package dev.tallow.remote.catalog;
 
+import com.google.common.collect.Lists;
 import dev.tallow.common.config.CatalogSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Segment;
@@ -126,10 +127,14 @@ public final class LogCompactor {
   /** A step of the standby pins nothing, and also reads the segment that ends at its start. */
   private static boolean isBeingApplied(CatalogState state, Segment segment) {
     StandbyState standby = state.standby();
-    return standby.phase() == StandbyState.Phase.FOLLOWING
-        && standby.hasPendingStep()
-        && segment.to() >= standby.watermark()
-        && segment.from() < standby.target();
+    if (standby.phase() != StandbyState.Phase.FOLLOWING || segment.to() < standby.watermark()) {
+      return false;
+    }
+    List<Long> ends = Lists.transform(state.log(), Segment::to);
+    int firstUnapplied = Math.abs(Collections.binarySearch(ends, standby.watermark()) + 1);
+    long shortStepEnd =
+        ends.get(Math.min(ends.size(), firstUnapplied + StandbyState.MAX_SHORT_STEP_SEGMENTS) - 1);
+    return segment.from() < Math.max(standby.target(), shortStepEnd);
   }
 
   /**

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tallow.common.model.RefusedException;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param epoch the fencing epoch; it only increases, and only its holder commits progress
  * @param watermark the standby has acknowledged every change up to this time, except those of stale
  *     tables; zero if it has no usable copy
- * @param target committed before the range {@code (watermark, target]} is applied. While it exceeds
- *     the watermark, the standby may hold any part of that range.
+ * @param target while it exceeds the watermark, the standby may hold any part of {@code (watermark,
+ *     target]}. A short step records its target only at the standby.
  * @param promotionRequested whether the applier makes the copy writable once it has applied the log
+ * @param skipsLoads whether the promotion takes the present copy, where a load would give a newer
+ *     one
  * @param error why the last attempt failed, until one succeeds
  * @param progress set while a large step or a load is pending
  */
@@ -26,10 +29,14 @@ public record StandbyState(
     long target,
     Replica replica,
     boolean promotionRequested,
+    boolean skipsLoads,
     @Nullable String error,
     @Nullable Progress progress) {
+  /** A step over more segments commits its target. Compaction leaves this many unmerged. */
+  public static final int MAX_SHORT_STEP_SEGMENTS = 6;
+
   public static final StandbyState INITIAL =
-      new StandbyState(Phase.NEEDS_BASELINE, 0, 0, 0, Replica.NONE, false, null, null);
+      new StandbyState(Phase.NEEDS_BASELINE, 0, 0, 0, Replica.NONE, false, false, null, null);
 
   /** The life cycle. A failback replaces the whole state, and so begins a new one. */
   public enum Phase {
@@ -82,7 +89,7 @@ public record StandbyState(
    * @param repairing whether the pending step may have removed tombstones from the standby
    * @param mark the last time passed to the standby's {@code advanceMark}
    * @param staleTables the invalidated tables, which get no log until they are loaded again. Each
-   *     has every write up to its time, which is zero once its load has begun.
+   *     has every write up to its time, which is zero once a load in place has begun.
    * @param indexedFrom the standby has indexed the masked puts that were committed after this time;
    *     zero if it has no index
    */
@@ -93,9 +100,10 @@ public record StandbyState(
       boolean repairing,
       long mark,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> staleTables,
-      long indexedFrom) {
+      long indexedFrom,
+      @Nullable PartialTable partialTable) {
     public static final Replica NONE =
-        new Replica(0, Map.of(), Tombstones.NONE, false, 0, Map.of(), 0);
+        new Replica(0, Map.of(), Tombstones.NONE, false, 0, Map.of(), 0, null);
 
     /** A stored state may lack {@code staleTables}. */
     public Replica {
@@ -108,15 +116,49 @@ public record StandbyState(
     }
 
     public Replica withStaleTables(Map<String, Long> times) {
-      return new Replica(fencedEpoch, tables, tombstones, repairing, mark, times, indexedFrom);
+      return new Replica(
+          fencedEpoch, tables, tombstones, repairing, mark, times, indexedFrom, partialTable);
     }
 
     public Replica withFencedEpoch(long epoch) {
-      return new Replica(epoch, tables, tombstones, repairing, mark, staleTables, indexedFrom);
+      return new Replica(
+          epoch, tables, tombstones, repairing, mark, staleTables, indexedFrom, partialTable);
+    }
+
+    public Replica withPartialTable(@Nullable PartialTable table) {
+      return new Replica(
+          fencedEpoch, tables, tombstones, repairing, mark, staleTables, indexedFrom, table);
+    }
+
+    public Replica withTables(Map<String, Boolean> newTables) {
+      return new Replica(
+          fencedEpoch,
+          newTables,
+          tombstones,
+          repairing,
+          mark,
+          staleTables,
+          indexedFrom,
+          partialTable);
+    }
+
+    /** Returns the content after a step or a load. */
+    public Replica withCompletedWrites(
+        Tombstones newTombstones, long newMark, long newIndexedFrom) {
+      return new Replica(
+          fencedEpoch,
+          tables,
+          newTombstones,
+          false,
+          newMark,
+          staleTables,
+          newIndexedFrom,
+          partialTable);
     }
 
     public Replica withRepairing() {
-      return new Replica(fencedEpoch, tables, tombstones, true, mark, staleTables, indexedFrom);
+      return new Replica(
+          fencedEpoch, tables, tombstones, true, mark, staleTables, indexedFrom, partialTable);
     }
   }
 
@@ -171,7 +213,15 @@ public record StandbyState(
           "a standby in phase %s cannot enter phase %s".formatted(phase, newPhase));
     }
     return new StandbyState(
-        newPhase, epoch, watermark, target, replica, promotionRequested, error, progress);
+        newPhase,
+        epoch,
+        watermark,
+        target,
+        replica,
+        promotionRequested,
+        skipsLoads,
+        error,
+        progress);
   }
 
   /**
@@ -195,32 +245,74 @@ public record StandbyState(
         .withError(null);
   }
 
+  public Optional<String> findJobId() {
+    return Optional.ofNullable(progress).map(Progress::jobId);
+  }
+
   public boolean hasJob(Activity activity) {
     return progress != null && progress.activity() == activity;
   }
 
   public StandbyState withEpoch(long newEpoch) {
     return new StandbyState(
-        phase, newEpoch, watermark, target, replica, promotionRequested, error, progress);
+        phase,
+        newEpoch,
+        watermark,
+        target,
+        replica,
+        promotionRequested,
+        skipsLoads,
+        error,
+        progress);
   }
 
   /** Also ends the pending job. */
   public StandbyState withProgress(long newWatermark, long newTarget, Replica newReplica) {
     return new StandbyState(
-        phase, epoch, newWatermark, newTarget, newReplica, promotionRequested, error, null);
+        phase,
+        epoch,
+        newWatermark,
+        newTarget,
+        newReplica,
+        promotionRequested,
+        skipsLoads,
+        error,
+        null);
   }
 
   public StandbyState withJob(Progress newProgress) {
     return new StandbyState(
-        phase, epoch, watermark, target, replica, promotionRequested, error, newProgress);
+        phase,
+        epoch,
+        watermark,
+        target,
+        replica,
+        promotionRequested,
+        skipsLoads,
+        error,
+        newProgress);
   }
 
   public StandbyState withPromotionRequested() {
-    return new StandbyState(phase, epoch, watermark, target, replica, true, error, progress);
+    return new StandbyState(
+        phase, epoch, watermark, target, replica, true, skipsLoads, error, progress);
+  }
+
+  public StandbyState withLoadsSkipped() {
+    return new StandbyState(
+        phase, epoch, watermark, target, replica, promotionRequested, true, error, progress);
   }
 
   public StandbyState withError(@Nullable String newError) {
     return new StandbyState(
-        phase, epoch, watermark, target, replica, promotionRequested, newError, progress);
+        phase,
+        epoch,
+        watermark,
+        target,
+        replica,
+        promotionRequested,
+        skipsLoads,
+        newError,
+        progress);
   }
 }

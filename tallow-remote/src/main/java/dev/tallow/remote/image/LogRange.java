@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 
 /** The raw cells that a tenant committed in {@code (from, to]}, merged per table. */
 public final class LogRange implements Closeable {
@@ -31,10 +32,21 @@ public final class LogRange implements Closeable {
 
   /** A missing or corrupt part is reported to {@code catalog}, unless it was collected. */
   public LogRange(Storage storage, TenantCatalog catalog, CatalogState state, long from, long to) {
+    this(storage, catalog, state, from, to, MoreExecutors.directExecutor());
+  }
+
+  /** Opens the parts on {@code executor}. */
+  public LogRange(
+      Storage storage,
+      TenantCatalog catalog,
+      CatalogState state,
+      long from,
+      long to,
+      Executor executor) {
     opener = new RunOpener(storage, catalog);
     List<Segment> log =
         state.listSegments(from, to).stream().map(segment -> segment.trimTo(from)).toList();
-    index = new LogIndex(opener, catalog.getDirectory(), log, to, MoreExecutors.directExecutor());
+    index = new LogIndex(opener, catalog.getDirectory(), log, to, executor);
   }
 
   /** Returns an upper bound on the raw bytes of the table's cells; zero if it has none. */

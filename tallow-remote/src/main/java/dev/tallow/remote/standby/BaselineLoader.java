@@ -2,156 +2,277 @@ package dev.tallow.remote.standby;
 
 import dev.tallow.common.config.StandbySettings;
 import dev.tallow.common.model.Cell;
-import dev.tallow.common.model.CellCursors;
 import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.TableSchema;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.PartialTable;
 import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.catalog.StandbyState.Activity;
+import dev.tallow.remote.catalog.StandbyState.Phase;
 import dev.tallow.remote.image.TenantImage;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Replaces a tenant's copy at the standby, or one stale table, with an image from the repository.
+ * Loads an image from the repository: all tables in phase BASELINING, or a batch of one stale table
+ * in phase FOLLOWING. Where there is a copy to keep, the rows go to staging tables, which replace
+ * the old ones at the end. Each method returns whether more work may be ready.
  */
 final class BaselineLoader {
-  private static final long RANGE_BYTES = 256L << 20;
+  private static final Logger LOG = LoggerFactory.getLogger(BaselineLoader.class);
 
   private final StandbyContext context;
-  private final StandbyReplica replica;
-  private final PinnedImage image;
-  private final AtomicLong maxTombstoneTimestamp =
-      new AtomicLong(StandbyState.Tombstones.NONE.maxTimestamp());
+  private final FencedCopy copy;
+  private final JobCoordinator jobs;
 
-  BaselineLoader(StandbyContext context, StandbyReplica replica, PinnedImage image) {
+  BaselineLoader(StandbyContext context, FencedCopy copy, JobCoordinator jobs) {
     this.context = context;
-    this.replica = replica;
-    this.image = image;
+    this.copy = copy;
+    this.jobs = jobs;
   }
 
-  /** Returns what the standby holds once it has acknowledged the whole image. */
-  StandbyState.Replica loadImage(long epoch) throws IOException, InterruptedException {
-    replica.recordTarget(new StandbyCluster.Target(image.getCut(), true));
-    replica.dropAllTables();
-    Map<String, Boolean> tables = new TreeMap<>();
-    for (TenantImage.TableImage table : image.getImage().getTables()) {
-      String name = table.getSchema().name();
-      replica.createTable(table.getSchema(), table.getSplitKeys());
-      loadRanges(table, table.divide(RANGE_BYTES));
-      replica.setTableEnabled(name, table.isEnabled());
-      tables.put(name, table.isEnabled());
-    }
-    replica.applySettings(image.getImage().getSettings());
-    replica.recordTarget(new StandbyCluster.Target(image.getCut(), false));
-    return completeLoad(StandbyState.Replica.NONE.withFencedEpoch(epoch), tables, Map.of());
-  }
-
-  /**
-   * What the standby holds after a batch.
-   *
-   * @param nextRow the first row that is not loaded; null if the table is complete
-   */
-  record Batch(StandbyState.Replica content, byte @Nullable [] nextRow) {}
-
-  /** Loads the next rows of a stale table, which is replaced if {@code firstRow} is empty. */
-  Batch loadBatch(StandbyState.Replica before, String name, byte[] firstRow)
-      throws IOException, InterruptedException {
-    replica.recordTarget(new StandbyCluster.Target(image.getCut(), false));
-    Map<String, Boolean> tables = new TreeMap<>(before.tables());
-    TenantImage.TableImage table = image.getImage().findTable(name).orElse(null);
-    if (table == null) {
-      replica.dropTable(name);
-      tables.remove(name);
-    } else {
-      if (firstRow.length == 0) {
-        replica.createTable(table.getSchema(), table.getSplitKeys());
-        tables.put(name, true);
+  /** Starts a job that loads the recovery point. */
+  boolean startBaseline(StandbyState standby) throws IOException {
+    StandbyReplica replica = copy.getReplica();
+    try (PinnedImage image = new PinnedImage(context, null, table -> true)) {
+      List<TenantImage.TableImage> images = image.getImage().getTables();
+      boolean keepsCopy =
+          standby.watermark() > 0
+              && images.stream()
+                  .allMatch(table -> replica.canReplaceTable(table.getSchema().name()));
+      if (keepsCopy) {
+        copy.commitProgress(
+            Phase.BASELINING,
+            standby.watermark(),
+            image.getCut(),
+            standby.replica().withPartialTable(null));
+      } else {
+        copy.commitProgress(Phase.BASELINING, 0, image.getCut(), StandbyState.Replica.NONE);
+        replica.recordTarget(StandbyCluster.Target.ofBaseline(image.getCut()));
+        dropTablesExcept(List.of());
       }
-      List<KeyRange> ranges = selectBatch(table, new KeyRange(firstRow, Cell.EMPTY));
-      loadRanges(table, ranges);
-      byte[] nextRow = ranges.get(ranges.size() - 1).end();
-      if (nextRow.length > 0) {
-        return new Batch(completeLoad(before, tables, before.staleTables()), nextRow);
+      List<JobPlan.LoadedTable> tables = new ArrayList<>();
+      List<JobPlan.Share> shares = new ArrayList<>();
+      for (TenantImage.TableImage source : images) {
+        JobPlan.LoadedTable table = createDestination(source, keepsCopy);
+        tables.add(table);
+        shares.addAll(
+            JobPlanner.groupSlices(
+                context, table, source.divide(JobPlanner.getLoadSliceBytes(context))));
       }
-      replica.setTableEnabled(name, table.isEnabled());
-      tables.put(name, table.isEnabled());
-      replica.applySettings(image.getImage().getSettings());
-    }
-    Map<String, Long> staleTables = new TreeMap<>(before.staleTables());
-    staleTables.remove(name);
-    return new Batch(completeLoad(before, tables, staleTables), null);
-  }
-
-  private List<KeyRange> selectBatch(TenantImage.TableImage table, KeyRange remaining)
-      throws IOException {
-    long batchBytes = Math.max(1, context.settings().get().get(StandbySettings.LOAD_BATCH_SIZE));
-    long rangeBytes = Math.min(RANGE_BYTES, batchBytes);
-    return table.divide(remaining, rangeBytes, batchBytes / rangeBytes);
-  }
-
-  private StandbyState.Replica completeLoad(
-      StandbyState.Replica before, Map<String, Boolean> tables, Map<String, Long> staleTables)
-      throws IOException {
-    replica.advanceMark(before.mark(), image.getCut());
-    StandbyState.Tombstones tombstones =
-        new StandbyState.Tombstones(
-            Math.max(before.tombstones().maxTimestamp(), maxTombstoneTimestamp.get()),
-            before.tombstones().maxStaleTimestamp());
-    return new StandbyState.Replica(
-        before.fencedEpoch(),
-        tables,
-        tombstones,
-        false,
-        image.getCut(),
-        staleTables,
-        image.getCut());
-  }
-
-  /** Queues only a few ranges at a time, so that a large table does not delay other baselines. */
-  private void loadRanges(TenantImage.TableImage table, List<KeyRange> keys)
-      throws IOException, InterruptedException {
-    int maxPendingCount = context.settings().get().get(StandbySettings.LOAD_THREADS);
-    Deque<KeyRange> ranges = new ArrayDeque<>(keys);
-    Deque<Future<?>> pending = new ArrayDeque<>();
-    try {
-      while (!ranges.isEmpty() || !pending.isEmpty()) {
-        if (!ranges.isEmpty() && pending.size() < maxPendingCount) {
-          KeyRange range = ranges.remove();
-          FutureTask<KeyRange> load = new FutureTask<>(() -> loadRange(table, range));
-          pending.add(load);
-          context.loadExecutor().execute(load);
-        } else {
-          pending.element().get();
-          pending.remove();
-        }
-      }
-    } catch (ExecutionException e) {
-      throw new IOException(
-          "loading table " + table.getSchema().name() + " failed: " + e.getCause(), e.getCause());
-    } finally {
-      pending.forEach(load -> load.cancel(true));
-    }
-  }
-
-  private KeyRange loadRange(TenantImage.TableImage table, KeyRange range) throws IOException {
-    image.renewPin();
-    replica.loadCells(
-        table.getSchema().name(),
-        CellCursors.filter(table.read(range, image.getCut()), this::trackTombstone));
-    return range;
-  }
-
-  private boolean trackTombstone(Cell cell) {
-    if (TombstoneIndex.isTombstone(cell)) {
-      maxTombstoneTimestamp.accumulateAndGet(cell.timestamp(), Math::max);
+      startJob(shares, new JobPlan.Load(tables, image.getImage().getSettings(), KeyRange.ALL));
     }
     return true;
+  }
+
+  /** Starts a job that loads the next rows of a stale table. */
+  boolean startBatch(CatalogState state, String name) throws IOException {
+    long cut = StandbyStatus.computeAppliedTime(state);
+    StandbyState.Replica before = state.standby().replica();
+    PartialTable partial =
+        Optional.ofNullable(before.partialTable())
+            .filter(table -> table.name().equals(name))
+            .orElse(null);
+    boolean keepsTable = copy.getReplica().canReplaceTable(name);
+    Map<String, Long> staleTables = new TreeMap<>(before.staleTables());
+    // A table that the copy lacked is only ahead of the sync point while it is loaded.
+    if (!keepsTable && partial == null && before.tables().containsKey(name)) {
+      staleTables.put(name, 0L);
+    }
+    try (PinnedImage image = new PinnedImage(context, cut, name::equals)) {
+      copy.commitProgress(
+          Phase.FOLLOWING, cut, cut, before.withStaleTables(staleTables).withPartialTable(partial));
+      copy.getReplica().recordTarget(StandbyCluster.Target.ofCommitted(cut));
+      TenantImage.TableImage source = image.getImage().findTable(name).orElse(null);
+      if (source == null) {
+        copy.getReplica().dropTable(name);
+        Map<String, Boolean> tables = new TreeMap<>(before.tables());
+        tables.remove(name);
+        staleTables.remove(name);
+        copy.commitProgress(
+            Phase.FOLLOWING,
+            cut,
+            cut,
+            before.withTables(tables).withStaleTables(staleTables).withPartialTable(null));
+        dropStagingTables();
+        return true;
+      }
+      JobPlan.LoadedTable table =
+          partial == null
+              ? createDestination(source, keepsTable)
+              : new JobPlan.LoadedTable(
+                  source.getSchema(), partial.destination(), source.isEnabled());
+      long sliceBytes = JobPlanner.getLoadSliceBytes(context);
+      long sliceCount =
+          Math.max(1, context.settings().get().get(StandbySettings.LOAD_BATCH_SIZE) / sliceBytes)
+              * context.ownership().getMembers().size();
+      KeyRange remaining =
+          new KeyRange(partial == null ? Cell.EMPTY : partial.loadedRows().end(), Cell.EMPTY);
+      List<KeyRange> slices = source.divide(remaining, sliceBytes, sliceCount);
+      startJob(
+          JobPlanner.groupSlices(context, table, slices),
+          new JobPlan.Load(
+              List.of(table),
+              image.getImage().getSettings(),
+              new KeyRange(Cell.EMPTY, slices.get(slices.size() - 1).end())));
+    }
+    return true;
+  }
+
+  private JobPlan.LoadedTable createDestination(TenantImage.TableImage source, boolean staged)
+      throws IOException {
+    TableSchema schema = source.getSchema();
+    String destination = staged ? StagingTables.formatName(schema.name()) : schema.name();
+    if (staged) {
+      copy.getReplica().createStagingTable(schema.withName(destination), source.getSplitKeys());
+    } else {
+      copy.getReplica().createTable(schema, source.getSplitKeys());
+    }
+    return new JobPlan.LoadedTable(schema, destination, source.isEnabled());
+  }
+
+  private void startJob(List<JobPlan.Share> shares, JobPlan.Load load) throws IOException {
+    StandbyState.Progress progress =
+        jobs.createJob(Activity.LOAD, new JobPlan(copy.getEpoch(), shares, List.of(), load));
+    copy.commitChange(state -> state.withJob(progress));
+  }
+
+  boolean advanceJob(CatalogState state, StandbyState.Progress progress) throws IOException {
+    StandbyState standby = state.standby();
+    StoredJob job = StoredJob.find(context, progress.jobId()).orElse(null);
+    JobPlan.Load load = job == null ? null : job.getPlan().load();
+    if (job == null
+        || load == null
+        || (job.getPlan().epoch() != copy.getEpoch()
+            && !copy.getReplica()
+                .listTables()
+                .containsAll(
+                    load.tables().stream().map(JobPlan.LoadedTable::destination).toList()))) {
+      return abandonJob(standby);
+    }
+    try {
+      JobCoordinator.Outcome outcome = jobs.advanceJob(job, progress);
+      if (outcome != JobCoordinator.Outcome.COMPLETE) {
+        return outcome == JobCoordinator.Outcome.ADVANCED;
+      }
+    } catch (PinnedImage.UnavailableException e) {
+      LOG.warn(
+          "a load of the standby of {} starts again: {}",
+          context.catalog().getTenant(),
+          e.getMessage());
+      return abandonJob(standby);
+    }
+    completeLoad(state, progress, job, load);
+    return true;
+  }
+
+  /** Forgets the loaded rows. The next epoch fences the servers that still write them. */
+  boolean abandonJob(StandbyState standby) throws IOException {
+    Phase phase =
+        standby.phase() == Phase.FOLLOWING && !standby.hasJob(Activity.SWAP)
+            ? Phase.FOLLOWING
+            : Phase.NEEDS_BASELINE;
+    copy.commitChange(
+        current -> {
+          StandbyState stopped = current.withApplierStopped(phase, current.watermark());
+          return stopped.withProgress(
+              stopped.watermark(), stopped.target(), stopped.replica().withPartialTable(null));
+        });
+    return true;
+  }
+
+  private void completeLoad(
+      CatalogState state, StandbyState.Progress progress, StoredJob job, JobPlan.Load load)
+      throws IOException {
+    StandbyState standby = state.standby();
+    long cut = standby.target();
+    StandbyState.Replica before =
+        standby.phase() == Phase.BASELINING ? StandbyState.Replica.NONE : standby.replica();
+    Map<String, Boolean> tables = new TreeMap<>(before.tables());
+    Map<String, Long> staleTables = new TreeMap<>(before.staleTables());
+    PartialTable partial = null;
+    if (load.loadedRows().equals(KeyRange.ALL)) {
+      publishTables(standby, progress, load);
+      for (JobPlan.LoadedTable table : load.tables()) {
+        tables.put(table.schema().name(), table.enabled());
+        staleTables.remove(table.schema().name());
+      }
+    } else {
+      JobPlan.LoadedTable table = load.tables().get(0);
+      partial =
+          new PartialTable(
+              table.schema().name(), table.destination(), load.loadedRows(), state.logEnd());
+    }
+    copy.getReplica().advanceMark(before.mark(), cut);
+    copy.commitProgress(
+        Phase.FOLLOWING,
+        cut,
+        cut,
+        before
+            .withTables(tables)
+            .withStaleTables(staleTables)
+            .withPartialTable(partial)
+            .withCompletedWrites(job.mergeTombstones(before.tombstones()), cut, cut));
+    if (standby.phase() == Phase.BASELINING) {
+      LOG.info(
+          "the standby of {} has a baseline at {}",
+          context.catalog().getTenant(),
+          Instant.ofEpochMilli(cut));
+    }
+    job.deleteRecords();
+    dropStagingTables();
+  }
+
+  /** Once a swap has begun, only its completion leaves a copy, so a promotion completes it too. */
+  private void publishTables(
+      StandbyState standby, StandbyState.Progress progress, JobPlan.Load load) throws IOException {
+    StandbyReplica replica = copy.getReplica();
+    for (JobPlan.LoadedTable table : load.tables()) {
+      if (table.isStaged()) {
+        recordSwap(standby, progress);
+        replica.replaceTable(table.schema(), table.destination());
+      }
+      replica.setTableEnabled(table.schema().name(), table.enabled());
+    }
+    if (standby.phase() == Phase.BASELINING && standby.watermark() > 0) {
+      recordSwap(standby, progress);
+      dropTablesExcept(load.tables());
+    }
+    replica.applySettings(load.settings());
+    replica.recordTarget(StandbyCluster.Target.ofCommitted(standby.target()));
+  }
+
+  private void recordSwap(StandbyState standby, StandbyState.Progress progress) throws IOException {
+    StandbyState.Progress swap =
+        new StandbyState.Progress(
+            Activity.SWAP,
+            progress.jobId(),
+            context.clock().millis(),
+            progress.totalCount(),
+            progress.totalCount());
+    copy.commitChange(state -> state.withJob(swap));
+    copy.getReplica().recordTarget(StandbyCluster.Target.ofBaseline(standby.target()));
+  }
+
+  private void dropTablesExcept(List<JobPlan.LoadedTable> keptTables) throws IOException {
+    Set<String> tables = new TreeSet<>(copy.getReplica().listTables());
+    keptTables.forEach(
+        table -> tables.removeAll(List.of(table.schema().name(), table.destination())));
+    for (String table : tables) {
+      copy.getReplica().dropTable(table);
+    }
+  }
+
+  private void dropStagingTables() throws IOException {
+    StagingTables.dropUnused(copy.getReplica(), context.catalog().getState().standby().replica());
   }
 }

@@ -40,7 +40,7 @@ final class PinnedImage implements Closeable {
           cut == null
               ? Chains.planLatest(catalog.getTenant(), state)
               : Chains.planRestore(catalog.getTenant(), state, cut, selection);
-      this.image = TenantImages.open(context.storage(), catalog, plan);
+      this.image = TenantImages.open(context.storage(), catalog, plan, context.readExecutor());
       this.cut = plan.cut();
     } catch (RefusedException e) {
       lease.close();

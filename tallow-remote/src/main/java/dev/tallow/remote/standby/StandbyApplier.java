@@ -1,11 +1,5 @@
 package dev.tallow.remote.standby;
 
-import com.google.common.base.Throwables;
-import com.google.common.collect.Sets;
-import dev.tallow.common.config.StandbySettings;
-import dev.tallow.common.model.Cell;
-import dev.tallow.common.model.Event;
-import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
@@ -14,6 +8,7 @@ import dev.tallow.common.work.Backoff;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.NetSegments;
+import dev.tallow.remote.catalog.PartialTable;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.StandbyState.Phase;
 import dev.tallow.remote.catalog.TenantCatalog;
@@ -22,67 +17,70 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one tenant's copy at the standby in step with the repository. Not thread-safe.
+ * Decides the next work for one tenant's copy at the standby. Not thread-safe.
  *
- * <p>An applier commits a new epoch, fences the standby with it, commits the target of a step,
- * applies the step, and commits the watermark. Both commits require its epoch. After any failure it
- * starts again with a new epoch, so a write of unknown outcome cannot land after its replay.
- *
- * <p>Each target is committed, then recorded in the standby, then written. So a standby whose epoch
- * or target exceeds the catalog's reveals a repository that has returned to an older state.
+ * <p>An applier commits a new epoch and fences the standby with it. Each of its later commits
+ * requires that epoch. After any failure it starts again with a new epoch, so a write of unknown
+ * outcome cannot land after its replay.
  */
 public final class StandbyApplier implements Closeable {
-  private static final Logger LOG = LoggerFactory.getLogger(StandbyApplier.class);
   private static final Backoff BACKOFF = new Backoff(Duration.ofSeconds(1), Duration.ofSeconds(15));
 
   private final StandbyContext context;
   private final TenantCatalog catalog;
-  private final TenantId tenant;
-  private @Nullable StandbyReplica replica;
-  private @Nullable PartialTable partialTable;
-  private @Nullable UnindexedPuts unindexedPuts;
-  private long epoch;
-  private long claimTime;
-  private long committedTarget;
-  private long nextCheckTime;
+  private final CopyVerifier verifier;
+  private final FencedCopy copy;
+  private final LogFollower follower;
+  private final BaselineLoader loader;
   private long retryTime;
   private int failureCount;
 
-  public StandbyApplier(StandbyContext context) {
-    this.context = context;
-    this.catalog = context.catalog();
-    this.tenant = catalog.getTenant();
+  /** Work that needs the current epoch. */
+  @FunctionalInterface
+  private interface Work {
+    /** Returns whether more work may be ready. */
+    boolean run() throws IOException;
   }
 
-  /** Takes at most one step, and returns whether another may be ready. */
+  /** {@code worker} is this server's only one for the tenant. */
+  public StandbyApplier(JobWorker worker) {
+    this.context = worker.getContext();
+    this.catalog = context.catalog();
+    this.verifier = new CopyVerifier(context);
+    this.copy = new FencedCopy(context, verifier);
+    JobCoordinator jobs = new JobCoordinator(copy, worker);
+    this.follower = new LogFollower(copy, worker, jobs);
+    this.loader = new BaselineLoader(context, copy, jobs);
+  }
+
+  /** Takes at most one step, or one slice of a job, and returns whether another may be ready. */
   public boolean runOnce() throws IOException, InterruptedException {
     if (context.clock().millis() < retryTime || catalog.getState().standby().isFinal()) {
       return false;
     }
     try {
-      if (isRenewalDue()) {
-        close();
+      boolean progressed = runWork(failureCount == 0 ? catalog.getRecent() : catalog.refresh());
+      // While other threads retry a share, its failure is neither repeated nor over.
+      if (progressed || catalog.getState().standby().progress() == null) {
+        failureCount = 0;
+        if (catalog.getState().standby().error() != null) {
+          catalog.updateStandby(state -> state.withError(null));
+        }
       }
-      boolean progressed = advance(failureCount == 0 ? catalog.getRecent() : catalog.refresh());
-      failureCount = 0;
-      if (catalog.getState().standby().error() != null) {
-        catalog.updateStandby(state -> state.withError(null));
+      if (catalog.getState().standby().isFinal()) {
+        close();
       }
       return progressed;
     } catch (IOException | RuntimeException e) {
       retryTime = context.clock().millis() + BACKOFF.getDelay(++failureCount).toMillis();
-      nextCheckTime = 0;
-      partialTable = null;
+      verifier.requestCheck();
       close();
       String error = String.valueOf(e.getMessage()).lines().findFirst().orElse(e.toString());
       // A single failure is routine when a region or the tenant moves.
@@ -90,93 +88,136 @@ public final class StandbyApplier implements Closeable {
         catalog.updateStandby(
             state -> state.error() == null && !state.isFinal() ? state.withError(error) : state);
       }
-      throw e instanceof RefusedException ? new IOException(error, e) : rethrowUnchecked(e);
+      if (e instanceof RefusedException) {
+        throw new IOException(error, e);
+      }
+      throw e;
     }
   }
 
-  private static IOException rethrowUnchecked(Exception failure) {
-    Throwables.throwIfUnchecked(failure);
-    return (IOException) failure;
-  }
-
-  private boolean advance(CatalogState state) throws IOException, InterruptedException {
+  private boolean runWork(CatalogState state) throws IOException, InterruptedException {
     StandbyState standby = state.standby();
-    if (replica != null && standby.target() < committedTarget) {
-      nextCheckTime = 0;
-      close();
-    } else if (standby.epoch() != epoch) {
-      close();
+    copy.closeIfOutdated(standby);
+    if (isStopped(state)) {
+      if (standby.phase() != Phase.FOLLOWING || !verifier.isCheckDue(standby)) {
+        return false;
+      }
+      verifier.commitInterruptedStep();
+      return catalog.getState().standby().hasPendingStep();
     }
-    if (standby.isFinal() || (standby.phase() == Phase.DISABLED && !standby.promotionRequested())) {
-      return false;
-    }
-    // A step that has begun is finished first, so a held copy stops at its sync point.
-    if (state.controls().hold() != null
-        && !standby.promotionRequested()
-        && !standby.hasPendingStep()) {
-      return false;
-    }
-    if (state.dropped()) {
-      dropCopy();
-      return false;
-    }
-    if (isCheckDue(standby) && !verifyCopy(state)) {
+    if (!state.dropped() && verifier.isCheckDue(standby) && !verifier.verifyCopy(state)) {
       return true;
+    }
+    Optional<Work> work = selectWork(state);
+    if (work.isPresent() && !copy.isClaimed()) {
+      // The work is selected again, from the state that the new epoch protects.
+      copy.claimEpoch();
+      CatalogState claimed = catalog.refresh();
+      if (claimed.standby().epoch() != copy.getEpoch() || isStopped(claimed)) {
+        return false;
+      }
+      if (claimed.standby().progress() == null) {
+        StagingTables.dropUnused(copy.getReplica(), claimed.standby().replica());
+      }
+      work = selectWork(claimed);
+    }
+    return work.isPresent()
+        ? work.get().run()
+        : catalog.getState().standby().phase() != standby.phase();
+  }
+
+  /** A step that has begun is finished first, so a copy on hold stops at its sync point. */
+  private static boolean isStopped(CatalogState state) {
+    StandbyState standby = state.standby();
+    boolean onHold =
+        state.controls().hold() != null && !standby.hasPendingStep() && standby.progress() == null;
+    return standby.isFinal()
+        || (!standby.promotionRequested() && (onHold || standby.phase() == Phase.DISABLED));
+  }
+
+  /** Also ends phase FOLLOWING if the log cannot continue it. */
+  private Optional<Work> selectWork(CatalogState state) throws IOException {
+    StandbyState standby = state.standby();
+    if (state.dropped()) {
+      return selectDrop();
+    }
+    long syncPoint = standby.replica().limitSyncPoint(standby.watermark());
+    boolean skipsLoads = standby.skipsLoads() && syncPoint > 0;
+    StandbyState.Progress progress = standby.progress();
+    if (progress != null) {
+      return Optional.of(
+          () ->
+              switch (progress.activity()) {
+                case STEP -> follower.advanceJob(state, progress);
+                case LOAD ->
+                    skipsLoads ? loader.abandonJob(standby) : loader.advanceJob(state, progress);
+                case SWAP -> loader.advanceJob(state, progress);
+              });
     }
     if (standby.phase() == Phase.FOLLOWING) {
-      return followLog(state);
+      return selectLogWork(state, skipsLoads);
     }
     Optional<Window> window = Chains.findNewestWindow(state);
-    long syncPoint = standby.replica().limitSyncPoint(standby.watermark());
     if (standby.promotionRequested()
         && syncPoint > 0
-        && (window.isEmpty() || (!standby.hasPendingStep() && window.get().to() <= syncPoint))) {
-      promoteCopy(standby.watermark());
-      return false;
+        && (skipsLoads
+            || window.isEmpty()
+            || (!standby.hasPendingStep() && window.get().to() <= syncPoint))) {
+      return Optional.of(() -> promoteCopy(standby, standby.watermark()));
     }
-    if (standby.promotionRequested() ? window.isEmpty() : Chains.findLiveChain(state).isEmpty()) {
-      return false;
-    }
-    loadBaseline();
-    return true;
+    return (standby.promotionRequested() ? window.isEmpty() : Chains.findLiveChain(state).isEmpty())
+        ? Optional.empty()
+        : Optional.of(() -> loader.startBaseline(standby));
   }
 
-  private boolean followLog(CatalogState state) throws IOException, InterruptedException {
+  private Optional<Work> selectLogWork(CatalogState state, boolean skipsLoads) throws IOException {
     StandbyState standby = state.standby();
-
     long contiguousEnd = Chains.findContiguousEnd(state, standby.watermark());
     Optional<Segment> net = NetSegments.findFirst(state, standby.watermark(), contiguousEnd);
-    long reach = net.map(Segment::from).orElse(contiguousEnd);
+    long reach =
+        net.map(segment -> isPromotedThrough(state, segment) ? segment.to() : segment.from())
+            .orElse(contiguousEnd);
     Optional<Step> step = reach < standby.target() ? Optional.empty() : Step.plan(state, reach);
-
-    Optional<String> table = selectTableToLoad(state, step.isPresent());
+    Optional<String> table =
+        skipsLoads ? Optional.empty() : selectTableToLoad(state, step.isPresent());
     if (table.isPresent()) {
-      return runClaimed(() -> loadStaleTable(state, table.get()));
+      return Optional.of(() -> loader.startBatch(state, table.get()));
     }
     if (step.isPresent()) {
-      return runClaimed(() -> applyStep(state, step.get()));
+      return Optional.of(() -> follower.applyLog(state, step.get(), reach));
     }
-    // The sync point waits for the backfill. A promotion loads the newest restorable point instead.
     if (net.filter(Segment::isPending).isPresent() && !standby.promotionRequested()) {
-      return false;
+      return Optional.empty();
     }
     if (reach < state.logEnd()) {
-      requireBaseline(
-          state, "the log cannot reproduce the changes after " + Instant.ofEpochMilli(reach));
-      return true;
+      StandbyControl.requireBaseline(
+          context,
+          state,
+          "the log cannot reproduce the changes after " + Instant.ofEpochMilli(reach));
+    } else if (standby.promotionRequested() && standby.replica().limitSyncPoint(reach) == 0) {
+      StandbyControl.requireBaseline(
+          context, state, "a table is partly loaded, and its full is no longer restorable");
+    } else if (standby.promotionRequested()) {
+      return Optional.of(() -> promoteCopy(standby, reach));
     }
-    if (standby.promotionRequested() && standby.replica().limitSyncPoint(reach) == 0) {
-      requireBaseline(state, "a table is partly loaded, and its full is no longer restorable");
-      return true;
-    }
-    if (standby.promotionRequested()) {
-      promoteCopy(reach);
-    }
-    return false;
+    return Optional.empty();
+  }
+
+  /**
+   * The sync point waits for the backfill of a net segment. A promotion applies the segment as one
+   * step instead, unless a stored tombstone may uncover an omitted version; it then needs a
+   * baseline.
+   */
+  private static boolean isPromotedThrough(CatalogState state, Segment net) {
+    return state.standby().promotionRequested()
+        && StandbyStatus.computeAppliedTime(state) == net.from()
+        && net.operations().isEmpty()
+        && state.standby().replica().tombstones().maxTimestamp()
+            <= Objects.requireNonNull(net.superseded()).origin();
   }
 
   /** Selects a stale table that is restorable at the time that the other tables have reached. */
-  private Optional<String> selectTableToLoad(CatalogState state, boolean hasStep) {
+  private static Optional<String> selectTableToLoad(CatalogState state, boolean hasStep) {
     Set<String> tables = new TreeSet<>(state.standby().replica().staleTables().keySet());
     if (tables.isEmpty() || state.standby().hasPendingStep()) {
       return Optional.empty();
@@ -186,295 +227,53 @@ public final class StandbyApplier implements Closeable {
         .filter(chain -> chain.restores(cut, table -> false))
         .reduce((older, newer) -> newer)
         .ifPresentOrElse(chain -> tables.removeAll(chain.listInvalidTables(cut)), tables::clear);
-    if (partialTable == null || !tables.contains(partialTable.name())) {
-      partialTable = null;
+    PartialTable partial = state.standby().replica().partialTable();
+    if (partial == null || !tables.contains(partial.name())) {
       return tables.stream().findFirst();
     }
-    return hasStep && cut < partialTable.resumeTime()
-        ? Optional.empty()
-        : Optional.of(partialTable.name());
+    return hasStep && cut < partial.resumeTime() ? Optional.empty() : Optional.of(partial.name());
   }
 
-  private void loadStaleTable(CatalogState state, String table)
-      throws IOException, InterruptedException {
-    long cut = StandbyStatus.computeAppliedTime(state);
-    byte[] firstRow = partialTable == null ? Cell.EMPTY : partialTable.loadedRows().end();
-    StandbyState.Replica before = state.standby().replica().withFencedEpoch(epoch);
-    // A table that the copy lacked is only ahead of the sync point while it is loaded.
-    if (partialTable == null && before.tables().containsKey(table)) {
-      Map<String, Long> staleTables = new TreeMap<>(before.staleTables());
-      staleTables.put(table, 0L);
-      before = before.withStaleTables(staleTables);
-    }
-    try (PinnedImage image = new PinnedImage(context, cut, table::equals)) {
-      commitProgress(Phase.FOLLOWING, cut, cut, before);
-      BaselineLoader.Batch batch =
-          new BaselineLoader(context, claimCopy(), image).loadBatch(before, table, firstRow);
-      commitProgress(Phase.FOLLOWING, cut, cut, batch.content());
-      byte[] nextRow = batch.nextRow();
-      partialTable =
-          nextRow == null
-              ? null
-              : new PartialTable(
-                  table, new KeyRange(Cell.EMPTY, nextRow), catalog.refresh().logEnd());
-    }
-  }
-
-  /** Work that needs the current epoch. */
-  private interface ClaimedWork {
-    void run() throws IOException, InterruptedException;
-  }
-
-  private boolean runClaimed(ClaimedWork work) throws IOException, InterruptedException {
-    if (replica == null) {
-      // The work is planned again, from the state that the new epoch protects.
-      claimCopy();
-      CatalogState claimed = catalog.refresh();
-      return claimed.standby().epoch() == epoch && advance(claimed);
-    }
-    work.run();
-    return true;
-  }
-
-  private void applyStep(CatalogState state, Step step) throws IOException, InterruptedException {
-    StandbyState.Replica before = state.standby().replica().withFencedEpoch(epoch);
-    commitProgress(Phase.FOLLOWING, step.from(), step.to(), before);
-    claimCopy().recordTarget(new StandbyCluster.Target(step.to(), false));
-    if (partialTable != null && !partialTable.survives(step)) {
-      partialTable = null;
-    }
-    TableStep.RepairListener listener =
-        () -> commitProgress(Phase.FOLLOWING, step.from(), step.to(), before.withRepairing());
-    Attempt attempt =
-        before.repairing()
-            ? Attempt.REPLAY_AFTER_REPAIR
-            : state.standby().hasPendingStep() ? Attempt.REPLAY : Attempt.FIRST;
-    long indexedFrom = before.indexedFrom() == 0 ? step.from() : before.indexedFrom();
-    if (unindexedPuts == null || unindexedPuts.getIndexedFrom() != indexedFrom) {
-      unindexedPuts = new UnindexedPuts(context, indexedFrom);
-    }
-    // Compaction may have replaced segments of the planning state before the target's commit.
-    try (StepInput input = new StepInput(context, catalog.getState(), step)) {
-      StepApplier applier =
-          new StepApplier(context, claimCopy(), input, before, attempt, partialTable, listener);
-      commitProgress(Phase.FOLLOWING, step.to(), step.to(), applier.applyStep(unindexedPuts));
-    } catch (PinnedImage.UnavailableException e) {
-      requireBaseline(catalog.refresh(), String.valueOf(e.getMessage()));
-    }
-  }
-
-  private void loadBaseline() throws IOException, InterruptedException {
-    StandbyReplica claimed = claimCopy();
-    try (PinnedImage image = new PinnedImage(context, null, table -> true)) {
-      long cut = image.getCut();
-      commitProgress(Phase.BASELINING, 0, cut, StandbyState.Replica.NONE);
-      commitProgress(
-          Phase.FOLLOWING, cut, cut, new BaselineLoader(context, claimed, image).loadImage(epoch));
-      LOG.info("the standby of {} has a baseline at {}", tenant, Instant.ofEpochMilli(cut));
-    }
-  }
-
-  private void promoteCopy(long cut) throws IOException, InterruptedException {
-    StandbyReplica claimed = claimCopy();
-    StandbyState standby = catalog.getState().standby();
-    // Another applier may have begun a step since the decision to promote.
-    if (standby.phase() == Phase.BASELINING
-        || standby.watermark() > cut
-        || (standby.phase() == Phase.FOLLOWING && standby.hasPendingStep())) {
-      return;
-    }
+  private boolean promoteCopy(StandbyState standby, long cut) throws IOException {
     NamespaceSettings settings = null;
     try (PinnedImage image = new PinnedImage(context, cut, table -> false)) {
       settings = image.getImage().getSettings();
     } catch (PinnedImage.UnavailableException e) {
-      LOG.warn("tenant {} is promoted without its quotas: {}", tenant, e.getMessage());
+      LoggerFactory.getLogger(StandbyApplier.class)
+          .warn(
+              "tenant {} is promoted without its quotas: {}", catalog.getTenant(), e.getMessage());
     }
-    commitProgress(standby.phase(), cut, cut, standby.replica());
-    claimed.promote(settings);
-    completePromotion();
+    StandbyState.Replica content = standby.replica().withPartialTable(null);
+    copy.commitProgress(standby.phase(), cut, cut, content);
+    StagingTables.dropUnused(copy.getReplica(), content);
+    copy.getReplica().promote(settings);
+    StandbyControl.recordPromotion(catalog, context.clock().millis());
+    return false;
   }
 
-  private void completePromotion() throws IOException {
-    close();
-    long cut =
-        catalog
-            .updateStandby(
-                state -> {
-                  long syncPoint = state.replica().limitSyncPoint(state.watermark());
-                  return state
-                      .withPhase(Phase.PROMOTED)
-                      .withProgress(syncPoint, syncPoint, state.replica());
-                })
-            .watermark();
-    StandbyControl.recordEvent(
-        catalog,
-        context.clock().millis(),
-        Event.Type.STANDBY_PROMOTED,
-        "the standby is writable and holds every write up to " + Instant.ofEpochMilli(cut));
-  }
-
-  private void dropCopy() throws IOException, InterruptedException {
-    Optional<StandbyCluster.Holder> owner = context.cluster().inspect(tenant.name());
-    if (owner.isPresent()
-        && owner.get().incarnation() == tenant.incarnation()
-        && !owner.get().promoted()) {
-      StandbyReplica claimed = claimCopy();
-      commitProgress(Phase.NEEDS_BASELINE, 0, 0, StandbyState.Replica.NONE);
-      claimed.dropNamespace();
+  private Optional<Work> selectDrop() throws IOException {
+    TenantId tenant = catalog.getTenant();
+    if (context
+        .cluster()
+        .inspect(tenant.name())
+        .filter(holder -> holder.incarnation() == tenant.incarnation() && !holder.promoted())
+        .isPresent()) {
+      return Optional.of(this::dropCopy);
     }
-    retire();
+    StandbyControl.recordDrop(catalog);
+    return Optional.empty();
   }
 
-  private void retire() throws IOException {
-    close();
-    catalog.updateStandby(
-        state -> state.withPhase(Phase.DROPPED).withProgress(0, 0, StandbyState.Replica.NONE));
-  }
-
-  private boolean isRenewalDue() {
-    Optional<Duration> interval = context.settings().get().find(StandbySettings.EPOCH_INTERVAL);
-    return interval.isPresent()
-        && context.clock().millis() - claimTime >= interval.get().toMillis();
-  }
-
-  private boolean isCheckDue(StandbyState standby) {
-    return standby.promotionRequested() || context.clock().millis() >= nextCheckTime;
-  }
-
-  /** Compares the standby with the catalog; returns false after correcting the catalog. */
-  private boolean verifyCopy(CatalogState state) throws IOException {
-    StandbyState standby = state.standby();
-    StandbyCluster.Holder owner = context.cluster().inspect(tenant.name()).orElse(null);
-    boolean owned = owner != null && owner.incarnation() == tenant.incarnation();
-    if (owner != null && owner.incarnation() > tenant.incarnation()) {
-      retire();
-      return false;
-    }
-    if (owner != null && owned && owner.promoted()) {
-      completePromotion();
-      return false;
-    }
-    if (owner != null && !owner.target().baselining() && isAhead(owner, standby)) {
-      CatalogState current = catalog.refresh();
-      if (isAhead(owner, current.standby())) {
-        // Replaying old log over newer rows would leave states that the source never had.
-        requireBaseline(
-            current, "the repository was replaced by a copy that is older than the standby");
-      }
-      return false;
-    }
-    boolean intact =
-        owner != null
-            && owned
-            && owner.epoch() >= standby.replica().fencedEpoch()
-            && owner.mark() >= standby.replica().mark()
-            && !owner.target().baselining()
-            && (standby.hasPendingStep()
-                || standby
-                    .replica()
-                    .staleTables()
-                    .keySet()
-                    .containsAll(
-                        Sets.symmetricDifference(
-                            owner.tables(), standby.replica().tables().keySet())));
-    if (standby.watermark() > 0 && !intact) {
-      if (catalog.refresh().standby().equals(standby)) {
-        discardCopy(standby);
-      }
-      return false;
-    }
-    nextCheckTime =
-        context.clock().millis()
-            + context.settings().get().get(StandbySettings.CHECK_INTERVAL).toMillis();
-    return true;
-  }
-
-  private boolean isAhead(StandbyCluster.Holder owner, StandbyState standby) {
-    return standby.phase() == Phase.FOLLOWING
-        && owner.incarnation() == tenant.incarnation()
-        && (owner.epoch() > standby.epoch() || owner.target().time() > standby.target());
-  }
-
-  private void discardCopy(StandbyState standby) throws IOException {
-    StandbyControl.recordEvent(
-        catalog,
-        context.clock().millis(),
-        Event.Type.STANDBY_DATA_LOSS,
-        "the standby no longer has the copy that it acknowledged; it will be re-baselined from the repository");
-    catalog.updateStandby(
-        state ->
-            state.epoch() != standby.epoch()
-                ? state
-                : state
-                    .withPhase(Phase.NEEDS_BASELINE)
-                    .withEpoch(state.epoch() + 1)
-                    .withProgress(0, 0, StandbyState.Replica.NONE));
-  }
-
-  private void requireBaseline(CatalogState state, String cause) throws IOException {
-    StandbyControl.recordEvent(
-        catalog,
-        context.clock().millis(),
-        Event.Type.STANDBY_REBASELINE,
-        "the standby will be re-baselined from the repository: " + cause);
-    StandbyControl.stopFollowing(catalog, state, Phase.NEEDS_BASELINE);
-  }
-
-  private StandbyReplica claimCopy() throws IOException, InterruptedException {
-    if (replica == null) {
-      // A new fence would hide that the standby has lost data.
-      CatalogState state = catalog.refresh();
-      if (!verifyCopy(state)) {
-        throw new IOException("the standby of " + tenant + " changed while it was being claimed");
-      }
-      // The standby's epoch is the greater one if the repository has returned to an older state.
-      Optional<StandbyCluster.Holder> owner = context.cluster().inspect(tenant.name());
-      long fencedEpoch = owner.map(StandbyCluster.Holder::epoch).orElse(0L);
-      StandbyState claimed =
-          catalog.updateStandby(
-              current -> {
-                if (owner.isPresent() && isAhead(owner.get(), current)) {
-                  throw new RefusedException(
-                      "the standby of " + tenant + " is ahead of the repository");
-                }
-                return current.withEpoch(Math.max(current.epoch(), fencedEpoch) + 1);
-              });
-      // Any epoch in between may have changed the table.
-      partialTable = claimed.epoch() == epoch + 1 ? partialTable : null;
-      epoch = claimed.epoch();
-      committedTarget = claimed.target();
-      replica = context.cluster().claim(tenant, epoch);
-      claimTime = context.clock().millis();
-    }
-    return replica;
-  }
-
-  private void commitProgress(
-      Phase phase, long watermark, long target, StandbyState.Replica content) throws IOException {
-    catalog.updateStandby(
-        state -> {
-          if (state.epoch() != epoch || state.isFinal()) {
-            throw new RefusedException(
-                "standby epoch %d of tenant %s was superseded by epoch %d"
-                    .formatted(epoch, tenant, state.epoch()));
-          }
-          if (state.target() < committedTarget) {
-            throw new RefusedException(
-                "the repository has standby target %d for tenant %s, but had committed %d"
-                    .formatted(state.target(), tenant, committedTarget));
-          }
-          return state.withPhase(phase).withProgress(watermark, target, content);
-        });
-    committedTarget = target;
+  private boolean dropCopy() throws IOException {
+    copy.commitProgress(Phase.NEEDS_BASELINE, 0, 0, StandbyState.Replica.NONE);
+    copy.getReplica().dropNamespace();
+    StandbyControl.recordDrop(catalog);
+    return false;
   }
 
   /** Gives up the current epoch; a later {@link #runOnce} claims a new one. */
   @Override
   public void close() throws IOException {
-    StandbyReplica claimed = replica;
-    replica = null;
-    if (claimed != null) {
-      claimed.close();
-    }
+    copy.close();
   }
 }

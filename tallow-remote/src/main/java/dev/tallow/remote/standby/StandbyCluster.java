@@ -4,6 +4,7 @@ import dev.tallow.common.model.TenantId;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The table store at the remote site. Implementations are thread-safe. */
 public interface StandbyCluster {
@@ -18,6 +19,15 @@ public interface StandbyCluster {
    * @throws RefusedException if the namespace exists and is not a standby
    */
   StandbyReplica claim(TenantId tenant, long epoch) throws IOException, InterruptedException;
+
+  /**
+   * Returns another handle of the fence that any server has claimed for {@code epoch}, or throws if
+   * it is superseded.
+   */
+  StandbyReplica join(TenantId tenant, long epoch) throws IOException;
+
+  /** Returns the records of a job. Ids sort in the order in which a tenant's jobs begin. */
+  JobRecords openJob(TenantId tenant, String jobId);
 
   /** Drops the tenant's namespace, unless it is promoted or belongs to another incarnation. */
   default void eraseStandby(TenantId tenant) throws IOException, InterruptedException {
@@ -43,8 +53,22 @@ public interface StandbyCluster {
    *
    * @param time the copy may hold changes up to this time
    * @param baselining whether a baseline has begun to replace the copy and has not completed
+   * @param shortStepWatermark set if the catalog does not get this target: its watermark when the
+   *     step began
    */
-  record Target(long time, boolean baselining) {
-    public static final Target NONE = new Target(0, false);
+  record Target(long time, boolean baselining, @Nullable Long shortStepWatermark) {
+    public static final Target NONE = ofCommitted(0);
+
+    public static Target ofCommitted(long time) {
+      return new Target(time, false, null);
+    }
+
+    public static Target ofBaseline(long time) {
+      return new Target(time, true, null);
+    }
+
+    public static Target ofShortStep(long watermark, long time) {
+      return new Target(time, false, watermark);
+    }
   }
 }

@@ -2,15 +2,19 @@ package dev.tallow.remote.standby;
 
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Ownership;
+import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.image.LogRange;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
- * What one tenant's applier works with.
+ * What one server works with for one tenant's standby.
  *
- * @param loadExecutor runs the key ranges of baselines and steps, for all tenants
+ * @param stepExecutor runs the key ranges of the steps that are not jobs, for all tenants
+ * @param readExecutor reads the indexes of log parts
  */
 public record StandbyContext(
     TenantCatalog catalog,
@@ -18,4 +22,10 @@ public record StandbyContext(
     StandbyCluster cluster,
     Supplier<Settings> settings,
     InstantSource clock,
-    Executor loadExecutor) {}
+    Ownership ownership,
+    Executor stepExecutor,
+    Executor readExecutor) {
+  LogRange openLog(CatalogState state, long from, long to) {
+    return new LogRange(storage, catalog, state, from, to, readExecutor);
+  }
+}

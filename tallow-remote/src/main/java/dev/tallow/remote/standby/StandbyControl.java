@@ -11,6 +11,7 @@ import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.TenantCatalog;
 import java.io.IOException;
+import java.time.Instant;
 
 /** Changes of the standby's state that need no access to the standby cluster. */
 public final class StandbyControl {
@@ -63,6 +64,15 @@ public final class StandbyControl {
     catalog.updateStandby(StandbyState::withPromotionRequested);
   }
 
+  /**
+   * As {@link #requestPromotion}, but a copy that needs a re-baseline is promoted at its sync
+   * point. Without a sync point, the baseline is still loaded first.
+   */
+  public static void requestPromotionWithoutLoads(TenantCatalog catalog) throws IOException {
+    checkPromotable(catalog.getTenant(), catalog.refresh());
+    catalog.updateStandby(state -> state.withPromotionRequested().withLoadsSkipped());
+  }
+
   /** Throws {@link RefusedException} if the tenant has nothing to promote. */
   public static void checkPromotable(TenantId tenant, CatalogState state) {
     if (state.standby().phase() == StandbyState.Phase.PROMOTED) {
@@ -79,6 +89,41 @@ public final class StandbyControl {
           "tenant %s has no standby copy and no complete full; run 'tallow backup list %1$s'"
               .formatted(tenant.name()));
     }
+  }
+
+  static void requireBaseline(StandbyContext context, CatalogState state, String cause)
+      throws IOException {
+    recordEvent(
+        context.catalog(),
+        context.clock().millis(),
+        Event.Type.STANDBY_REBASELINE,
+        "the standby will be re-baselined from the repository: " + cause);
+    stopFollowing(context.catalog(), state, StandbyState.Phase.NEEDS_BASELINE);
+  }
+
+  static void recordDrop(TenantCatalog catalog) throws IOException {
+    catalog.updateStandby(
+        state ->
+            state
+                .withPhase(StandbyState.Phase.DROPPED)
+                .withProgress(0, 0, StandbyState.Replica.NONE));
+  }
+
+  static void recordPromotion(TenantCatalog catalog, long time) throws IOException {
+    StandbyState promoted =
+        catalog.updateStandby(
+            state -> {
+              long syncPoint = state.replica().limitSyncPoint(state.watermark());
+              return state
+                  .withPhase(StandbyState.Phase.PROMOTED)
+                  .withProgress(syncPoint, syncPoint, state.replica());
+            });
+    recordEvent(
+        catalog,
+        time,
+        Event.Type.STANDBY_PROMOTED,
+        "the standby is writable and holds every write up to "
+            + Instant.ofEpochMilli(promoted.watermark()));
   }
 
   static void recordEvent(TenantCatalog catalog, long time, Event.Type type, String message)

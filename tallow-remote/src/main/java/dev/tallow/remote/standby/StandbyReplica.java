@@ -9,6 +9,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +39,19 @@ public interface StandbyReplica extends Closeable {
   /** Lists the start keys of the table's regions. */
   List<byte[]> listStartKeys(String table) throws IOException;
 
-  void dropAllTables() throws IOException;
+  Set<String> listTables() throws IOException;
+
+  /** Whether {@link #replaceTable} supports a table of this name. */
+  boolean canReplaceTable(String table);
+
+  /** As {@link #createTable}, for a table that will replace another. */
+  void createStagingTable(TableSchema schema, List<byte[]> splitKeys) throws IOException;
+
+  /**
+   * Gives a table the content of {@code stagingTable}, which stays and accepts no more writes. The
+   * table is missing for a moment, and never has part of the content.
+   */
+  void replaceTable(TableSchema schema, String stagingTable) throws IOException;
 
   void dropNamespace() throws IOException;
 

@@ -114,4 +114,16 @@ record Step(long from, long to, List<Operation> operations) {
         .map(type::cast)
         .toList();
   }
+
+  /**
+   * Whether the rows of {@code table} that were loaded before the step stay valid through its
+   * operations.
+   */
+  boolean keepsLoadedRows(String table) {
+    return listOperations(Operation.class, table).stream()
+        .allMatch(
+            operation ->
+                operation instanceof Operation.PurgeTombstones
+                    || operation instanceof Operation.SetTableEnabled);
+  }
 }

@@ -5,6 +5,7 @@ import dev.tallow.common.config.StandbySettings;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.store.IoFutures;
+import dev.tallow.remote.catalog.PartialTable;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.image.LogRange;
 import java.io.IOException;
@@ -13,13 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 
-/** Applies one step to the standby: its operations, then each table's cells. */
+/**
+ * Applies one step on this server: its operations, then the key ranges of all tables in parallel.
+ */
 final class StepApplier {
-  /** Each region costs an HFile, so beyond this many, the bulk-load threshold grows with them. */
-  private static final int REGIONS_PER_THRESHOLD = 8;
-
   private static final long MIN_FILE_RANGE_BYTES = 16_000_000;
   private static final long RECONCILED_RANGE_BYTES = 64L << 20;
 
@@ -27,94 +26,60 @@ final class StepApplier {
   private final StandbyReplica replica;
   private final StepInput input;
   private final Step step;
-  private final StandbyState.Replica before;
   private final Attempt attempt;
-  private final @Nullable PartialTable partialTable;
   private final TableStep.RepairListener repairListener;
-  private final Map<String, Boolean> tables;
-  private final Map<String, Long> staleTables;
-  private StandbyState.Tombstones tombstones;
 
   StepApplier(
       StandbyContext context,
       StandbyReplica replica,
       StepInput input,
-      StandbyState.Replica before,
       Attempt attempt,
-      @Nullable PartialTable partialTable,
       TableStep.RepairListener repairListener) {
-    this.partialTable = partialTable;
-    this.repairListener = repairListener;
     this.context = context;
     this.replica = replica;
     this.input = input;
     this.step = input.getStep();
-    this.before = before;
     this.attempt = attempt;
-    this.tables = new TreeMap<>(before.tables());
-    this.staleTables = new TreeMap<>(before.staleTables());
-    this.tombstones = before.tombstones();
+    this.repairListener = repairListener;
   }
 
   /** Returns what the standby holds once it has acknowledged the whole step. */
-  StandbyState.Replica applyStep(UnindexedPuts unindexedPuts) throws IOException {
+  StandbyState.Replica applyStep(StandbyState.Replica before, UnindexedPuts unindexedPuts)
+      throws IOException {
+    StandbyState.Replica content = applyOperations(before);
+    List<FollowedTable> tables = FollowedTable.listChanged(content, step, input.getLog());
+    // A table's last cells can have later commit times than the operation that disabled it.
+    List<FollowedTable> disabledTables = tables.stream().filter(table -> !table.enabled()).toList();
+    for (FollowedTable table : disabledTables) {
+      replica.setTableEnabled(table.destination(), true);
+    }
+    StandbyState.Tombstones tombstones =
+        reconcileStores(tables, applyCells(tables, content.tombstones(), unindexedPuts));
+    for (FollowedTable table : disabledTables) {
+      replica.setTableEnabled(table.destination(), false);
+    }
+    replica.advanceMark(before.mark(), step.to());
+    return content.withCompletedWrites(tombstones, step.to(), unindexedPuts.getIndexedFrom());
+  }
+
+  private StandbyState.Replica applyOperations(StandbyState.Replica before) throws IOException {
+    Map<String, Boolean> tables = new TreeMap<>(before.tables());
+    Map<String, Long> staleTables = new TreeMap<>(before.staleTables());
     for (Operation operation : step.operations()) {
       if (operation instanceof Operation.InvalidateTable invalidation) {
         staleTables.putIfAbsent(invalidation.table(), step.from());
       } else if (operation.findTable().filter(staleTables::containsKey).isEmpty()) {
-        applyOperation(operation);
+        applyOperation(operation, tables);
       }
     }
-    List<String> changedTables = new ArrayList<>();
-    for (String table : tables.keySet()) {
-      if (takesLog(table)
-          && (input.getLog().getRawBytes(table) > 0 || step.purgesTombstones(table))) {
-        changedTables.add(table);
-      }
-    }
-    // A table's last cells can have later commit times than the operation that disabled it.
-    List<String> disabledTables =
-        changedTables.stream().filter(table -> !tables.getOrDefault(table, true)).toList();
-    for (String table : disabledTables) {
-      replica.setTableEnabled(table, true);
-    }
-    List<Callable<StandbyState.Tombstones>> calls = new ArrayList<>();
-    for (String table : changedTables) {
-      for (TableRange range : divideTable(table)) {
-        calls.add(() -> openRange(range).applyRange(unindexedPuts));
-      }
-    }
-    runRanges(calls);
-    for (String table : changedTables) {
-      reconcileStores(table);
-    }
-    for (String table : disabledTables) {
-      replica.setTableEnabled(table, false);
-    }
-    replica.advanceMark(before.mark(), step.to());
-    return new StandbyState.Replica(
-        before.fencedEpoch(),
-        tables,
-        tombstones,
-        false,
-        step.to(),
-        staleTables,
-        unindexedPuts.getIndexedFrom());
+    PartialTable partial = before.partialTable();
+    return before
+        .withTables(tables)
+        .withStaleTables(staleTables)
+        .withPartialTable(partial != null && step.keepsLoadedRows(partial.name()) ? partial : null);
   }
 
-  private boolean takesLog(String table) {
-    return !staleTables.containsKey(table)
-        || (partialTable != null && partialTable.name().equals(table));
-  }
-
-  /** Omits the rows that a later batch of the table's load will include. */
-  private KeyRange getLoadedRows(String table) {
-    return partialTable != null && partialTable.name().equals(table)
-        ? partialTable.loadedRows()
-        : KeyRange.ALL;
-  }
-
-  private void applyOperation(Operation operation) throws IOException {
+  private void applyOperation(Operation operation, Map<String, Boolean> tables) throws IOException {
     if (operation instanceof Operation.DefineNamespace define) {
       replica.applySettings(define.settings());
     } else if (operation instanceof Operation.CreateTable create) {
@@ -136,51 +101,53 @@ final class StepApplier {
     }
   }
 
-  private TableStep openRange(TableRange range) throws IOException {
+  private StandbyState.Tombstones applyCells(
+      List<FollowedTable> tables, StandbyState.Tombstones before, UnindexedPuts unindexedPuts)
+      throws IOException {
+    Settings settings = context.settings().get();
+    LogRange log = input.getLog();
+    long minFileRangeBytes =
+        Math.min(settings.get(StandbySettings.BULK_LOAD_THRESHOLD) / 2, MIN_FILE_RANGE_BYTES);
+    List<Callable<StandbyState.Tombstones>> calls = new ArrayList<>();
+    for (FollowedTable table : tables) {
+      TableRange.WriteMethod method = table.selectMethod(settings, replica, log, 1);
+      // Each range adds an HFile to every store that it touches, so those ranges are larger.
+      long rangeBytes =
+          Math.max(
+              minFileRangeBytes / (method == TableRange.WriteMethod.FILES ? 1 : 4),
+              log.getRawBytes(table.name()) / settings.get(StandbySettings.LOAD_THREADS) + 1);
+      for (TableRange range : table.divideLog(log, rangeBytes, method)) {
+        calls.add(() -> openRange(range, before).applyRange(unindexedPuts));
+      }
+    }
+    return runRanges(calls, before);
+  }
+
+  private StandbyState.Tombstones reconcileStores(
+      List<FollowedTable> tables, StandbyState.Tombstones before) throws IOException {
+    List<Callable<StandbyState.Tombstones>> calls = new ArrayList<>();
+    for (FollowedTable table : tables) {
+      if (!step.listOperations(Operation.UncoverCells.class, table.name()).isEmpty()) {
+        for (KeyRange rows : input.openImage(table.name()).divide(RECONCILED_RANGE_BYTES)) {
+          TableRange range =
+              new TableRange(
+                  table.name(), table.destination(), rows, TableRange.WriteMethod.MUTATIONS);
+          calls.add(() -> openRange(range, before).reconcileStores(context.clock()));
+        }
+      }
+    }
+    return runRanges(calls, before);
+  }
+
+  private TableStep openRange(TableRange range, StandbyState.Tombstones tombstones)
+      throws IOException {
     return new TableStep(replica, input, range, tombstones, attempt, repairListener);
   }
 
-  /** Ranges have no row in common, so they run in parallel. */
-  private List<TableRange> divideTable(String table) throws IOException {
-    LogRange log = input.getLog();
-    Settings settings = context.settings().get();
-    long rawBytes = log.getRawBytes(table);
-    long thresholdBytes = settings.get(StandbySettings.BULK_LOAD_THRESHOLD);
-    boolean asFiles =
-        rawBytes >= thresholdBytes
-            && rawBytes / log.countRegions(table, replica.listStartKeys(table))
-                >= thresholdBytes / REGIONS_PER_THRESHOLD;
-    // Each range adds an HFile to every store that it touches, so those ranges are larger.
-    long minRangeBytes = Math.min(thresholdBytes / 2, MIN_FILE_RANGE_BYTES) / (asFiles ? 1 : 4);
-    long rangeBytes =
-        Math.max(minRangeBytes, rawBytes / settings.get(StandbySettings.LOAD_THREADS) + 1);
-    KeyRange loadedRows = getLoadedRows(table);
-    TableRange.WriteMethod method =
-        asFiles ? TableRange.WriteMethod.FILES : TableRange.WriteMethod.MUTATIONS;
-    return log.divideTable(table, rangeBytes).stream()
-        .filter(loadedRows::overlaps)
-        .map(rows -> new TableRange(table, table, rows.intersect(loadedRows), method))
-        .toList();
-  }
-
-  private void runRanges(List<Callable<StandbyState.Tombstones>> calls) throws IOException {
-    for (StandbyState.Tombstones bounds : IoFutures.callAll(calls, context.loadExecutor())) {
-      tombstones =
-          new StandbyState.Tombstones(
-              Math.max(tombstones.maxTimestamp(), bounds.maxTimestamp()),
-              Math.max(tombstones.maxStaleTimestamp(), bounds.maxStaleTimestamp()));
-    }
-  }
-
-  private void reconcileStores(String table) throws IOException {
-    if (step.listOperations(Operation.UncoverCells.class, table).isEmpty()) {
-      return;
-    }
-    List<Callable<StandbyState.Tombstones>> calls = new ArrayList<>();
-    for (KeyRange rows : input.openImage(table).divide(RECONCILED_RANGE_BYTES)) {
-      TableRange range = new TableRange(table, table, rows, TableRange.WriteMethod.MUTATIONS);
-      calls.add(() -> openRange(range).reconcileStores(context.clock()));
-    }
-    runRanges(calls);
+  private StandbyState.Tombstones runRanges(
+      List<Callable<StandbyState.Tombstones>> calls, StandbyState.Tombstones before)
+      throws IOException {
+    return IoFutures.callAll(calls, context.stepExecutor()).stream()
+        .reduce(before, StandbyState.Tombstones::merge);
   }
 }

@@ -32,8 +32,7 @@ final class StepInput implements Closeable {
   }
 
   private LogRange openLog(CatalogState state, Step range) {
-    return resources.register(
-        new LogRange(context.storage(), context.catalog(), state, range.from(), range.to()));
+    return resources.register(context.openLog(state, range.from(), range.to()));
   }
 
   Step getStep() {

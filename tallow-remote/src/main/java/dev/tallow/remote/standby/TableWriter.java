@@ -42,11 +42,15 @@ final class TableWriter {
 
   /** Accounts for the tombstones among {@code cells}, which the source has too. */
   void trackTombstones(List<Cell> cells) {
-    for (Cell cell : cells) {
-      if (TombstoneIndex.isTombstone(cell)) {
-        maxTimestamp = Math.max(maxTimestamp, cell.timestamp());
-      }
+    cells.forEach(this::trackTombstone);
+  }
+
+  /** As {@link #trackTombstones}, and returns {@code cell}. */
+  Cell trackTombstone(Cell cell) {
+    if (TombstoneIndex.isTombstone(cell)) {
+      maxTimestamp = Math.max(maxTimestamp, cell.timestamp());
     }
+    return cell;
   }
 
   /**

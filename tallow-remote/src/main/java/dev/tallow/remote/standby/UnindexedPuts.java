@@ -67,7 +67,7 @@ final class UnindexedPuts {
       Start start = findStart(state, earliest, purge, rows);
       AtomicBoolean found = new AtomicBoolean(start.logged());
       if (start.logged() || start.truncated()) {
-        try (LogRange log = openLog(state, start.time(), step.to());
+        try (LogRange log = context.openLog(state, start.time(), step.to());
             CellCursor cells =
                 CellCursors.merge(
                     List.of(
@@ -115,7 +115,8 @@ final class UnindexedPuts {
         return new Start(segment.to(), true, logged);
       }
       long lastCoveredTime = 0;
-      try (LogRange log = openLog(state, segment.from(), Math.min(segment.to(), indexedFrom));
+      try (LogRange log =
+              context.openLog(state, segment.from(), Math.min(segment.to(), indexedFrom));
           CellCursor cells = log.read(purge.table(), rows)) {
         for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
           logged |= isUncovered(purge, cell);
@@ -129,10 +130,6 @@ final class UnindexedPuts {
       }
     }
     return new Start(earliest, state.log().get(0).from() > earliest, logged);
-  }
-
-  private LogRange openLog(CatalogState state, long from, long to) {
-    return new LogRange(context.storage(), context.catalog(), state, from, to);
   }
 
   private static boolean isUncovered(Operation.PurgeTombstones purge, Cell cell) {

@@ -2,7 +2,9 @@ package dev.tallow.server.standby;
 
 import dev.tallow.common.config.StandbySettings;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.work.KeyedJob;
 import dev.tallow.hbase.standby.HBaseStandby;
+import dev.tallow.remote.standby.JobWorkers;
 import dev.tallow.remote.standby.StandbyApplier;
 import dev.tallow.remote.standby.StandbyContext;
 import dev.tallow.remote.standby.StandbyControl;
@@ -17,27 +19,31 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 
-/** Runs the appliers of the tenants that this server owns. */
+/** Runs the appliers of the tenants that this server owns, and its shares of any tenant's job. */
 public final class StandbyService implements Closeable {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
   private static final int POLICY_THREAD_COUNT = 2;
+  private static final int READ_THREAD_COUNT = 32;
 
   /** After this time a tenant with a backlog yields its thread to the others. */
   private static final Duration TIME_SLICE = Duration.ofSeconds(10);
 
   private final ServerContext context;
   private final HBaseStandby cluster;
-  private final Executor loadExecutor;
+  private final Executor stepExecutor;
+  private final Executor readExecutor;
+  private final JobWorkers workers;
   private final Map<TenantId, StandbyApplier> appliers = new ConcurrentHashMap<>();
 
   private StandbyService(ServerContext context) {
     this.context = context;
     this.cluster = new HBaseStandby(context.site());
-    this.loadExecutor =
-        context
-            .tasks()
-            .newExecutor(
-                "standby-load", context.settings().get().get(StandbySettings.LOAD_THREADS));
+    int threadCount = context.settings().get().get(StandbySettings.LOAD_THREADS);
+    this.stepExecutor = context.tasks().newExecutor("standby-step", threadCount);
+    this.readExecutor = context.tasks().newExecutor("standby-read", READ_THREAD_COUNT);
+    this.workers =
+        new JobWorkers(
+            context.tasks(), context.storage().notifications(), threadCount, this::createContext);
   }
 
   public HBaseStandby getCluster() {
@@ -47,7 +53,7 @@ public final class StandbyService implements Closeable {
   public static StandbyService start(ServerContext context) {
     StandbyService service = new StandbyService(context);
 
-    context.wakeOnCatalogChange(
+    KeyedJob<TenantId> job =
         context
             .tasks()
             .repeatForEach(
@@ -55,7 +61,14 @@ public final class StandbyService implements Closeable {
                 () -> INTERVAL,
                 context.settings().get().get(StandbySettings.THREADS),
                 service::listTenants,
-                service::applyLog));
+                service::applyLog);
+    context.wakeOnCatalogChange(job);
+    service.workers.subscribeToResults(
+        tenant -> {
+          if (service.appliers.containsKey(tenant)) {
+            job.wake(tenant);
+          }
+        });
     context
         .tasks()
         .repeatForEach(
@@ -79,7 +92,8 @@ public final class StandbyService implements Closeable {
   }
 
   private void applyLog(TenantId tenant) throws IOException, InterruptedException {
-    StandbyApplier applier = appliers.computeIfAbsent(tenant, this::createApplier);
+    StandbyApplier applier =
+        appliers.computeIfAbsent(tenant, key -> new StandbyApplier(workers.getWorker(key)));
     Instant deadline = context.clock().instant().plus(TIME_SLICE);
     while (context.ownership().owns(tenant.name())) {
       if (isShadowed(tenant) || !applier.runOnce() || context.clock().instant().isAfter(deadline)) {
@@ -101,15 +115,16 @@ public final class StandbyService implements Closeable {
     return false;
   }
 
-  private StandbyApplier createApplier(TenantId tenant) {
-    return new StandbyApplier(
-        new StandbyContext(
-            context.catalog().open(tenant),
-            context.storage(),
-            cluster,
-            context.settings(),
-            context.clock(),
-            loadExecutor));
+  private StandbyContext createContext(TenantId tenant) {
+    return new StandbyContext(
+        context.catalog().open(tenant),
+        context.storage(),
+        cluster,
+        context.settings(),
+        context.clock(),
+        context.ownership(),
+        stepExecutor,
+        readExecutor);
   }
 
   @Override

@@ -69,6 +69,8 @@ record Scenario(
     settings.put("policy.full-interval", "20s");
     settings.put("policy.retention", "15s");
     settings.put("repository.orphan-age", "20s");
+    settings.put("standby.job-threshold", seed % 2 == 0 ? "256MB" : "500B");
+    settings.put("standby.load-batch-size", seed % 2 == 0 ? "2GiB" : "2kB");
     return new Scenario(
         seed,
         1 + random.nextInt(3),

@@ -12,12 +12,14 @@ import dev.tallow.remote.catalog.LogCompactor;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.full.FullServer;
 import dev.tallow.remote.receive.LogReceiver;
+import dev.tallow.remote.standby.JobWorker;
 import dev.tallow.remote.standby.StandbyApplier;
 import dev.tallow.remote.standby.StandbyCluster;
 import dev.tallow.remote.standby.StandbyContext;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The production catalog, scheduler, expiry, compaction and log receiver in one process. */
@@ -29,11 +31,14 @@ final class SimulatedServer {
   final FullServer fulls;
   final BackfillReceiver backfill;
   private final Simulation simulation;
+
+  private final Map<TenantId, JobWorker> workers = new HashMap<>();
   private final Map<TenantId, StandbyApplier> appliers = new HashMap<>();
 
   SimulatedServer(Simulation simulation, SimulatedProcess process) {
     this.process = process;
     this.simulation = simulation;
+
     this.storage = process.connect(simulation.repositoryDisk);
     this.repository = new Repository(storage, process);
     this.backfill = new BackfillReceiver(repository);
@@ -47,22 +52,32 @@ final class SimulatedServer {
         () -> process.runForEach(fulls.listActiveTenants(), fulls::runOnce));
     StandbyCluster standby =
         new SimulatedStandby(simulation.standbyCopies, simulation.scheduler, process);
+    Function<TenantId, JobWorker> getWorker =
+        tenant ->
+            workers.computeIfAbsent(
+                tenant,
+                id ->
+                    new JobWorker(
+                        new StandbyContext(
+                            repository.open(id),
+                            storage,
+                            standby,
+                            settings,
+                            process,
+                            process,
+                            Runnable::run,
+                            Runnable::run)));
     repeatForOwned(
         maintenanceTicks / 2,
         tenant ->
-            appliers
-                .computeIfAbsent(
-                    tenant,
-                    id ->
-                        new StandbyApplier(
-                            new StandbyContext(
-                                repository.open(id),
-                                storage,
-                                standby,
-                                settings,
-                                process,
-                                Runnable::run)))
-                .runOnce());
+            runWhileBusy(
+                appliers.computeIfAbsent(tenant, getWorker.andThen(StandbyApplier::new))::runOnce));
+    process.repeat(
+        maintenanceTicks / 4,
+        () ->
+            process.runForEach(
+                repository.listTenants(),
+                tenant -> runWhileBusy(getWorker.apply(tenant)::runSlice)));
     repeatForOwned(maintenanceTicks, new Collector(repository, settings, process)::runOnce);
     Settings frequentCompaction = new Settings(Map.of("repository.compaction-fan-in", "12"));
     repeatForOwned(
@@ -86,5 +101,19 @@ final class SimulatedServer {
             process.runForEach(
                 repository.listTenants().stream().filter(id -> process.owns(id.name())).toList(),
                 task));
+  }
+
+  /** One pass of a task, which returns whether more work is ready. */
+  private interface Pass {
+    boolean run() throws IOException, InterruptedException;
+  }
+
+  /** Sometimes stops early, so that other servers get shares of a job. */
+  private void runWhileBusy(Pass pass) throws IOException, InterruptedException {
+    while (pass.run()) {
+      if (simulation.scheduler.drawBoolean(0.25)) {
+        return;
+      }
+    }
   }
 }

@@ -6,16 +6,23 @@ import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.standby.JobRecords;
 import dev.tallow.remote.standby.MaskedPutIndex;
 import dev.tallow.remote.standby.StandbyCluster;
 import dev.tallow.remote.standby.StandbyReplica;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One server's access to the standby cluster, whose fence rejects the writes of older epochs. */
 record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, SimulatedProcess process)
@@ -28,6 +35,11 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
     /** The index of masked puts, with the epoch that added each entry. */
     final Map<Cell, Long> maskedPuts = new TreeMap<>(Cell.ORDER);
 
+    /** The copy's staging table, or null. */
+    Copy staging;
+
+    String stagingName;
+    final NavigableMap<String, Map<String, byte[]>> jobs = new TreeMap<>();
     long incarnation;
     long epoch;
     long mark;
@@ -42,6 +54,20 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
       cells.clear();
       kept.forEach(cell -> cells.put(cell, cell));
     }
+
+    Set<String> listTables() {
+      return Stream.of(
+              hasTable ? NamespaceHistory.TABLE : null, staging == null ? null : stagingName)
+          .filter(Objects::nonNull)
+          .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    Copy getTable(String table) throws IOException {
+      if (!table.equals(NamespaceHistory.TABLE) && staging == null) {
+        throw new IOException("table " + table + " does not exist");
+      }
+      return table.equals(NamespaceHistory.TABLE) ? this : staging;
+    }
   }
 
   @Override
@@ -54,7 +80,7 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
                     copy.incarnation,
                     copy.epoch,
                     copy.promoted,
-                    copy.hasTable ? Set.of(NamespaceHistory.TABLE) : Set.of(),
+                    copy.listTables(),
                     copy.mark,
                     copy.target));
   }
@@ -70,6 +96,48 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
     copy.incarnation = tenant.incarnation();
     copy.epoch = epoch;
     return new Replica(this, tenant, epoch, copy);
+  }
+
+  @Override
+  public StandbyReplica join(TenantId tenant, long epoch) throws IOException {
+    process.injectFault();
+    scheduler.count(process.owns(tenant.name()) ? "standby job" : "shared standby job");
+    return new Replica(this, tenant, epoch, copies.getOrDefault(tenant.name(), new Copy()));
+  }
+
+  @Override
+  public JobRecords openJob(TenantId tenant, String jobId) {
+    return new Job(
+        process, copies.getOrDefault(tenant.name(), new Copy()).jobs, tenant + "/", jobId);
+  }
+
+  private record Job(
+      SimulatedProcess process,
+      NavigableMap<String, Map<String, byte[]>> jobs,
+      String prefix,
+      String id)
+      implements JobRecords {
+    @Override
+    public Map<String, byte[]> readAll() throws IOException {
+      process.injectFault();
+      return new HashMap<>(jobs.getOrDefault(prefix + id, Map.of()));
+    }
+
+    @Override
+    public boolean compareAndSet(String name, byte[] expected, byte[] value) throws IOException {
+      boolean matches = Arrays.equals(readAll().get(name), expected);
+      if (matches) {
+        jobs.computeIfAbsent(prefix + id, key -> new HashMap<>()).put(name, value);
+      }
+      process.injectFault();
+      return matches;
+    }
+
+    @Override
+    public void deleteAll() throws IOException {
+      process.injectFault();
+      jobs.subMap(prefix, true, prefix + id, true).clear();
+    }
   }
 
   private record Replica(SimulatedStandby standby, TenantId tenant, long epoch, Copy copy)
@@ -129,12 +197,39 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
 
     @Override
     public void dropTable(String table) throws IOException {
-      resetTable(false);
+      if (table.equals(NamespaceHistory.TABLE)) {
+        resetTable(false);
+      } else {
+        apply(() -> copy.staging = null);
+      }
     }
 
     @Override
-    public void dropAllTables() throws IOException {
-      resetTable(false);
+    public Set<String> listTables() {
+      return copy.listTables();
+    }
+
+    @Override
+    public boolean canReplaceTable(String table) {
+      return true;
+    }
+
+    @Override
+    public void createStagingTable(TableSchema schema, List<byte[]> splitKeys) throws IOException {
+      apply(
+          () -> {
+            copy.staging = new Copy();
+            copy.staging.schema = schema;
+            copy.stagingName = schema.name();
+          });
+    }
+
+    @Override
+    public void replaceTable(TableSchema schema, String stagingTable) throws IOException {
+      standby.scheduler.count("standby swap");
+      Copy staging = copy.getTable(stagingTable);
+      createTable(schema, List.of());
+      apply(() -> copy.cells.putAll(staging.cells));
     }
 
     @Override
@@ -155,10 +250,11 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
     @Override
     public void writeCells(String table, List<Cell> cells) throws IOException {
       List<Cell> stored = cells.stream().map(cell -> cell.withPosition(0, 0)).toList();
+      Copy destination = copy.getTable(table);
       apply(
           () -> {
-            stored.forEach(cell -> copy.cells.put(cell, cell));
-            copy.removeExcessVersions();
+            stored.forEach(cell -> destination.cells.put(cell, cell));
+            destination.removeExcessVersions();
           });
     }
 

@@ -1,6 +1,9 @@
 package dev.tallow.tests.standby;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.standby.JobRecords;
 import dev.tallow.remote.standby.StandbyCluster;
 import dev.tallow.remote.standby.StandbyReplica;
 import java.io.IOException;
@@ -8,6 +11,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** The real standby, except that a chosen call takes effect and then reports a failure. */
 final class FailingCluster implements StandbyCluster {
@@ -15,6 +19,8 @@ final class FailingCluster implements StandbyCluster {
 
   private final StandbyCluster delegate;
   private final AtomicInteger remainingCalls = new AtomicInteger(-1);
+  private final AtomicReference<String> failingMethod = new AtomicReference<>();
+  private final Multiset<String> calls = ConcurrentHashMultiset.create();
 
   FailingCluster(StandbyCluster delegate) {
     this.delegate = delegate;
@@ -33,7 +39,30 @@ final class FailingCluster implements StandbyCluster {
   @Override
   public StandbyReplica claim(TenantId tenant, long epoch)
       throws IOException, InterruptedException {
-    StandbyReplica replica = delegate.claim(tenant, epoch);
+    return wrapReplica(delegate.claim(tenant, epoch));
+  }
+
+  @Override
+  public StandbyReplica join(TenantId tenant, long epoch) throws IOException {
+    return wrapReplica(delegate.join(tenant, epoch));
+  }
+
+  @Override
+  public JobRecords openJob(TenantId tenant, String jobId) {
+    return delegate.openJob(tenant, jobId);
+  }
+
+  /** Returns how often any replica's {@code method} has succeeded. */
+  int countCalls(String method) {
+    return calls.count(method);
+  }
+
+  /** Fails the next call of {@code method}. */
+  void failCall(String method) {
+    failingMethod.set(method);
+  }
+
+  private StandbyReplica wrapReplica(StandbyReplica replica) {
     return (StandbyReplica)
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
@@ -44,6 +73,11 @@ final class FailingCluster implements StandbyCluster {
                 result = method.invoke(replica, arguments);
               } catch (InvocationTargetException e) {
                 throw e.getCause();
+              }
+              calls.add(method.getName());
+              if (method.getName().equals(failingMethod.get())) {
+                failingMethod.set(null);
+                throw new IOException(MESSAGE);
               }
               if (result == null
                   && !method.getName().equals("close")

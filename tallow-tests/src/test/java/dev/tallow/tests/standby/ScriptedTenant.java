@@ -21,6 +21,7 @@ import dev.tallow.common.resolve.LayeredHistory;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.RunFormat;
 import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.CellConverter;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.remote.catalog.Backup;
@@ -31,10 +32,13 @@ import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.image.TenantImage;
 import dev.tallow.remote.image.TenantImages;
+import dev.tallow.remote.standby.JobWorker;
+import dev.tallow.remote.standby.JobWorkers;
 import dev.tallow.remote.standby.StandbyApplier;
 import dev.tallow.remote.standby.StandbyCluster;
 import dev.tallow.remote.standby.StandbyContext;
 import dev.tallow.remote.standby.StandbyStatus;
+import dev.tallow.tests.harness.FixedOwnership;
 import dev.tallow.tests.harness.SlowStorage;
 import java.io.Closeable;
 import java.io.IOException;
@@ -49,7 +53,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.apache.hadoop.hbase.HRegionLocation;
 import org.apache.hadoop.hbase.ServerName;
@@ -73,9 +79,15 @@ final class ScriptedTenant implements Closeable {
   final TenantCatalog catalog;
   final SlowStorage slowStorage = new SlowStorage();
   final Map<String, String> settings = new HashMap<>();
+
+  /** The live servers. The first one runs the applier. */
+  final List<String> servers = new CopyOnWriteArrayList<>(List.of("owner"));
+
   private final Repository repository;
   private final Connection connection;
   private final StandbyApplier applier;
+  private final TaskRunner tasks = new TaskRunner();
+  private final InstantSource clock = () -> Instant.ofEpochMilli(this.time.get());
   private final AtomicLong time = new AtomicLong(System.currentTimeMillis());
   private final List<Cell> cells = new ArrayList<>();
   private final List<TimedOperation> operations = new ArrayList<>();
@@ -84,23 +96,60 @@ final class ScriptedTenant implements Closeable {
 
   ScriptedTenant(TenantId id, Path directory, StandbyCluster cluster, Connection connection)
       throws IOException {
+    this(id, directory, cluster, connection, 0);
+  }
+
+  /** The applier's server runs shares of jobs on {@code ownerThreadCount} further threads. */
+  ScriptedTenant(
+      TenantId id,
+      Path directory,
+      StandbyCluster cluster,
+      Connection connection,
+      int ownerThreadCount)
+      throws IOException {
     this.id = id;
     this.connection = connection;
-    InstantSource clock = () -> Instant.ofEpochMilli(time.get());
+
     storage = Storages.open(slowStorage.wrapStore(new FileObjectStore(directory)));
     repository = new Repository(storage, clock);
     catalog = repository.open(id);
     applier =
         new StandbyApplier(
-            new StandbyContext(
-                catalog,
-                storage,
-                cluster,
-                () -> new Settings(settings),
-                clock,
-                task -> new Thread(task).start()));
+            ownerThreadCount == 0
+                ? new JobWorker(createContext(servers.get(0), cluster))
+                : startWorkers(servers.get(0), cluster, ownerThreadCount).getWorker(id));
     sealSegment();
     completeFull();
+  }
+
+  private StandbyContext createContext(String server, StandbyCluster cluster) {
+    return new StandbyContext(
+        catalog,
+        storage,
+        cluster,
+        () -> new Settings(settings),
+        clock,
+        new FixedOwnership(server, servers),
+        tasks.newExecutor("step", 16),
+        tasks.newExecutor("read", 32));
+  }
+
+  /** Adds a server that runs a slice whenever the test calls it. */
+  JobWorker addServer(String server, StandbyCluster cluster) {
+    servers.add(server);
+    return new JobWorker(createContext(server, cluster));
+  }
+
+  /** Makes a server take part in jobs on threads of its own. */
+  JobWorkers startWorkers(String server, StandbyCluster cluster, int threadCount) {
+    return new JobWorkers(
+        tasks, storage.notifications(), threadCount, tenant -> createContext(server, cluster));
+  }
+
+  /** Runs one pass of the applier, past its retry delay and check interval. */
+  boolean runApplierOnce() throws IOException, InterruptedException {
+    time.addAndGet(60_000);
+    return applier.runOnce();
   }
 
   /** Stores a full of a namespace without tables. */
@@ -150,10 +199,9 @@ final class ScriptedTenant implements Closeable {
     catalog.storeFull(backupId, new Backup.Stored("manifest", cut, cut, Set.of(TABLE)), 1, 1);
   }
 
-  /** Runs the applier until the standby's table has {@code cell}. */
-  void runApplierUntil(String cell) throws IOException, InterruptedException {
-    while (scanStandby().stream().noneMatch(visible -> visible.startsWith(cell))) {
-      assertThat(applier.runOnce()).as("the applier has work before %s appears", cell).isTrue();
+  void runApplierUntil(Predicate<StandbyState> condition) throws IOException, InterruptedException {
+    while (!condition.test(getState())) {
+      assertThat(runApplierOnce()).as("the applier has work in state %s", getState()).isTrue();
     }
   }
 
@@ -247,7 +295,7 @@ final class ScriptedTenant implements Closeable {
         "ddknh".charAt(random.nextInt(5)) + ":" + List.of("a", "b", "").get(random.nextInt(3));
     int choice = random.nextInt(100);
     if (choice < 2) {
-      logPurge();
+      logPurge(sequenceId - choice * 70L);
     } else if (choice < 6) {
       logCell(CellType.COLUMN_RESET, row, column, Long.MAX_VALUE);
       addCell(CellType.PUT, row, column, timestamp);
@@ -329,7 +377,7 @@ final class ScriptedTenant implements Closeable {
   void runApplier() throws IOException, InterruptedException {
     time.addAndGet(60_000);
     for (int stepCount = 0; applier.runOnce(); stepCount++) {
-      assertThat(stepCount).isLessThan(100);
+      assertThat(stepCount).isLessThan(1000);
     }
   }
 
@@ -428,6 +476,7 @@ final class ScriptedTenant implements Closeable {
 
   @Override
   public void close() throws IOException {
+    tasks.close();
     applier.close();
   }
 }

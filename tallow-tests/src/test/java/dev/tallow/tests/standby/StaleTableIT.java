@@ -3,6 +3,7 @@ package dev.tallow.tests.standby;
 import static dev.tallow.common.model.CellType.DELETE_COLUMN;
 import static dev.tallow.common.model.CellType.PUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Closer;
 import dev.tallow.common.config.Settings;
@@ -13,19 +14,25 @@ import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.standby.HBaseStandby;
+import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.standby.JobWorker;
 import dev.tallow.remote.standby.StandbyControl;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** An invalidated table at a real standby, fed with scripted logs. */
+/** Jobs, re-baselines and invalidated tables at a real standby, fed with scripted logs. */
 class StaleTableIT {
   @RegisterExtension
   static final ClusterFixture FIXTURE =
@@ -33,6 +40,7 @@ class StaleTableIT {
 
   @TempDir Path directory;
   private final Closer resources = Closer.create();
+  private FailingCluster cluster;
   private long validTime;
 
   @AfterEach
@@ -40,12 +48,16 @@ class StaleTableIT {
     resources.close();
   }
 
-  private ScriptedTenant createInvalidatedTenant(String name) throws Exception {
+  private FailingCluster openCluster() {
     Settings settings =
         new Settings(
             Map.of("remote.hbase-config", FIXTURE.getCluster().getDirectory() + "/conf/remote"));
     HBaseSite site = resources.register(HBaseSite.load(settings, SiteSettings.REMOTE_HBASE_CONFIG));
-    HBaseStandby cluster = resources.register(new HBaseStandby(site));
+    return new FailingCluster(resources.register(new HBaseStandby(site)));
+  }
+
+  private ScriptedTenant createTenant(String name) throws Exception {
+    cluster = openCluster();
     ScriptedTenant tenant =
         resources.register(
             new ScriptedTenant(
@@ -55,6 +67,11 @@ class StaleTableIT {
     tenant.logCell(PUT, "r1", "d:old", 1);
     tenant.applyAndCompare();
     validTime = tenant.sealSegment();
+    return tenant;
+  }
+
+  private ScriptedTenant createInvalidatedTenant(String name) throws Exception {
+    ScriptedTenant tenant = createTenant(name);
     tenant.logOperation(new Operation.InvalidateTable(ScriptedTenant.TABLE, "restored"));
     tenant.logCell(PUT, "r1", "d:skipped", 1);
     tenant.sealSegment();
@@ -67,20 +84,26 @@ class StaleTableIT {
   void logIsAppliedBetweenBatchesAndOnlyToLoadedRows() throws Exception {
     ScriptedTenant tenant = createInvalidatedTenant("batches");
     tenant.completeTableFull("r1", "r2", "r3", "r4");
-    tenant.runApplierUntil("r1/d:full");
-    assertThat(tenant.getSyncPoint()).isZero();
+    tenant.runApplierUntil(state -> state.replica().partialTable() != null);
+    assertThat(tenant.getSyncPoint()).isEqualTo(validTime);
 
     tenant.logCell(PUT, "r1", "d:between", 1);
     tenant.logCell(PUT, "r4", "d:between", 1);
     tenant.logCell(DELETE_COLUMN, "r1", "d:full", 1);
     tenant.logCell(DELETE_COLUMN, "r3", "d:full", 1);
-    tenant.sealSegment();
-    tenant.advanceClock(Duration.ofMinutes(5));
-    tenant.runApplierUntil("r1/d:between");
-    assertThat(tenant.scanStandby()).noneMatch(cell -> cell.startsWith("r4"));
+    long end = tenant.sealSegment();
+    tenant.runApplierUntil(state -> state.watermark() == end);
+    assertThat(
+            tenant.getState().replica().partialTable().loadedRows().contains(Bytes.toBytes("r4")))
+        .isFalse();
+    assertThat(tenant.scanStandby()).singleElement().asString().startsWith("r1/d:old");
+
+    cluster.failCall("loadCells");
+    assertThatThrownBy(tenant::runApplier).hasMessageContaining(FailingCluster.MESSAGE);
 
     tenant.applyAndCompare();
     assertThat(tenant.scanStandby()).hasSize(4);
+    assertThat(cluster.countCalls("createStagingTable")).isOne();
     assertThat(tenant.listEventTypes()).isEmpty();
   }
 
@@ -88,7 +111,7 @@ class StaleTableIT {
   void truncationBetweenBatchesRestartsTheLoad() throws Exception {
     ScriptedTenant tenant = createInvalidatedTenant("restarted");
     tenant.completeTableFull("r1", "r2", "r3", "r4");
-    tenant.runApplierUntil("r1/d:full");
+    tenant.runApplierUntil(state -> state.replica().partialTable() != null);
 
     tenant.logOperation(new Operation.TruncateTable(ScriptedTenant.TABLE));
     tenant.logCell(PUT, "r1", "d:new", 1);
@@ -105,5 +128,108 @@ class StaleTableIT {
     assertThat(tenant.getState().phase()).isEqualTo(StandbyState.Phase.PROMOTED);
     assertThat(tenant.getState().watermark()).isEqualTo(validTime);
     assertThat(tenant.scanStandby()).singleElement().asString().startsWith("r1/d:old");
+  }
+
+  /** Logs four segments for each of four rows, which overwrite one key. */
+  private static void logBacklog(ScriptedTenant tenant) throws IOException {
+    for (int index = 0; index < 16; index++) {
+      tenant.logCell(PUT, "r" + index % 4, "d:a", 1);
+      tenant.sealSegment();
+    }
+  }
+
+  private ScriptedTenant startRebaseline(String name) throws Exception {
+    ScriptedTenant tenant = createTenant(name);
+    tenant.catalog.updateStandby(state -> state.withBaselineRequired(Long.MAX_VALUE));
+    validTime = tenant.getSyncPoint();
+    logBacklog(tenant);
+    tenant.runApplierUntil(
+        state -> state.progress() != null && state.progress().completedCount() > 0);
+    return tenant;
+  }
+
+  private Set<String> listTables(ScriptedTenant tenant) throws IOException {
+    return cluster.inspect(tenant.id.name()).orElseThrow().tables();
+  }
+
+  @Test
+  void stepKeepsTheSlicesOfAServerThatDies() throws Exception {
+    ScriptedTenant tenant = createTenant("shared");
+    tenant.settings.put("standby.job-threshold", "1B");
+    FailingCluster otherCluster = openCluster();
+    JobWorker other = tenant.addServer("other", otherCluster);
+    logBacklog(tenant);
+    tenant.runApplierOnce();
+    tenant.runApplierOnce();
+    while (otherCluster.countCalls("writeCells") < 2) {
+      assertThat(other.runSlice()).isTrue();
+    }
+
+    tenant.runApplier();
+    assertThat(tenant.getSyncPoint()).isEqualTo(validTime);
+    tenant.servers.remove("other");
+    assertThatThrownBy(tenant::runApplier).hasMessageContaining("no longer a live server");
+    tenant.applyAndCompare();
+    other.runSlice();
+
+    assertThat(otherCluster.countCalls("writeCells")).isEqualTo(2);
+    assertThat(cluster.countCalls("writeCells")).isEqualTo(14);
+  }
+
+  @Test
+  void shortStepTakesOneCommitAndEndsDespiteAHold() throws Exception {
+    ScriptedTenant tenant = createTenant("short");
+    tenant.logCell(PUT, "r1", "d:a", 1);
+    tenant.sealSegment();
+    long version = tenant.catalog.getVersion();
+    tenant.runApplier();
+    assertThat(tenant.catalog.getVersion()).isEqualTo(version + 1);
+
+    tenant.logCell(PUT, "r1", "d:a", 2);
+    long end = tenant.sealSegment();
+    cluster.failCall("recordTarget");
+    assertThatThrownBy(tenant::runApplier).hasMessageContaining(FailingCluster.MESSAGE);
+    tenant.catalog.updateControls(controls -> controls.withHold(new Controls.Hold(1, "test")));
+    tenant.logCell(PUT, "r1", "d:a", 3);
+    tenant.sealSegment();
+    tenant.runApplier();
+
+    assertThat(tenant.getSyncPoint()).isEqualTo(end);
+    assertThat(tenant.scanStandby()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"loadCells", "replaceTable"})
+  void rebaselineKeepsTheCopyAndItsProgress(String failingCall) throws Exception {
+    ScriptedTenant tenant = startRebaseline(failingCall);
+    assertThat(tenant.scanStandby()).singleElement().asString().startsWith("r1/d:old");
+
+    cluster.failCall(failingCall);
+    assertThatThrownBy(tenant::runApplier).hasMessageContaining(FailingCluster.MESSAGE);
+    assertThat(tenant.getSyncPoint()).isEqualTo(validTime).isPositive();
+    tenant.applyAndCompare();
+    tenant.logCell(PUT, "r1", "d:a", 1);
+    tenant.applyAndCompare();
+
+    assertThat(cluster.countCalls("createStagingTable")).isOne();
+    assertThat(listTables(tenant)).containsExactly(ScriptedTenant.TABLE);
+    assertThat(tenant.listEventTypes()).isEmpty();
+    try (Admin admin = FIXTURE.getConnection(Site.REMOTE).getAdmin()) {
+      assertThat(admin.getDescriptor(tenant.getTableName()).isSplitEnabled()).isTrue();
+      assertThat(admin.listSnapshots()).isEmpty();
+    }
+  }
+
+  @Test
+  void promotionDuringARebaselineCanTakeThePresentCopy() throws Exception {
+    ScriptedTenant tenant = startRebaseline("present");
+
+    StandbyControl.requestPromotionWithoutLoads(tenant.catalog);
+    tenant.runApplier();
+
+    assertThat(tenant.getState().phase()).isEqualTo(StandbyState.Phase.PROMOTED);
+    assertThat(tenant.getState().watermark()).isEqualTo(validTime);
+    assertThat(tenant.scanStandby()).singleElement().asString().startsWith("r1/d:old");
+    assertThat(listTables(tenant)).containsExactly(ScriptedTenant.TABLE);
   }
 }

@@ -260,6 +260,8 @@ class StandbyApplierIT extends StandbyRowCases {
     Cell cell = tenant.logCell(PUT, "r3", "d:a", 1);
     tenant.applyAndCompare();
     StandbyState older = tenant.getState();
+    tenant.logCell(PUT, "r3", "d:b", 1);
+    tenant.applyAndCompare();
     tenant.logCell(PUT, "r3", "d:a", 2);
     tenant.sealSegment();
     if (interrupted) {
@@ -284,10 +286,9 @@ class StandbyApplierIT extends StandbyRowCases {
         tenant.catalog, new Settings(Map.of("policy.standby", "false")), 1);
     StandbyState older = tenant.getState().withPhase(Phase.NEEDS_BASELINE);
     tenant.catalog.updateStandby(state -> older);
-    // The table is created again, and stays empty.
-    cluster.failAfter(2);
+    // One table is replaced, and the swap is not complete.
+    cluster.failCall("replaceTable");
     assertThatThrownBy(tenant::runApplier).hasMessageContaining(FailingCluster.MESSAGE);
-    assertThat(tenant.scanStandby()).isEmpty();
     tenant.catalog.updateStandby(state -> older.withEpoch(state.epoch()));
 
     StandbyControl.requestPromotion(tenant.catalog);

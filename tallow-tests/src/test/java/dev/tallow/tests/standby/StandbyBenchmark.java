@@ -1,6 +1,7 @@
 package dev.tallow.tests.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Stopwatch;
 import dev.tallow.common.config.Setting;
@@ -40,7 +41,8 @@ import org.junit.jupiter.api.io.TempDir;
  * Prints the rate at which one tenant's log is applied, as puts and as HFiles. Rows have random
  * keys and 1 kB of random values, in 32 regions. {@link SlowStorage} delays the repository. The
  * system properties {@code benchmark.megabytes} and {@code benchmark.methods} list the cases, and
- * {@code benchmark.cells} is the number of cells in a row.
+ * {@code benchmark.cells} is the number of cells in a row. {@code benchmark.servers} servers share
+ * large steps, as threads of this process.
  */
 class StandbyBenchmark {
   private static final int REGION_COUNT = 32;
@@ -51,6 +53,8 @@ class StandbyBenchmark {
       Setting.splitList(System.getProperty("benchmark.megabytes", "16,64,192,480"));
   private static final List<String> METHODS =
       Setting.splitList(System.getProperty("benchmark.methods", "puts,files"));
+  private static final int SERVER_COUNT = Integer.getInteger("benchmark.servers", 1);
+  private static final int THREADS_PER_SERVER = 8;
   private static final int REPEAT_COUNT = Integer.getInteger("benchmark.repeats", 3);
 
   @RegisterExtension
@@ -131,7 +135,12 @@ class StandbyBenchmark {
     try (HBaseSite site = loadSite();
         HBaseStandby cluster = new HBaseStandby(site);
         ScriptedTenant tenant =
-            new ScriptedTenant(new TenantId("bench", 1), directory, cluster, connection)) {
+            new ScriptedTenant(
+                new TenantId("bench", 1), directory, cluster, connection, THREADS_PER_SERVER)) {
+      for (int index = 1; index < SERVER_COUNT; index++) {
+        tenant.servers.add("server" + index);
+        tenant.startWorkers("server" + index, cluster, THREADS_PER_SERVER);
+      }
       List<byte[]> splitKeys =
           IntStream.range(1, REGION_COUNT)
               .mapToObj(index -> new byte[] {(byte) (256 / REGION_COUNT * index)})
@@ -145,7 +154,9 @@ class StandbyBenchmark {
           for (String method : METHODS) {
             tenant.settings.put(
                 "standby.bulk-load-threshold",
-                method.equals("puts") ? "1TB" : Integer.parseInt(megabytes) * 250 + "kB");
+                method.equals("puts")
+                    ? "1TB"
+                    : Math.min(128, Integer.parseInt(megabytes)) * 250 + "kB");
             long rate = measureStep(tenant, Integer.parseInt(megabytes));
             if (repeat >= 0) {
               rates
@@ -174,10 +185,21 @@ class StandbyBenchmark {
         tenant.sealSegment(RunFormat.Effort.MAXIMUM);
       }
     }
-    tenant.sealSegment(RunFormat.Effort.MAXIMUM);
+    long end = tenant.sealSegment(RunFormat.Effort.MAXIMUM);
     tenant.slowStorage.setEnabled(true);
+    Duration cpuTime = getCpuTime();
     long startNanos = System.nanoTime();
-    tenant.runApplier();
+    await()
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(50))
+        .atMost(Duration.ofMinutes(10))
+        .until(
+            () -> {
+              tenant.runApplier();
+              return tenant.getSyncPoint() == end;
+            });
+    System.out.println(
+        megabytes + " MB took " + getCpuTime().minus(cpuTime).toMillis() + " CPU ms");
     long rate = Math.round(megabytes * 1e9 / (System.nanoTime() - startNanos));
     tenant.slowStorage.setEnabled(false);
     return rate;

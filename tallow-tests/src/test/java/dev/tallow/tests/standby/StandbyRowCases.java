@@ -36,9 +36,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
@@ -230,6 +232,45 @@ abstract class StandbyRowCases {
     assertThat(tenant.scanStandby()).hasSize(2);
   }
 
+  @Test
+  void rowThatExceedsARequestIsAppliedInFragments() throws Exception {
+    ScriptedTenant tenant = createTenant("wide");
+    tenant.logCell(DELETE_FAMILY, "r1", "d:", 5);
+    byte[] value = new byte[1 << 20];
+    for (int index = 10; index < 80; index++) {
+      tenant.logValue("r1", "d:" + index, index % 35 == 5 ? 6 : 5, value);
+    }
+    tenant.applyAndCompare();
+    assertThat(tenant.scanStandby()).hasSize(2);
+  }
+
+  @Test
+  void loadDoesNotNeedTheRegionsThatItDoesNotWrite() throws Exception {
+    ScriptedTenant tenant = createTenant("unavailable");
+    tenant.settings.put("standby.bulk-load-threshold", "1B");
+    byte[] otherRegion =
+        connection
+            .getRegionLocator(tenant.getTableName())
+            .getRegionLocation(Bytes.toBytes("r3"))
+            .getRegion()
+            .getRegionName();
+    admin.unassign(otherRegion);
+    try (Table meta = connection.getTable(TableName.META_TABLE_NAME)) {
+      // A new daughter of a split has no location either.
+      meta.delete(
+          new Delete(otherRegion)
+              .addColumns(HConstants.CATALOG_FAMILY, HConstants.SERVER_QUALIFIER));
+    }
+    assertThat(admin.isTableAvailable(tenant.getTableName())).isFalse();
+
+    tenant.logCell(PUT, "r1", "d:a", 1);
+    long end = tenant.sealSegment();
+    tenant.runApplier();
+
+    assertThat(tenant.getSyncPoint()).isEqualTo(end);
+    admin.assign(otherRegion);
+  }
+
   /** HBase gives such a store's loads no sequence id, as it does during a concurrent flush. */
   @Test
   void loadedCellOverridesAnEqualKeyUnderTheFileTracker() throws Exception {
@@ -323,11 +364,20 @@ abstract class StandbyRowCases {
 
   /** Many small segments make a step divide into ranges that run in parallel. */
   @ParameterizedTest
-  @CsvSource({"1, 1GB, 60", "2, 1B, 60", "3, 1GB, 60", "4, 1B, 60", "5, 4kB, 2", "6, 1B, 2"})
-  void randomLogConvergesDespiteLostResponses(int seed, String threshold, int changesPerSegment)
-      throws Exception {
+  @CsvSource({
+    "1, 1GB, 60, 1GB",
+    "2, 1B, 60, 1GB",
+    "3, 1GB, 60, 1GB",
+    "4, 1B, 60, 1GB",
+    "5, 4kB, 2, 1GB",
+    "6, 1B, 2, 1GB",
+    "7, 1GB, 6, 1B"
+  })
+  void randomLogConvergesDespiteLostResponses(
+      int seed, String threshold, int changesPerSegment, String jobThreshold) throws Exception {
     ScriptedTenant tenant = createTenant("random" + seed);
     tenant.settings.put("standby.bulk-load-threshold", threshold);
+    tenant.settings.put("standby.job-threshold", jobThreshold);
     Random random = new Random(seed);
     for (int round = 0; round < 12; round++) {
       for (int count = 1; count <= 60; count++) {

@@ -1,0 +1,152 @@
+package dev.tallow.remote.standby;
+
+import com.google.common.collect.Sets;
+import dev.tallow.common.config.StandbySettings;
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.catalog.StandbyState.Phase;
+import dev.tallow.remote.catalog.TenantCatalog;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Compares the standby's own records with the catalog, and corrects the catalog. Not thread-safe.
+ *
+ * <p>Each target is recorded at the standby before its cells are written. It was committed before
+ * that, unless it belongs to a short step that begins at the catalog's watermark. So any other
+ * target beyond the catalog's, or a greater epoch, reveals a repository that has returned to an
+ * older state.
+ */
+final class CopyVerifier {
+  private final StandbyContext context;
+  private final TenantCatalog catalog;
+  private final TenantId tenant;
+  private long nextCheckTime;
+
+  CopyVerifier(StandbyContext context) {
+    this.context = context;
+    this.catalog = context.catalog();
+    this.tenant = catalog.getTenant();
+  }
+
+  void requestCheck() {
+    nextCheckTime = 0;
+  }
+
+  boolean isCheckDue(StandbyState standby) {
+    return (standby.promotionRequested() && standby.progress() == null)
+        || context.clock().millis() >= nextCheckTime;
+  }
+
+  private void scheduleCheck() {
+    nextCheckTime =
+        context.clock().millis()
+            + context.settings().get().get(StandbySettings.CHECK_INTERVAL).toMillis();
+  }
+
+  /** Returns false after correcting the catalog. */
+  boolean verifyCopy(CatalogState state) throws IOException {
+    StandbyState standby = state.standby();
+    StandbyCluster.Holder holder = context.cluster().inspect(tenant.name()).orElse(null);
+    if (holder != null && holder.incarnation() > tenant.incarnation()) {
+      StandbyControl.recordDrop(catalog);
+      return false;
+    }
+    if (holder != null && holder.incarnation() == tenant.incarnation() && holder.promoted()) {
+      StandbyControl.recordPromotion(catalog, context.clock().millis());
+      return false;
+    }
+    if (holder != null
+        && !holder.target().baselining()
+        && isAhead(holder, standby, state.logEnd())) {
+      CatalogState current = catalog.refresh();
+      if (isAhead(holder, current.standby(), current.logEnd())) {
+        // Replaying old log over newer rows would leave states that the source never had.
+        StandbyControl.requireBaseline(
+            context,
+            current,
+            "the repository was replaced by a copy that is older than the standby");
+      }
+      return false;
+    }
+    if (standby.watermark() > 0 && (holder == null || !isIntact(holder, standby))) {
+      if (catalog.refresh().standby().equals(standby)) {
+        discardCopy(standby);
+      }
+      return false;
+    }
+    scheduleCheck();
+    return true;
+  }
+
+  /** Commits the target of a short step that has not ended, so that it is replayed. */
+  void commitInterruptedStep() throws IOException {
+    StandbyCluster.Holder holder = context.cluster().inspect(tenant.name()).orElse(null);
+    if (holder != null) {
+      long logEnd = catalog.refresh().logEnd();
+      long target = holder.target().time();
+      catalog.updateStandby(
+          standby ->
+              isInShortStep(holder, standby, logEnd)
+                      && standby.progress() == null
+                      && target > standby.target()
+                  ? standby.withProgress(standby.watermark(), target, standby.replica())
+                  : standby);
+    }
+    scheduleCheck();
+  }
+
+  private boolean isInShortStep(StandbyCluster.Holder holder, StandbyState standby, long logEnd) {
+    return isFollowing(holder, standby)
+        && Objects.equals(holder.target().shortStepWatermark(), standby.watermark())
+        && holder.target().time() <= logEnd;
+  }
+
+  private boolean isFollowing(StandbyCluster.Holder holder, StandbyState standby) {
+    return standby.phase() == Phase.FOLLOWING && holder.incarnation() == tenant.incarnation();
+  }
+
+  boolean isAhead(StandbyCluster.Holder holder, StandbyState standby, long logEnd) {
+    return isFollowing(holder, standby)
+        && (holder.epoch() > standby.epoch()
+            || (holder.target().time() > standby.target()
+                && !isInShortStep(holder, standby, logEnd)));
+  }
+
+  private boolean isIntact(StandbyCluster.Holder holder, StandbyState standby) {
+    StandbyState.Replica replica = standby.replica();
+    if (holder.incarnation() != tenant.incarnation()
+        || holder.epoch() < replica.fencedEpoch()
+        || holder.mark() < replica.mark()) {
+      return false;
+    }
+    Set<String> tables =
+        Sets.filter(holder.tables(), table -> !StagingTables.isStaging(table, replica));
+    return standby.hasJob(StandbyState.Activity.SWAP)
+        || (!holder.target().baselining()
+            && (standby.hasPendingStep()
+                || replica
+                    .staleTables()
+                    .keySet()
+                    .containsAll(Sets.symmetricDifference(tables, replica.tables().keySet()))));
+  }
+
+  private void discardCopy(StandbyState standby) throws IOException {
+    StandbyControl.recordEvent(
+        catalog,
+        context.clock().millis(),
+        Event.Type.STANDBY_DATA_LOSS,
+        "the standby no longer has the copy that it acknowledged; it will be re-baselined from the repository");
+    catalog.updateStandby(
+        state ->
+            state.epoch() != standby.epoch()
+                ? state
+                : state
+                    .withPhase(Phase.NEEDS_BASELINE)
+                    .withEpoch(state.epoch() + 1)
+                    .withProgress(0, 0, StandbyState.Replica.NONE));
+  }
+}

@@ -1,0 +1,130 @@
+package dev.tallow.remote.standby;
+
+import dev.tallow.common.config.StandbySettings;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.catalog.TenantCatalog;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An applier's epoch: its handle on the standby, and the commits that require that epoch. Not
+ * thread-safe.
+ */
+final class FencedCopy implements Closeable {
+  private final StandbyContext context;
+  private final TenantCatalog catalog;
+  private final TenantId tenant;
+  private final CopyVerifier verifier;
+  private @Nullable StandbyReplica replica;
+  private long epoch;
+  private long claimTime;
+  private long committedTarget;
+
+  FencedCopy(StandbyContext context, CopyVerifier verifier) {
+    this.context = context;
+    this.catalog = context.catalog();
+    this.tenant = catalog.getTenant();
+    this.verifier = verifier;
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  boolean isClaimed() {
+    return replica != null;
+  }
+
+  StandbyReplica getReplica() {
+    return Objects.requireNonNull(replica);
+  }
+
+  /**
+   * Gives up an epoch that is superseded or due for renewal, or whose commits the repository has
+   * lost.
+   */
+  void closeIfOutdated(StandbyState standby) throws IOException {
+    Optional<Duration> interval = context.settings().get().find(StandbySettings.EPOCH_INTERVAL);
+    if (replica != null && standby.target() < committedTarget) {
+      verifier.requestCheck();
+      close();
+    } else if (standby.epoch() != epoch
+        || (interval.isPresent()
+            && context.clock().millis() - claimTime >= interval.get().toMillis()
+            && standby.progress() == null)) {
+      close();
+    }
+  }
+
+  /** Commits a new epoch and fences the standby with it. */
+  void claimEpoch() throws IOException, InterruptedException {
+    // A new fence would hide that the standby has lost data.
+    if (!verifier.verifyCopy(catalog.refresh())) {
+      throw new IOException("the standby of " + tenant + " changed while it was being claimed");
+    }
+    // The standby's epoch is the greater one if the repository has returned to an older state.
+    Optional<StandbyCluster.Holder> holder = context.cluster().inspect(tenant.name());
+    long fencedEpoch = holder.map(StandbyCluster.Holder::epoch).orElse(0L);
+    long logEnd = catalog.getState().logEnd();
+    StandbyState claimed =
+        catalog.updateStandby(
+            current -> {
+              if (holder.isPresent() && verifier.isAhead(holder.get(), current, logEnd)) {
+                throw new RefusedException(
+                    "the standby of " + tenant + " is ahead of the repository");
+              }
+              return current.withEpoch(Math.max(current.epoch(), fencedEpoch) + 1);
+            });
+    epoch = claimed.epoch();
+    committedTarget = claimed.target();
+    replica = context.cluster().claim(tenant, epoch);
+    claimTime = context.clock().millis();
+    // Until the fence, the previous epoch could begin a short step.
+    verifier.commitInterruptedStep();
+  }
+
+  void commitProgress(
+      StandbyState.Phase phase, long watermark, long target, StandbyState.Replica content)
+      throws IOException {
+    commitChange(
+        state ->
+            state.withPhase(phase).withProgress(watermark, target, content.withFencedEpoch(epoch)));
+  }
+
+  /** Several ranges of a step may record a repair at once. */
+  synchronized void commitChange(UnaryOperator<StandbyState> change) throws IOException {
+    committedTarget =
+        catalog
+            .updateStandby(
+                state -> {
+                  if (state.epoch() != epoch || state.isFinal()) {
+                    throw new RefusedException(
+                        "standby epoch %d of tenant %s was superseded by epoch %d"
+                            .formatted(epoch, tenant, state.epoch()));
+                  }
+                  if (state.target() < committedTarget) {
+                    throw new RefusedException(
+                        "the repository has standby target %d for tenant %s, but had committed %d"
+                            .formatted(state.target(), tenant, committedTarget));
+                  }
+                  return change.apply(state);
+                })
+            .target();
+  }
+
+  @Override
+  public void close() throws IOException {
+    StandbyReplica claimed = replica;
+    replica = null;
+    if (claimed != null) {
+      claimed.close();
+    }
+  }
+}

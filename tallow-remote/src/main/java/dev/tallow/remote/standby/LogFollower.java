@@ -1,0 +1,136 @@
+package dev.tallow.remote.standby;
+
+import dev.tallow.common.model.Operation;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.catalog.StandbyState.Phase;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.Optional;
+
+/** Advances the watermark by a step, which this server applies alone or starts as a job. */
+final class LogFollower {
+  private final StandbyContext context;
+  private final FencedCopy copy;
+  private final JobWorker worker;
+  private final JobCoordinator jobs;
+
+  LogFollower(FencedCopy copy, JobWorker worker, JobCoordinator jobs) {
+    this.context = worker.getContext();
+    this.copy = copy;
+    this.worker = worker;
+    this.jobs = jobs;
+  }
+
+  /**
+   * Applies {@code step}, or starts a job that ends by {@code reach}. Returns true, as more work
+   * may be ready.
+   */
+  boolean applyLog(CatalogState state, Step step, long reach) throws IOException {
+    StandbyState standby = state.standby();
+    Optional<JobPlan> plan =
+        standby.hasPendingStep()
+            ? Optional.empty()
+            : JobPlanner.planStep(context, copy.getReplica(), state, reach);
+    if (plan.isPresent()) {
+      // The plan gets the epoch, and servers can claim its shares, once the standby has the target.
+      StandbyState.Progress progress =
+          jobs.createJob(StandbyState.Activity.STEP, plan.get().withEpoch(0));
+      long target = Collections.max(plan.get().sliceEnds());
+      copy.commitChange(
+          current ->
+              current
+                  .withProgress(
+                      standby.watermark(),
+                      target,
+                      standby.replica().withFencedEpoch(copy.getEpoch()))
+                  .withJob(progress));
+      return true;
+    }
+    try {
+      applyStep(state, step);
+    } catch (PinnedImage.UnavailableException e) {
+      StandbyControl.requireBaseline(context, state, String.valueOf(e.getMessage()));
+    }
+    return true;
+  }
+
+  /**
+   * A short step saves the commit of its target. The next epoch commits it if the step is
+   * interrupted.
+   */
+  private void applyStep(CatalogState state, Step step) throws IOException {
+    StandbyState standby = state.standby();
+    StandbyState.Replica before = standby.replica();
+    if (!standby.hasPendingStep()
+        && step.operations().stream().allMatch(Operation.PurgeTombstones.class::isInstance)
+        && state.listSegments(standby.watermark(), step.to()).size()
+            <= StandbyState.MAX_SHORT_STEP_SEGMENTS) {
+      copy.getReplica()
+          .recordTarget(StandbyCluster.Target.ofShortStep(standby.watermark(), step.to()));
+    } else {
+      commitTarget(step, before);
+    }
+    Attempt attempt =
+        !standby.hasPendingStep()
+            ? Attempt.FIRST
+            : before.repairing() ? Attempt.REPLAY_AFTER_REPAIR : Attempt.REPLAY;
+    // Compaction may have replaced segments of the planning state before the target's commit.
+    try (StepInput input = new StepInput(context, context.catalog().getState(), step)) {
+      StepApplier applier =
+          new StepApplier(
+              context,
+              copy.getReplica(),
+              input,
+              attempt,
+              () -> commitTarget(step, before.withRepairing()));
+      copy.commitProgress(
+          Phase.FOLLOWING,
+          step.to(),
+          step.to(),
+          applier.applyStep(before, worker.getUnindexedPuts(standby)));
+    }
+  }
+
+  private void commitTarget(Step step, StandbyState.Replica content) throws IOException {
+    copy.commitProgress(Phase.FOLLOWING, step.from(), step.to(), content);
+    copy.getReplica().recordTarget(StandbyCluster.Target.ofCommitted(step.to()));
+  }
+
+  /** Returns whether more work may be ready. */
+  boolean advanceJob(CatalogState state, StandbyState.Progress progress) throws IOException {
+    StandbyState standby = state.standby();
+    StoredJob job = StoredJob.find(context, progress.jobId()).orElse(null);
+    if (job == null) {
+      if (context.catalog().refresh().standby().equals(standby)) {
+        StandbyControl.requireBaseline(
+            context, state, "the standby has no record of its pending step");
+      }
+      return true;
+    }
+    long target = standby.target();
+    if (job.getPlan().epoch() != copy.getEpoch()) {
+      copy.getReplica().recordTarget(StandbyCluster.Target.ofCommitted(target));
+    }
+    try {
+      JobCoordinator.Outcome outcome = jobs.advanceJob(job, progress);
+      if (outcome == JobCoordinator.Outcome.COMPLETE) {
+        StandbyState.Replica before = standby.replica();
+        copy.getReplica().advanceMark(before.mark(), target);
+        copy.commitProgress(
+            Phase.FOLLOWING,
+            target,
+            target,
+            before.withCompletedWrites(
+                job.mergeTombstones(before.tombstones()),
+                target,
+                worker.getUnindexedPuts(standby).getIndexedFrom()));
+        job.deleteRecords();
+      }
+      return outcome != JobCoordinator.Outcome.WAITING;
+    } catch (PinnedImage.UnavailableException e) {
+      StandbyControl.requireBaseline(context, state, String.valueOf(e.getMessage()));
+      return true;
+    }
+  }
+}

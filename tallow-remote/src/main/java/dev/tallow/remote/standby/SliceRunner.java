@@ -1,0 +1,87 @@
+package dev.tallow.remote.standby;
+
+import com.google.common.io.Closer;
+import dev.tallow.common.model.CellCursors;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.image.TenantImage;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What one server has open for one epoch of a job, and the writing of its slices. Thread-safe. */
+final class SliceRunner implements Closeable {
+  private final StandbyContext context;
+  private final CatalogState state;
+  private final JobPlan plan;
+  private final StandbyReplica replica;
+  private final UnindexedPuts unindexedPuts;
+  private final Closer resources = Closer.create();
+  private final Map<Long, StepInput> inputsByEnd = new HashMap<>();
+
+  /** {@code state} has the pending job. */
+  SliceRunner(StandbyContext context, CatalogState state, JobPlan plan, UnindexedPuts unindexedPuts)
+      throws IOException {
+    this.context = context;
+    this.state = state;
+    this.plan = plan;
+    this.unindexedPuts = unindexedPuts;
+    this.replica =
+        resources.register(context.cluster().join(context.catalog().getTenant(), plan.epoch()));
+  }
+
+  /** Whether {@code standby} has the job and the epoch that this runner serves. */
+  boolean serves(StandbyState standby) {
+    return standby.epoch() == plan.epoch()
+        && standby.findJobId().equals(state.standby().findJobId());
+  }
+
+  /** Writes the next slice of a share, and returns the share's state after it. */
+  ShareState runSlice(TableRange range, ShareState share, TableStep.RepairListener listener)
+      throws IOException {
+    return plan.load() == null ? applyLog(range, share, listener) : loadRows(range, share);
+  }
+
+  private ShareState applyLog(TableRange range, ShareState share, TableStep.RepairListener listener)
+      throws IOException {
+    List<Long> ends = plan.sliceEnds();
+    int index = share.completedCount();
+    StepInput input =
+        openInput(index == 0 ? state.standby().watermark() : ends.get(index - 1), ends.get(index));
+    StandbyState.Tombstones tombstones =
+        new TableStep(replica, input, range, share.tombstones(), share.attempt(), listener)
+            .applyRange(unindexedPuts);
+    return share.withCompletedSlice(
+        index + 1 == ends.size() ? ShareState.Status.DONE : ShareState.Status.RUNNING,
+        share.nextRow(),
+        tombstones);
+  }
+
+  private ShareState loadRows(TableRange range, ShareState share) throws IOException {
+    long cut = state.standby().target();
+    TenantImage.TableImage table = openInput(cut, cut).openImage(range.table());
+    KeyRange remaining = new KeyRange(share.nextRow(), range.rows().end());
+    KeyRange rows = table.divide(remaining, JobPlanner.getLoadSliceBytes(context), 1).get(0);
+    TableWriter writer = new TableWriter(replica, table.getSchema(), share.tombstones());
+    replica.loadCells(
+        range.destination(),
+        CellCursors.map(table.read(rows, range.rows(), cut), writer::trackTombstone));
+    return share.withCompletedSlice(
+        rows.equals(remaining) ? ShareState.Status.DONE : ShareState.Status.RUNNING,
+        rows.end(),
+        writer.getTombstones());
+  }
+
+  private synchronized StepInput openInput(long from, long to) {
+    return inputsByEnd.computeIfAbsent(
+        to, key -> resources.register(new StepInput(context, state, Step.of(state, from, to))));
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    resources.close();
+  }
+}
