@@ -57,8 +57,9 @@ public final class FullService {
             captureClock,
             source,
             new LinkFullRemote(link));
-    WorkPoller poller = new WorkPoller(context);
     SnapshotCollector collector = new SnapshotCollector(context);
+WorkPoller poller = new WorkPoller(context, collector.getTaker());
+agent.stalls().addSource(collector.getTaker()::listStalls);
     TaskRunner tasks = agent.tasks();
     tasks.repeat("full-poll", () -> getPollInterval(agent, poller), poller::runOnce);
     tasks.repeat(

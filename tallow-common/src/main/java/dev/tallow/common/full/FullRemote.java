@@ -1,5 +1,6 @@
 package dev.tallow.common.full;
 
+import java.util.Objects;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.TenantId;
@@ -39,10 +40,16 @@ public interface FullRemote {
    * An agent's request for work.
    *
    * @param heldTenants the agent's tenants that are paused or removed
+   * @param stalledTenants the agent's tenants whose snapshots keep failing
    * @param knownChecksums of the work that the agent has; a server does not repeat it
    */
   record Poll(
-      String agent, List<String> agents, Set<String> heldTenants, Set<Long> knownChecksums) {}
+      String agent, List<String> agents, Set<String> heldTenants, Set<String> stalledTenants, Set<Long> knownChecksums) {
+    /** An agent before format version 3 omits {@code stalledTenants}. */
+    public Poll {
+      stalledTenants = Objects.requireNonNullElse(stalledTenants, Set.of());
+    }
+  }
 
   /** One server's answer to a poll; {@code assignments} is null if the agent has them. */
   record Work(long checksum, @Nullable Assignments assignments) {}

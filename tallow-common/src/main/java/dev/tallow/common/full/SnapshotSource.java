@@ -22,6 +22,11 @@ public interface SnapshotSource {
   /** Returns a name that no snapshot has had, and that {@link #listSnapshots} recognizes. */
   String newSnapshotName();
 
+  /** Names an offline region of the table, which makes {@link #takeSnapshot} fail at once. */
+  default Optional<String> describeOfflineRegions(String tenant, String table) throws IOException {
+    return Optional.empty();
+  }
+
   /**
    * Takes a snapshot that holds every write completed before this call. After a failure the
    * snapshot may exist or appear later.

@@ -1,5 +1,6 @@
 package dev.tallow.hbase.snapshot;
 
+import java.util.concurrent.Future;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.tallow.common.config.FullSettings;
@@ -53,6 +54,9 @@ public final class HBaseSnapshotSource implements SnapshotSource {
   private static final Logger LOG = LoggerFactory.getLogger(HBaseSnapshotSource.class);
 
   private static final int MAX_CACHED_MANIFEST_COUNT = 64;
+
+  /** A running snapshot is abandoned when two checks this far apart find the same offline region. */
+  private static final Duration REGION_CHECK_INTERVAL = Duration.ofSeconds(10);
 
   private final HBaseSite site;
   private final String namePrefix;
@@ -122,6 +126,11 @@ public final class HBaseSnapshotSource implements SnapshotSource {
       if (!admin.tableExists(name)) {
         return Optional.empty();
       }
+      // HBase cannot abort a snapshot, and cleans no archived file while one waits for a region.
+      Optional<String> offline = OfflineRegions.describeRegions(admin, name);
+      if (offline.isPresent()) {
+        throw new IOException(offline.get());
+      }
       enabled = admin.isTableEnabled(name);
       // HBase would retry the flush of a read-only region forever. A table that is not enabled now
       // may be when the snapshot starts.
@@ -131,11 +140,8 @@ public final class HBaseSnapshotSource implements SnapshotSource {
               : SnapshotType.FLUSH;
       // The cluster's default time to live could end during a long full.
       Map<String, Object> properties = Map.of("TTL", Duration.ofDays(365).toSeconds());
-      admin
-          .snapshotAsync(
-              new SnapshotDescription(snapshotName, name, type, null, -1, -1, properties))
-          .get(timeout.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (ExecutionException | TimeoutException e) {
+      waitForSnapshot(admin, name, admin.snapshotAsync(new SnapshotDescription(snapshotName, name, type, null, -1, -1, properties)), timeout);
+} catch (ExecutionException | TimeoutException e) {
       throw new IOException(
           "the snapshot of table %s failed or exceeded full.snapshot-timeout=%ds: %s"
               .formatted(name, timeout.toSeconds(), e),
@@ -144,6 +150,34 @@ public final class HBaseSnapshotSource implements SnapshotSource {
     long chunkBytes = settings.get().get(FullSettings.CHUNK_SIZE);
     return Optional.of(
         SnapshotPlanner.plan(getFiles(snapshotName), snapshotName, enabled, chunkBytes));
+  }
+
+  private static void waitForSnapshot(Admin admin, TableName table, Future<Void> snapshot, Duration timeout)
+      throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    Optional<String> previous = Optional.empty();
+    while (true) {
+      try {
+        snapshot.get(Math.min(REGION_CHECK_INTERVAL.toNanos(), timeout.toNanos()), TimeUnit.NANOSECONDS);
+        return;
+      } catch (TimeoutException e) {
+        Optional<String> offline = OfflineRegions.describeRegions(admin, table);
+        if (offline.isPresent() && offline.equals(previous)) {
+          throw new IOException(offline.get(), e);
+        }
+        if (System.nanoTime() - deadline >= 0) {
+          throw e;
+        }
+        previous = offline;
+      }
+    }
+  }
+
+  @Override
+  public Optional<String> describeOfflineRegions(String tenant, String table) throws IOException {
+    try (Admin admin = site.getConnection().getAdmin()) {
+      return OfflineRegions.describeRegions(admin, TableName.valueOf(tenant, table));
+    }
   }
 
   /** A region takes writes until it reopens, whatever the table's descriptor says. */

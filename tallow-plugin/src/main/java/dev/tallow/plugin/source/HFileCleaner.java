@@ -1,5 +1,9 @@
 package dev.tallow.plugin.source;
 
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.apache.hadoop.hbase.master.MasterServices;
+import org.apache.hadoop.hbase.master.HMaster;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -16,13 +20,31 @@ public final class HFileCleaner extends BaseHFileCleanerDelegate implements Hold
   /** The holds as of the start of the pass, so that other files cost no call to the spool. */
   private volatile Set<String> heldNames = Set.of();
 
-  public HFileCleaner() {
+  private volatile @Nullable MasterServices master;
+
+ public HFileCleaner() {
     HeldFiles.markLoaded(HFileCleaner.class);
   }
 
   @Override
-  public void preClean() {
-    HoldingCleaner.super.preClean();
+  public void init(Map<String, Object> parameters) {
+    if (parameters != null && parameters.get(HMaster.MASTER) instanceof MasterServices services) {
+      master = services;
+    }
+  }
+
+  private void unregisterStuckSnapshots() {
+    MasterServices services = master;
+    try {
+      if (services != null) {
+        StuckSnapshots.unregisterProcedures(services);
+      }
+    } catch (IOException | RuntimeException | LinkageError e) {
+      LoggerFactory.getLogger(HFileCleaner.class).warn("Tallow cannot check its running snapshots: {}", e.toString());
+    }
+  }
+
+  @Override public void preClean() { HoldingCleaner.super.preClean(); unregisterStuckSnapshots();
     try {
       if (!new ClusterFlags(getConf()).isDisabled()) {
         heldNames = ControlDirectory.open(getConf()).listHeldStoreFiles();

@@ -1,5 +1,6 @@
 package dev.tallow.remote.full;
 
+import java.util.Set;
 import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.full.FullRemote;
@@ -40,10 +41,10 @@ final class FullDispatcher {
 
   /**
    * Assigns work in priority order. A full gets snapshots only when it will soon be read, because
-   * snapshots pin files. The oldest full is exempt from every limit, so no full starves.
+   * snapshots pin files. The oldest full is exempt from every limit, so no full starves. The fulls of {@code blockedTenants} count against no limit, so they delay no other full.
    */
   static Assignments assign(
-      List<QueuedFull> fulls, FullRemote.Poll poll, Settings settings, List<String> servers) {
+      List<QueuedFull> fulls, Set<String> blockedTenants, FullRemote.Poll poll, Settings settings, List<String> servers) {
     long admissionBytes = settings.get(FullSettings.ADMISSION_SIZE);
     List<QueuedFull> queue =
         fulls.stream()
@@ -51,21 +52,21 @@ final class FullDispatcher {
             .sorted(QueuedFull.createOrder(settings))
             .toList();
     QueuedFull oldest =
-        queue.stream().min(Comparator.comparingLong(full -> full.backup().started())).orElse(null);
+        queue.stream().filter(full -> !blockedTenants.contains(full.id().tenant().name())).min(Comparator.comparingLong(full -> full.backup().started())).orElse(null);
     FullDispatcher dispatcher = new FullDispatcher(poll, settings, servers);
     long bytesAhead = 0;
     for (QueuedFull full : queue) {
-      boolean admitted =
-          full == oldest
+      boolean blocked = blockedTenants.contains(full.id().tenant().name());
+ boolean admitted = full == oldest || blocked
               || full.state().plan() != null
-              || bytesAhead < admissionBytes && dispatcher.snapshots.size() < MAX_FULL_COUNT;
+              || bytesAhead < admissionBytes && dispatcher.snapshots.size() < MAX_FULL_COUNT + poll.stalledTenants().size();
       if (full.state().needsSnapshots() && dispatcher.owns(full.id().tenant().name())) {
         dispatcher.addSnapshotWork(full, admitted);
       }
       if (full == oldest || dispatcher.ranges.size() < MAX_RANGE_COUNT) {
         dispatcher.addRanges(full);
       }
-      bytesAhead += full.remainingBytes();
+      bytesAhead += blocked ? 0 : full.remainingBytes();
     }
     return new Assignments(dispatcher.unmeasured, dispatcher.snapshots, dispatcher.ranges);
   }

@@ -1,5 +1,6 @@
 package dev.tallow.remote.full;
 
+import com.google.common.collect.Sets;
 import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.full.ChunkReply;
@@ -38,13 +39,18 @@ public final class FullServer implements FullRemote {
   /** The same for a full whose ranges all servers commit. */
   private static final Duration DISTRIBUTED_REFRESH_INTERVAL = Duration.ofSeconds(1);
 
-  private final Storage storage;
+  private static final Duration BLOCKED_LIFETIME = Duration.ofSeconds(15);
+
+ private final Storage storage;
   private final Catalog catalog;
   private final Ownership ownership;
   private final Supplier<Settings> settings;
   private final InstantSource clock;
   private final ChunkReceiver receiver;
   private final Map<TenantId, Running> running = new ConcurrentHashMap<>();
+
+  /** When an agent last reported that each tenant's full cannot proceed. */
+  private final Map<String, Long> blockedTimes = new ConcurrentHashMap<>();
 
   private record Running(
       FullCoordinator coordinator,
@@ -130,8 +136,10 @@ public final class FullServer implements FullRemote {
         LOG.warn("full {} gets no work in this poll: {}", id.backupId(), e.toString());
       }
     }
-    Assignments assignments =
-        FullDispatcher.assign(fulls, poll, settings.get(), ownership.getMembers());
+    long now = clock.millis();
+    Sets.union(poll.heldTenants(), poll.stalledTenants()).forEach(tenant -> blockedTimes.put(tenant, now));
+    blockedTimes.values().removeIf(time -> Math.abs(now - time) > BLOCKED_LIFETIME.toMillis());
+    Assignments assignments = FullDispatcher.assign(fulls, blockedTimes.keySet(), poll, settings.get(), ownership.getMembers());
     long checksum = Checksums.compute(storage.documents().encode(assignments));
     return List.of(
         new Work(checksum, poll.knownChecksums().contains(checksum) ? null : assignments));

@@ -1,5 +1,8 @@
 package dev.tallow.source.full;
 
+import java.util.Objects;
+import java.util.Optional;
+import dev.tallow.common.work.Stall;
 import dev.tallow.common.full.FullRemote;
 import dev.tallow.common.full.FullRemote.SnapshotRequest;
 import dev.tallow.common.full.SnapshotSource;
@@ -25,19 +28,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers snapshot requests on a tenant's owner. The order is what makes a full exact: keep log,
  * take {@code logFrom}, list tables, take snapshots, then take {@code cut} from a barrier. Nothing
- * is durable until the server has the answer, so after a crash the request is simply answered
+ * is durable until the server has the snapshots, so after a crash the request is simply answered
  * again.
  */
 public final class SnapshotTaker {
-  /** An answer that no server has asked for during this long is dropped with its snapshots. */
+  /** An attempt that no server has asked for during this long is dropped with its snapshots. */
   private static final Duration ABANDON_TIMEOUT = Duration.ofMinutes(2);
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
+  /** Snapshots that fail for a shorter time are routine while regions move. */
+  private static final Duration STALL_DEADLINE = Duration.ofSeconds(20);
+
   private final FullAgentContext context;
   private final BooleanSupplier pinnedCapReached;
   private final SnapshotGate gate;
-  private final Map<String, Answer> answers = new ConcurrentHashMap<>();
+  private final Map<String, Attempt> attempts = new ConcurrentHashMap<>();
 
   SnapshotTaker(FullAgentContext context, BooleanSupplier pinnedCapReached) {
     this.context = context;
@@ -56,9 +62,9 @@ public final class SnapshotTaker {
   /** Takes the request as far as it can go now. Calls for one tenant must not overlap. */
   public void runOnce(SnapshotRequest request) throws IOException, InterruptedException {
     String tenant = request.full().tenant().name();
-    Answer answer = answers.get(tenant);
-    if (answer == null || !answer.satisfies(request)) {
-      answers.remove(tenant);
+    Attempt attempt = attempts.get(tenant);
+    if (attempt == null || !attempt.satisfies(request)) {
+      attempts.remove(tenant);
       SpoolState spool = context.spool().open(tenant).refresh();
       if (spool.mode() != SpoolState.Mode.ACTIVE
           || !request.full().tenant().equals(spool.tenant())
@@ -66,33 +72,46 @@ public final class SnapshotTaker {
         return;
       }
       spool = context.spool().open(tenant).admitBaseline();
-      answer = new Answer(request, Math.max(request.notBefore(), spool.sealedTo()));
-      answers.put(tenant, answer);
+      attempt = new Attempt(request, Math.max(request.notBefore(), spool.sealedTo()));
+      attempts.put(tenant, attempt);
     }
-    // A committed answer ages, so a repository that lost the commit gets a new answer.
-    if (answer.committed) {
+    // A committed attempt expires after ABANDON_TIMEOUT, so a repository that lost the commit gets new snapshots.
+    if (attempt.committed) {
       return;
     }
-    answer.advancedAt = Long.MAX_VALUE;
+    attempt.advancedAt = Long.MAX_VALUE;
     try {
-      answer.advance();
+      attempt.advance();
     } finally {
-      answer.advancedAt = context.clock().millis();
+      attempt.advancedAt = context.clock().millis();
     }
+  }
+
+  /** Lists the tenants whose snapshots keep failing, each with its last failure. */
+  public List<Stall> listStalls() {
+    long now = context.clock().millis();
+    List<Stall> stalls = new ArrayList<>();
+    for (Attempt attempt : attempts.values()) {
+      Stall stall = attempt.stall;
+      if (stall != null && now - stall.since() >= STALL_DEADLINE.toMillis() && attempt.advancedAt > now - STALL_DEADLINE.toMillis()) {
+        stalls.add(stall);
+      }
+    }
+    return stalls;
   }
 
   /** Lists the snapshots that exist, or may soon, and that no server knows of yet. */
   Set<String> listUncommittedSnapshots() {
     long deadline = context.clock().millis() - ABANDON_TIMEOUT.toMillis();
-    answers.values().removeIf(answer -> answer.advancedAt < deadline);
-    return answers.values().stream()
-        .flatMap(answer -> answer.snapshotNames.stream())
+    attempts.values().removeIf(attempt -> attempt.advancedAt < deadline);
+    return attempts.values().stream()
+        .flatMap(attempt -> attempt.snapshotNames.stream())
         .collect(Collectors.toSet());
   }
 
   private record Listing(long logFrom, NamespaceSettings settings, Deque<String> pendingTables) {}
 
-  private final class Answer {
+  private final class Attempt {
     private final SnapshotRequest request;
     private final String tenant;
     private final long minLogFrom;
@@ -102,9 +121,10 @@ public final class SnapshotTaker {
     private CaptureClock.@Nullable Barrier barrier;
     private boolean committed;
     private long retryTime;
+ private volatile @Nullable Stall stall;
     private volatile long advancedAt = Long.MAX_VALUE;
 
-    Answer(SnapshotRequest request, long minLogFrom) {
+    Attempt(SnapshotRequest request, long minLogFrom) {
       this.request = request;
       this.minLogFrom = minLogFrom;
       tenant = request.full().tenant().name();
@@ -142,6 +162,14 @@ public final class SnapshotTaker {
 
     /** Returns whether every snapshot is taken. A failure keeps the earlier tables' snapshots. */
     private boolean takeSnapshots() throws IOException, InterruptedException {
+      // Outside the gate, which would count the retries as snapshots and pause all other tenants.
+      if (stall != null && listing != null) {
+        Optional<String> offline = context.source().describeOfflineRegions(tenant, listing.pendingTables().element());
+        if (offline.isPresent()) {
+          recordFailure(offline.get(), "assign the region with the HBase shell or HBCK2");
+          return false;
+        }
+      }
       while (listing == null || !listing.pendingTables().isEmpty()) {
         OptionalLong resolvedTime = context.captureClock().getResolvedTime(tenant);
         if (resolvedTime.orElse(Long.MIN_VALUE) < minLogFrom || !gate.tryEnter()) {
@@ -178,10 +206,15 @@ public final class SnapshotTaker {
         context.source().takeSnapshot(tenant, table, name).ifPresent(snapshots::add);
       } catch (IOException | RuntimeException e) {
         snapshotNames.remove(name);
-        retryTime = context.clock().millis() + RETRY_DELAY.toMillis();
-        throw e;
-      }
-      pendingTables.remove();
+        recordFailure(Objects.requireNonNullElse(e.getMessage(), e.toString()), "check the table and the log of the HBase master"); throw e; }
+      stall = null;
+      pendingTables.remove(); }
+
+    private void recordFailure(String cause, String nextStep) {
+      long now = context.clock().millis();
+      Stall previous = stall;
+      stall = new Stall("snapshot", tenant, previous == null ? now : previous.since(), cause, nextStep);
+      retryTime = now + RETRY_DELAY.toMillis();
     }
   }
 }

@@ -63,6 +63,19 @@ class FullQueueTest extends FullSimulationTestBase {
         .isStrictlyBetween(urgent.refresh().backups().get(0).completed(), largeTime);
   }
 
+  @Test
+  void baselineWhoseSnapshotsFailAdmitsTheFullsBehindIt() throws Exception {
+    simulation = new FullSimulation(directory.resolve("admission"), 1, Map.of("full.admission-size", "1KB"));
+    simulation.source.offlineTenants.add("offline");
+    TenantCatalog offline = startBaseline("offline", 100);
+    TenantCatalog larger = startBaseline("larger", 200);
+
+    assertThat(simulation.runFull(larger).state()).isEqualTo(Backup.State.COMPLETE);
+
+    simulation.source.offlineTenants.clear();
+    assertThat(simulation.runFull(offline).state()).isEqualTo(Backup.State.COMPLETE);
+  }
+
   private TenantCatalog startBaseline(String tenant, int rowCount) throws IOException {
     putRows(simulation.source.getTable(tenant, TABLE), rowCount, 1, 100);
     TenantCatalog added = simulation.addTenant(tenant);

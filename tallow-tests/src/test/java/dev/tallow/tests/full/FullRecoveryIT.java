@@ -1,5 +1,14 @@
 package dev.tallow.tests.full;
 
+import dev.tallow.tests.harness.CommandResult;
+import org.apache.hadoop.conf.Configuration;
+import java.util.concurrent.Future;
+import org.apache.hadoop.hbase.util.HFileArchiveUtil;
+import org.apache.hadoop.hbase.client.RegionInfo;
+import dev.tallow.devcluster.Site;
+import org.apache.hadoop.hbase.client.SnapshotDescription;
+import org.apache.hadoop.hbase.client.SnapshotType;
+import org.apache.hadoop.fs.Path;
 import static dev.tallow.tests.full.FullTestTenant.FAMILY;
 import static dev.tallow.tests.full.FullTestTenant.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,7 +33,7 @@ class FullRecoveryIT {
   static final ClusterFixture FIXTURE =
       new ClusterFixture(
           new ClusterSpec()
-              .withAgents(2)
+              .withAgents(2).withSetting("full.concurrency", "1").withSiteProperty(Site.SOURCE, "hbase.master.cleaner.interval", "1000").withSiteProperty(Site.SOURCE, "hbase.master.hfilecleaner.ttl", "1")
               .withLinkMbps(200)
               .withSetting("full.chunk-size", "256KiB")
               .withSetting("policy.standby", "false"));
@@ -70,6 +79,40 @@ class FullRecoveryIT {
     large.assertRestores(full);
     assertThat(large.listEventTypes()).doesNotContain("snapshot_restart");
     await().atMost(TIMEOUT).until(() -> large.countSnapshots() + small.countSnapshots() == 0);
+  }
+
+  @Test
+  void offlineRegionsAreNamedAndBlockNeitherTheCleanerNorOtherFulls() throws Exception {
+    FullTestTenant offline = new FullTestTenant(FIXTURE, "offline");
+    TableName table = offline.createTable("t", ColumnFamilyDescriptorBuilder.of(FAMILY));
+    offline.putRows(table, IntStream.range(0, 100), 50);
+    offline.waitUntilBackedUp();
+    RegionInfo region = offline.admin.getRegions(table).get(0);
+    offline.admin.unassign(region.getRegionName());
+    String id = FIXTURE.runJson("backup", "start", offline.name, "--full").get("id").asText();
+
+    await().atMost(TIMEOUT).untilAsserted(() -> {
+      CommandResult status = FIXTURE.runCommand("status", "--check", "--json");
+      assertThat(status.stdout()).contains("region " + region.getEncodedName() + " of table offline:t is CLOSED");
+      assertThat(status.exitCode()).isEqualTo(1);
+    });
+    assertThat(offline.admin.getLocks()).doesNotContain("SnapshotProcedure");
+    // This is what remains of a snapshot whose region went offline after the agent's check.
+    Future<Void> stuck = offline.admin.snapshotAsync(new SnapshotDescription("tallow-full-0123456789abcdef", table, SnapshotType.FLUSH));
+    FullTestTenant online = new FullTestTenant(FIXTURE, "online");
+    TableName dropped = online.createTable("t", ColumnFamilyDescriptorBuilder.of(FAMILY));
+    online.putRows(dropped, IntStream.range(0, 100), 50);
+    assertThat(online.runFull().get("state").asText()).isEqualTo("complete");
+    online.admin.disableTable(dropped);
+    online.admin.deleteTable(dropped);
+    Configuration configuration = FIXTURE.getCluster().loadConfiguration(Site.SOURCE);
+    Path archivedFiles = new Path(HFileArchiveUtil.getTableArchivePath(configuration, dropped), "*/f/*");
+    await().atMost(TIMEOUT).until(() -> archivedFiles.getFileSystem(configuration).globStatus(archivedFiles).length == 0);
+
+    offline.admin.assign(region.getRegionName());
+    stuck.get();
+    offline.assertRestores(offline.waitUntilComplete(id));
+    await().atMost(TIMEOUT).until(() -> offline.countSnapshots() == 0);
   }
 
   /** H4. Each full's cut plus the later log must give the source's final content. */

@@ -185,7 +185,7 @@ final class FullSimulation implements CaptureClock {
       collector.enforcePinnedCap();
       collector.deleteUnneededSnapshots();
       sender.runOnce(RangeSender.Lane.PRIORITY);
-    } catch (LinkFailure e) {
+    } catch (InjectedFailure e) {
       if (faultProbability > 0 && random.nextInt(3) == 0) {
         restartAgent();
       }
@@ -237,8 +237,8 @@ final class FullSimulation implements CaptureClock {
             this,
             source,
             link);
-    poller = new WorkPoller(context);
     collector = new SnapshotCollector(context);
+poller = new WorkPoller(context, collector.getTaker());
     sender = new RangeSender(context, poller, rawBytes -> {}, Runnable::run);
   }
 
@@ -247,7 +247,7 @@ final class FullSimulation implements CaptureClock {
         || arguments[0] instanceof ChunkRequest request
             && request.step() != ChunkRequest.Step.COMMIT
             && chunkBudget-- <= 0) {
-      throw new LinkFailure();
+      throw new InjectedFailure();
     }
     if (drawFault()) {
       restartServer(SERVERS.get(random.nextInt(SERVERS.size())));
@@ -269,7 +269,7 @@ final class FullSimulation implements CaptureClock {
       }
       Object reply = method.invoke(server, arguments);
       if (drawFault()) {
-        throw new LinkFailure();
+        throw new InjectedFailure();
       }
       return reply;
     } catch (InvocationTargetException e) {
@@ -302,7 +302,7 @@ final class FullSimulation implements CaptureClock {
     return random.nextDouble() < faultProbability;
   }
 
-  private static final class LinkFailure extends IOException {
+  static final class InjectedFailure extends IOException {
     private static final long serialVersionUID = 1L;
   }
 

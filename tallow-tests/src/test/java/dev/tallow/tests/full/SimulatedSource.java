@@ -1,5 +1,8 @@
 package dev.tallow.tests.full;
 
+import java.util.HashSet;
+import java.io.IOException;
+import java.util.Set;
 import dev.tallow.common.full.SnapshotSource;
 import dev.tallow.common.full.TableSnapshot;
 import dev.tallow.common.model.Cell;
@@ -29,7 +32,8 @@ final class SimulatedSource implements SnapshotSource {
 
   final Map<String, Snapshot> snapshots = new TreeMap<>();
   Runnable afterSnapshot = () -> {};
-  int snapshotCount;
+  final Set<String> offlineTenants = new HashSet<>();
+ int snapshotCount;
   int rangeCount = 2;
   long readCellCount;
 
@@ -81,7 +85,8 @@ final class SimulatedSource implements SnapshotSource {
   }
 
   @Override
-  public Optional<TableSnapshot> takeSnapshot(String tenant, String table, String snapshotName) {
+  public Optional<TableSnapshot> takeSnapshot(String tenant, String table, String snapshotName) throws IOException {
+ if (offlineTenants.contains(tenant)) { throw new FullSimulation.InjectedFailure(); }
     List<Cell> cells = List.copyOf(getTable(tenant, table));
     snapshots.put(snapshotName, new Snapshot(tenant, table, cells));
     afterSnapshot.run();

@@ -118,8 +118,8 @@ final class SimulatedAgent {
   }
 
   private void startFulls(Simulation simulation, FullAgentContext context) {
-    WorkPoller poller = new WorkPoller(context);
     SnapshotCollector collector = new SnapshotCollector(context);
+WorkPoller poller = new WorkPoller(context, collector.getTaker());
     RangeSender sender = new RangeSender(context, poller, rawBytes -> {}, Runnable::run);
     process.repeat(
         1,
