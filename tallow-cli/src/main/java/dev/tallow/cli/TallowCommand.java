@@ -93,7 +93,8 @@ public final class TallowCommand {
     commands.put("explain", ExplainCommand.class);
     commands.put("events", EventsCommand.class);
     commands.put("backup", BackupCommand.class);
-    commands.put("restore", RestoreCommand.class);
+    commands.put("seed", SeedCommand.class);
+ commands.put("restore",  RestoreCommand.class);
     commands.put("restores", RestoresCommand.class);
     commands.put("revert", RevertCommand.class);
     commands.put("reverts", RevertsCommand.class);

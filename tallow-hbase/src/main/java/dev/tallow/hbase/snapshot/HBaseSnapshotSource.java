@@ -60,6 +60,7 @@ public final class HBaseSnapshotSource implements SnapshotSource {
 
   private final HBaseSite site;
   private final String namePrefix;
+ private final Duration timeToLive;
   private final Configuration configuration;
   private final Supplier<Settings> settings;
   private final Cache<String, SnapshotFiles> manifests =
@@ -74,6 +75,13 @@ public final class HBaseSnapshotSource implements SnapshotSource {
 
   /** Takes and lists only the snapshots whose names start with {@code namePrefix}. */
   public HBaseSnapshotSource(HBaseSite site, Supplier<Settings> settings, String namePrefix) {
+    // The cluster's default time to live could end during a long full.
+    this(site, settings, namePrefix, Duration.ofDays(365));
+  }
+
+  /** HBase deletes each snapshot after {@code timeToLive}. */
+  public HBaseSnapshotSource(HBaseSite site, Supplier<Settings> settings, String namePrefix, Duration timeToLive) {
+    this.timeToLive = timeToLive;
     this.namePrefix = namePrefix;
     this.site = site;
     this.configuration = site.getConfiguration();
@@ -138,8 +146,7 @@ public final class HBaseSnapshotSource implements SnapshotSource {
           admin.getDescriptor(name).isReadOnly() && (admin.isTableDisabled(name) || isFlushed(name))
               ? SnapshotType.SKIPFLUSH
               : SnapshotType.FLUSH;
-      // The cluster's default time to live could end during a long full.
-      Map<String, Object> properties = Map.of("TTL", Duration.ofDays(365).toSeconds());
+      Map<String, Object> properties = Map.of("TTL", timeToLive.toSeconds());
       waitForSnapshot(admin, name, admin.snapshotAsync(new SnapshotDescription(snapshotName, name, type, null, -1, -1, properties)), timeout);
 } catch (ExecutionException | TimeoutException e) {
       throw new IOException(

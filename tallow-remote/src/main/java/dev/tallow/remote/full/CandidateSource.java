@@ -1,5 +1,8 @@
 package dev.tallow.remote.full;
 
+import dev.tallow.common.store.CachedValue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.full.Candidate;
 import dev.tallow.common.full.FullRemote;
@@ -46,6 +49,7 @@ final class CandidateSource implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(CandidateSource.class);
   private static final Duration PIN_LEASE = Duration.ofMinutes(15);
   private static final int MAX_GAP_COUNT = 8;
+ private static final Duration SEED_LISTING_AGE = Duration.ofSeconds(5);
 
   /**
    * An agent's chunk is at most twice the chunk size; a larger candidate is not worth repairing.
@@ -57,6 +61,8 @@ final class CandidateSource implements Closeable {
   private final String backupId;
   private final FullContext context;
   private final PinLease lease;
+ private final Seeds seeds;
+ private final CachedValue<List<String>> seedNames;
   private final Map<String, Basis> bases = new HashMap<>();
 
   /**
@@ -64,9 +70,11 @@ final class CandidateSource implements Closeable {
    *
    * @param image the chain; null if the tenant has no stored full
    * @param attempt the chunks of an earlier attempt
+ * @param chainEnd the end of the chain's contiguous log; older seeds are worse candidates
+ * @param seeds the opened seeds, by the names of the imports
    */
   private record Basis(
-      @Nullable TenantImage image, boolean exact, List<Long> gapTimes, TableChunks attempt) {}
+      @Nullable TenantImage image, boolean exact, List<Long> gapTimes, TableChunks attempt, long chainEnd, Map<List<String>, List<TableChunks>> seeds) {}
 
   /**
    * A candidate, and the stored chunks that it was built from.
@@ -94,6 +102,28 @@ final class CandidateSource implements Closeable {
     catalog = context.catalog();
     backupId = context.backup().id();
     lease = new PinLease(catalog, backupId, PIN_LEASE, context.clock());
+    seeds = new Seeds(storage, catalog);
+    seedNames = new CachedValue<>(context.clock(), SEED_LISTING_AGE, seeds::listManifests);
+  }
+
+  boolean hasSeeds() throws IOException {
+    return !seedNames.get().isEmpty();
+  }
+
+  /** Returns the attempt if it covers {@code keys}, and otherwise the attempt or seed with most of them. */
+  private TableChunks selectUnreferencedChunks(Basis basis, String table, KeyRange keys) throws IOException {
+    List<String> names = seedNames.get();
+    if (names.isEmpty() || covers(basis.attempt().listEntries(keys), keys)) {
+      return basis.attempt();
+    }
+    List<TableChunks> opened = basis.seeds().get(names);
+    if (opened == null) {
+      opened = seeds.openTable(names, table, basis.chainEnd());
+      basis.seeds().put(names, opened);
+    }
+    return Stream.concat(Stream.of(basis.attempt()), opened.stream())
+        .max(Comparator.comparingLong(chunks -> sumRawBytes(chunks.listEntries(keys))))
+        .orElseThrow();
   }
 
   /** Returns the newest stored full that is still in the repository, damaged or not. */
@@ -122,12 +152,12 @@ final class CandidateSource implements Closeable {
     long maxRawBytes = getMaxRawBytes();
     try {
       Basis basis = getBasis(state, table);
-      List<Chunk> attemptEntries = basis.attempt().listEntries(keys);
+      TableChunks unreferenced = selectUnreferencedChunks(basis, table.getName(), keys);
       TenantImage.TableImage image =
           findTable(basis, table)
-              .filter(found -> basis.exact() || !covers(attemptEntries, keys))
+              .filter(found -> basis.exact() || !covers(unreferenced.listEntries(keys), keys))
               .orElse(null);
-      TableChunks chunks = image == null ? basis.attempt() : image.getChunks();
+      TableChunks chunks = image == null ? unreferenced : image.getChunks();
       List<Cell> storedCells = Rows.readCells(chunks.read(keys), maxRawBytes);
       boolean complete = storedCells.stream().mapToLong(Cell::rawSize).sum() <= maxRawBytes;
       Rows rows =
@@ -158,7 +188,8 @@ final class CandidateSource implements Closeable {
     }
   }
 
-  private @Nullable ChunkSharer createSharer(TableChunks chunks, ChunkSharer.Listing listing)
+  /** Returns null unless {@code chunks} belong to an intact full; those of a seed do not. */
+ private @Nullable ChunkSharer createSharer(TableChunks chunks, ChunkSharer.Listing listing)
       throws IOException {
     String baseId = chunks.getDirectory().substring(chunks.getDirectory().lastIndexOf('/') + 1);
     return Sharing.isIntact(catalog.getState(), baseId)
@@ -231,7 +262,7 @@ final class CandidateSource implements Closeable {
             chunks);
     Backup anchor = findAnchor(pinned).orElse(null);
     if (anchor == null) {
-      return new Basis(null, false, List.of(), attempt);
+      return new Basis(null, false, List.of(), attempt, 0, new ConcurrentHashMap<>());
     }
     long logFrom = anchor.findStored().orElseThrow().logFrom();
     RestorePlan plan = RestorePlan.of(catalog.getTenant(), pinned, anchor, table.cut());
@@ -251,7 +282,7 @@ final class CandidateSource implements Closeable {
             .limit(MAX_GAP_COUNT)
             .toList();
 
-    return new Basis(TenantImages.openBestEffort(storage, catalog, plan), exact, gapTimes, attempt);
+    return new Basis(TenantImages.openBestEffort(storage, catalog, plan), exact, gapTimes, attempt, Chains.findContiguousEnd(pinned, logFrom), new ConcurrentHashMap<>());
   }
 
   private static long sumRawBytes(List<Chunk> chunks) {

@@ -91,7 +91,8 @@ final class FullCoordinator {
   }
 
   QueuedFull toQueued() throws IOException {
-    return new QueuedFull(getId(), backup, getState(), catalog.getState());
+    QueuedFull full = new QueuedFull(getId(), backup, getState(), catalog.getState());
+ return full.state().plan() != null && candidates.hasSeeds() ? full.withSeed() : full;
   }
 
   void setEstimate(long sourceBytes) throws IOException {
@@ -186,8 +187,7 @@ final class FullCoordinator {
         }
       }
     }
-    if (indexed) {
-      store(state, plan);
+    if (indexed) { store(state, plan); if (!backup.isTableFull()) { new Seeds(storage, catalog).deleteSeeds(); }
     }
   }
 

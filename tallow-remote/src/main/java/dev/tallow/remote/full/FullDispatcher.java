@@ -95,8 +95,7 @@ final class FullDispatcher {
     boolean compare =
         hasChain
             || !full.isResend()
-                && !(full.state().earlierChunks().isEmpty()
-                    && CandidateSource.listAttempts(full.catalog()).isEmpty());
+                && (full.seeded() || !full.state().earlierChunks().isEmpty() || !CandidateSource.listAttempts(full.catalog()).isEmpty());
     // Rounding keeps the assignments, and so their checksum, stable between polls.
     long remainingBytes =
         full.remainingBytes() | Math.max(0, Long.highestOneBit(full.remainingBytes()) / 8 - 1);

@@ -16,12 +16,17 @@ record QueuedFull(
     Backup backup,
     FullState state,
     CatalogState catalog,
-    long remainingBytes) {
+    long remainingBytes, boolean seeded) {
   QueuedFull(FullRemote.FullId id, Backup backup, FullState state, CatalogState catalog) {
-    this(id, backup, state, catalog, state.getRemainingBytes());
+    this(id, backup, state, catalog, state.getRemainingBytes(), false);
   }
 
-  /**
+  /** Returns this full for a tenant that has an imported seed. */
+  QueuedFull withSeed() {
+    return new QueuedFull(id, backup, state, catalog, remainingBytes, true);
+  }
+
+/**
    * Baselines first, by priority; then the least remaining work, so that small tenants never wait
    * for large.
    */

@@ -1,5 +1,7 @@
 package dev.tallow.server.api;
 
+import dev.tallow.common.crypto.SeedKey;
+import dev.tallow.remote.full.Seeds;
 import static dev.tallow.server.api.TenantParameter.requireTenant;
 
 import dev.tallow.common.config.CatalogSettings;
@@ -49,7 +51,8 @@ record BackupRoutes(
         Route.ofPost("/v1/tenants/{tenant}/backups", this::startBackup, "timeout"),
         Route.ofPost("/v1/tenants/{tenant}/seal", this::requestSeal),
         Route.ofPost("/v1/tenants/{tenant}/verify", this::verifyTenant, "deep"),
-        Route.ofGet("/v1/backups/{id}", this::getBackup).withAccess(Route.Access.TENANT),
+        Route.ofPost("/v1/tenants/{tenant}/seed-key", this::getSeedKey),
+ Route.ofGet("/v1/backups/{id}", this::getBackup).withAccess(Route.Access.TENANT),
         Route.ofPost("/v1/backups/{id}/cancel", this::cancelBackup, "dry_run"),
         Route.ofPost("/v1/backups/{id}/expire", this::expireBackup, "dry_run"));
   }
@@ -130,6 +133,10 @@ record BackupRoutes(
     Verifier.Depth depth = request.isSet("deep") ? Verifier.Depth.DECODE : Verifier.Depth.CHECKSUM;
     return VerifyResult.of(
         new Verifier(repository).verify(requireTenant(repository, request), depth));
+  }
+
+  private SeedKey getSeedKey(ApiRequest request) throws IOException {
+    return new Seeds(storage, repository.open(requireTenant(repository, request))).getOrCreateKey();
   }
 
   private BackupView getBackup(ApiRequest request) throws IOException {

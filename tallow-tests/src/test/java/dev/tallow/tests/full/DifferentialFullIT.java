@@ -1,5 +1,8 @@
 package dev.tallow.tests.full;
 
+import com.google.common.collect.Iterables;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static dev.tallow.tests.full.FullTestTenant.FAMILY;
 import static dev.tallow.tests.full.FullTestTenant.TIMEOUT;
 import static dev.tallow.tests.full.FullTestTenant.getRow;
@@ -85,7 +88,31 @@ class DifferentialFullIT {
   }
 
   @Test
-  void everyKindOfStoreFileIsRead() throws Exception {
+  void baselineAfterASeedSendsOnlyItsDifferences(@TempDir Path disk) throws Exception {
+    FullTestTenant tenant = new FullTestTenant(FIXTURE, "seeded");
+    tenant.runFull();
+    FIXTURE.runJson("tenant", "pause", tenant.name);
+    TableName table = tenant.createTable("t", ColumnFamilyDescriptorBuilder.of(FAMILY));
+    tenant.putRows(table, IntStream.range(0, ROW_COUNT), VALUE_LENGTH);
+    assertThat(FIXTURE.runCommand("seed", "import", disk.toString()).exitCode()).isEqualTo(2);
+
+    JsonNode exported = FIXTURE.runJson("seed", "export", tenant.name, "--to", disk.toString()).get("tenants").get(0);
+    tenant.putRows(table, IntStream.range(0, 1000), VALUE_LENGTH);
+    FIXTURE.runJson("seed", "export", "--all", "--to", disk.toString());
+    JsonNode imported = FIXTURE.runJson("seed", "import", disk.toString());
+    FIXTURE.runJson("tenant", "rebaseline", tenant.name);
+    FIXTURE.runJson("tenant", "resume", tenant.name);
+    tenant.waitUntilBackedUp();
+
+    assertThat(imported.get("tenants")).contains(exported);
+    JsonNode baseline = Iterables.getLast(tenant.listFulls());
+    System.out.printf("seeded: table=%s link=%s%n", baseline.get("stored_bytes"), baseline.get("link_bytes"));
+    assertThat(baseline.get("link_bytes").asLong()).isBetween(1000L * VALUE_LENGTH, 2000L * VALUE_LENGTH);
+    tenant.assertRestores(baseline);
+    await().atMost(TIMEOUT).until(() -> tenant.countSnapshots() == 0);
+  }
+
+  @Test void everyKindOfStoreFileIsRead() throws Exception {
     FullTestTenant tenant = new FullTestTenant(FIXTURE, "files");
     Admin admin = tenant.admin;
     assertThat(tenant.runFull().get("state").asText()).isEqualTo("complete");
