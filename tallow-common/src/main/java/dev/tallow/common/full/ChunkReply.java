@@ -1,5 +1,6 @@
 package dev.tallow.common.full;
 
+import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Cell;
 import java.util.List;
 
@@ -8,7 +9,7 @@ import java.util.List;
  *
  * @param rowCount of the candidate
  * @param holes ranges of timestamps in which the candidate has no cell
- * @param missing what the candidate lacks: a bit per probe, or the packed ids of rows
+ * @param missing what the candidate lacks: a bit per probe, or the packed ids of rows. In a reply to {@code REUSE}, the end of the rows that the outcome concerns.
  */
 public record ChunkReply(Outcome outcome, int rowCount, List<Hole> holes, byte[] missing) {
   /** What the sender does next. */
@@ -32,5 +33,15 @@ public record ChunkReply(Outcome outcome, int rowCount, List<Hole> holes, byte[]
 
   public static ChunkReply of(Outcome outcome) {
     return new ChunkReply(outcome, 0, List.of(), Cell.EMPTY);
+  }
+
+/** Returns a reply to {@code REUSE} whose outcome concerns only the first rows {@code prefix}. */
+  public static ChunkReply ofPrefix(Outcome outcome, KeyRange prefix) {
+    return new ChunkReply(outcome, 0, List.of(), prefix.end());
+  }
+
+  /** Returns the rows of {@code requested} that this reply to {@code REUSE} concerns. */
+  public KeyRange getPrefix(KeyRange requested) {
+    return requested.intersect(new KeyRange(requested.start(), missing));
   }
 }

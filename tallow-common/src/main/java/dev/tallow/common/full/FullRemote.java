@@ -1,5 +1,6 @@
 package dev.tallow.common.full;
 
+import java.util.Map;
 import java.util.Objects;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
@@ -103,6 +104,15 @@ public interface FullRemote {
   /** A range that cannot be read. */
   record MissingFile(RangeId range, String message) {}
 
-  /** Names of snapshots. */
-  record SnapshotNames(Set<String> names) {}
+  /**
+   * Names of snapshots.
+   *
+   * @param unsentRanges the rows left to read from each snapshot that can be renewed
+   */
+  record SnapshotNames(Set<String> names, Map<String, List<KeyRange>> unsentRanges) {
+    /** A server before format version 3 omits {@code unsentRanges}. */
+    public SnapshotNames {
+      unsentRanges = Objects.requireNonNullElse(unsentRanges, Map.of());
+    }
+  }
 }

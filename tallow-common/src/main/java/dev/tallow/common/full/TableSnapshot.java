@@ -1,5 +1,7 @@
 package dev.tallow.common.full;
 
+import org.jspecify.annotations.Nullable;
+import dev.tallow.common.model.SourceFile;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.TableSchema;
@@ -10,6 +12,7 @@ import java.util.List;
  *
  * @param name HBase's name of the snapshot, which is never reused
  * @param ranges ordered units of work that cover every row
+ * @param files null if they are unknown
  */
 public record TableSnapshot(
     String name,
@@ -17,7 +20,11 @@ public record TableSnapshot(
     boolean enabled,
     List<byte[]> splitKeys,
     List<FullManifest.Cutoff> cutoffs,
-    List<Range> ranges) {
+    List<Range> ranges, @Nullable List<SourceFile> files) {
+  public TableSnapshot(String name, TableSchema schema, boolean enabled, List<byte[]> splitKeys, List<FullManifest.Cutoff> cutoffs, List<Range> ranges) {
+    this(name, schema, enabled, splitKeys, cutoffs, ranges, null);
+  }
+
   /**
    * Part of one region.
    *

@@ -24,6 +24,7 @@ public record FullManifest(
    * @param splitKeys the region boundaries
    * @param chunks ordered by range and disjoint; rows outside every chunk do not exist
    * @param renewals ordered by range and disjoint
+ * @param files the store files whose cells the chunks hold; null if they are unknown
    */
   public record TableBaseline(
       TableSchema schema,
@@ -33,7 +34,7 @@ public record FullManifest(
       List<byte[]> splitKeys,
       List<Cutoff> cutoffs,
       List<Chunk> chunks,
-      List<Renewal> renewals) {
+      List<Renewal> renewals, @Nullable List<SourceFile> files) {
     /** A manifest before format version 3 lacks {@code renewals}. */
     public TableBaseline {
       renewals = Objects.requireNonNullElse(renewals, List.of());
@@ -47,7 +48,7 @@ public record FullManifest(
         List<byte[]> splitKeys,
         List<Cutoff> cutoffs,
         List<Chunk> chunks) {
-      this(schema, enabled, logFrom, cut, splitKeys, cutoffs, chunks, List.of());
+      this(schema, enabled, logFrom, cut, splitKeys, cutoffs, chunks, List.of(), null);
     }
   }
 

@@ -229,14 +229,14 @@ public final class HBaseSnapshotSource implements SnapshotSource {
   }
 
   @Override
-  public long measurePinnedBytes(String snapshotName) throws IOException {
+  public long measurePinnedBytes(String snapshotName, List<KeyRange> excludedRanges) throws IOException {
     try {
       SnapshotFiles files = getFiles(snapshotName);
       Set<String> names =
           Stream.concat(
                   files.getMobFiles().stream(),
                   files.getRegions().stream().flatMap(region -> region.files().stream()))
-              .map(file -> file.link().getArchivePath().getName())
+              .filter(file -> excludedRanges.stream().noneMatch(file.keys()::overlaps)).map(file -> file.link().getArchivePath().getName())
               .collect(Collectors.toSet());
       Path archive = HFileArchiveUtil.getTableArchivePath(configuration, files.getTable());
       long bytes = 0;

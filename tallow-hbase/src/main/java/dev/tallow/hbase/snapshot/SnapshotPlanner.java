@@ -1,5 +1,10 @@
 package dev.tallow.hbase.snapshot;
 
+import org.apache.hadoop.hbase.HConstants;
+import java.util.Optional;
+import dev.tallow.common.model.SourceFile;
+import java.util.UUID;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import dev.tallow.common.full.TableSnapshot;
 import dev.tallow.common.model.FullManifest;
@@ -39,7 +44,8 @@ final class SnapshotPlanner {
   private final long mobBytesPerRegion;
   private final double mobExpansion;
   private final List<FullManifest.Cutoff> cutoffs = new ArrayList<>();
-  private final List<TableSnapshot.Range> ranges = new ArrayList<>();
+  private final List<SourceFile> sourceFiles = new ArrayList<>();
+ private final List<TableSnapshot.Range> ranges = new ArrayList<>();
 
   private SnapshotPlanner(SnapshotFiles files, long chunkBytes) throws IOException {
     this.files = files;
@@ -61,7 +67,7 @@ final class SnapshotPlanner {
     List<byte[]> splitKeys =
         files.getRegions().stream().skip(1).map(region -> region.keys().start()).toList();
     return new TableSnapshot(
-        name, files.getSchema(), enabled, splitKeys, planner.cutoffs, planner.ranges);
+        name, files.getSchema(), enabled, splitKeys, planner.cutoffs, planner.ranges, planner.sourceFiles);
   }
 
   private static long sum(List<SnapshotFiles.StoreFile> storeFiles) {
@@ -82,7 +88,8 @@ final class SnapshotPlanner {
           maxSequenceIds.merge(storeFile.family(), Bytes.toLong(sequenceId), Math::max);
         }
         rawBytes += storeFile.size() * getExpansion(file);
-        if (regionBytes > rangeBytes) {
+        describeFile(storeFile, file).ifPresent(sourceFiles::add);
+ if (regionBytes > rangeBytes) {
           addBlockSizes(file, storeFile.keys(), blockSizes);
         }
       } finally {
@@ -92,6 +99,27 @@ final class SnapshotPlanner {
     maxSequenceIds.forEach(
         (family, id) -> cutoffs.add(new FullManifest.Cutoff(region.keys(), family, id)));
     addRanges(region.keys(), regionBytes, rawBytes / Math.max(1, regionBytes), blockSizes);
+  }
+
+  /** Returns empty if the region has no row in the file. */
+  private Optional<SourceFile> describeFile(SnapshotFiles.StoreFile storeFile, HStoreFile file) {
+    HFile.Reader reader = file.getReader().getHFileReader();
+    if (reader.getEntries() == 0) {
+      return Optional.empty();
+    }
+    byte[] lastRow = reader.getLastRowKey().orElseThrow();
+    KeyRange rows = new KeyRange(reader.getFirstRowKey().orElseThrow(), Arrays.copyOf(lastRow, lastRow.length + 1));
+    // Tags hold cell TTLs and references to MOB files.
+    byte[] maxTagsLength = reader.getHFileInfo().get(HFileInfo.MAX_TAGS_LEN);
+    boolean constant = (maxTagsLength == null || Bytes.toInt(maxTagsLength) == 0)
+        && files.getSchema().findFamily(storeFile.family()).orElseThrow().ttlSeconds() == HConstants.FOREVER;
+    long id = Hashing.sha256().newHasher()
+        .putUnencodedChars(constant ? storeFile.link().getArchivePath().getName() : UUID.randomUUID().toString())
+        .putLong(reader.length())
+        .putBytes(storeFile.family())
+        .putBytes(files.getSchema().descriptor())
+        .hash().asLong();
+    return Optional.of(rows).filter(storeFile.keys()::overlaps).map(keys -> new SourceFile(id, keys.intersect(storeFile.keys())));
   }
 
   /** Returns the raw size of a file's cells for each byte of the file. */

@@ -61,6 +61,7 @@ final class CandidateSource implements Closeable {
   private final String backupId;
   private final FullContext context;
   private final PinLease lease;
+ private final Map<String, UnchangedRows> unchangedRows = new ConcurrentHashMap<>();
  private final Seeds seeds;
  private final CachedValue<List<String>> seedNames;
   private final Map<String, Basis> bases = new HashMap<>();
@@ -186,6 +187,22 @@ final class CandidateSource implements Closeable {
       return new Offer(
           new Candidate(new Rows(List.of()), false, false, List.of()), null, List.of());
     }
+  }
+
+  /** A full that can prove an unbroken chain reuses nothing, because it must compare every row. */
+  UnchangedRows.Prefix reusePrefix(FullState state, FullRemote.RangeId range, KeyRange keys) throws IOException {
+    TableProgress table = state.requireTable(range);
+    try {
+      Basis basis = getBasis(state, table);
+      TenantImage.TableImage image = findTable(basis, table).orElse(null);
+      ChunkSharer sharer = image == null ? null : createSharer(image.getChunks(), ChunkSharer.Listing.MANIFEST);
+      if (image != null && sharer != null && !basis.exact()) {
+        return unchangedRows.computeIfAbsent(sharer.baseId() + "/" + range.snapshot(), key -> UnchangedRows.of(image, table.snapshot())).sharePrefix(keys, sharer);
+      }
+    } catch (CorruptObjectException | FileNotFoundException e) {
+      LOG.warn("full {} reads rows {} again: {}", backupId, keys, e.toString());
+    }
+    return new UnchangedRows.Prefix(keys, null);
   }
 
   /** Returns null unless {@code chunks} belong to an intact full; those of a seed do not. */

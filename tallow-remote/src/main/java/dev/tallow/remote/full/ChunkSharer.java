@@ -1,5 +1,8 @@
 package dev.tallow.remote.full;
 
+import dev.tallow.common.store.IoFutures;
+import com.google.common.collect.PeekingIterator;
+import com.google.common.collect.Iterators;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.FullManifest.Chunk;
@@ -50,17 +53,31 @@ record ChunkSharer(
    * @param cells what {@code base} has in {@code keys}
    */
   Optional<ChunkBatch> shareChunks(KeyRange keys, List<Cell> cells) throws IOException {
+    PeekingIterator<Cell> remaining = Iterators.peekingIterator(cells.iterator());
+    return shareMeasuredChunks(keys, chunk -> {
+      long rawBytes = 0;
+      while (remaining.hasNext() && chunk.range().endsAfter(remaining.peek().row())) {
+        rawBytes += remaining.next().rawSize();
+      }
+      return rawBytes;
+    });
+  }
+
+  /** As {@link #shareChunks}, for rows that the caller has not read. */
+  Optional<ChunkBatch> verifyAndShareChunks(KeyRange keys) throws IOException {
+    return shareMeasuredChunks(keys, chunk -> base.verifyCells(chunk, keys));
+  }
+
+  /** {@code measure} returns the raw bytes that each chunk, in order, has in {@code keys}. */
+  private Optional<ChunkBatch> shareMeasuredChunks(KeyRange keys, IoFutures.Mapper<Chunk, Long> measure) throws IOException {
     List<Chunk> shared = new ArrayList<>();
     Set<String> holders = new TreeSet<>();
-    int cellIndex = 0;
+    
     for (Chunk entry : base.listEntries(keys)) {
       List<Chunk> siblings = base.expandEntry(entry);
       for (Chunk chunk : siblings) {
-        long rawBytes = 0;
-        while (cellIndex < cells.size() && chunk.range().endsAfter(cells.get(cellIndex).row())) {
-          rawBytes += cells.get(cellIndex++).rawSize();
-        }
-        if (rawBytes == 0) {
+        long rawBytes = chunk.range().overlaps(keys) ? measure.apply(chunk) : 0;
+if (rawBytes == 0) {
           continue;
         }
         if (chunk.runs().size() != 1

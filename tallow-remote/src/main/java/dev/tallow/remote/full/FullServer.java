@@ -1,5 +1,7 @@
 package dev.tallow.remote.full;
 
+import dev.tallow.common.model.KeyRange;
+import java.util.TreeMap;
 import com.google.common.collect.Sets;
 import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.config.Settings;
@@ -163,6 +165,7 @@ public final class FullServer implements FullRemote {
   @Override
   public SnapshotNames listNeededSnapshots(String tenant) throws IOException {
     Set<String> names = new TreeSet<>();
+ Map<String, List<KeyRange>> unsentRanges = new TreeMap<>();
     // A promoted copy and the source's tenant have the same name.
     Set<TenantId> ids = new TreeSet<>();
     catalog.findTenant(tenant).ifPresent(ids::add);
@@ -171,14 +174,14 @@ public final class FullServer implements FullRemote {
       TenantCatalog tenantCatalog = catalog.open(id);
       Backup backup = FullCoordinator.findUnstoredFull(tenantCatalog.refresh()).orElse(null);
       if (backup != null) {
-        open(tenantCatalog, backup)
-            .coordinator()
-            .refresh()
-            .listReadableTables()
-            .forEach(table -> names.add(table.snapshot().name()));
-      }
+        for (TableProgress table : open(tenantCatalog, backup).coordinator().refresh().listReadableTables()) {
+          names.add(table.snapshot().name());
+          if (!SnapshotWindows.hasDdl(tenantCatalog.getState(), table, Long.MAX_VALUE)) {
+            unsentRanges.put(table.snapshot().name(), table.listUnsentRanges());
+          }
+        }}
     }
-    return new SnapshotNames(names);
+    return new SnapshotNames(names, unsentRanges);
   }
 
   @Override

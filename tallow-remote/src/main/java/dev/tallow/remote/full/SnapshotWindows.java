@@ -67,7 +67,7 @@ final class SnapshotWindows {
     }
     changed.removeAll(covered);
     for (TableProgress table : state.tables()) {
-      if (!table.parts().isEmpty() && hasDdl(log, table)) {
+      if (!table.parts().isEmpty() && hasDdl(log, table, table.cut())) {
         changed.add(table.getName());
       }
       for (Operation operation : listOperations(log, table.logFrom(), table.cut())) {
@@ -85,9 +85,9 @@ final class SnapshotWindows {
     return changed;
   }
 
-  /** Whether the table's snapshots may lie on different sides of an operation on all its rows. */
-  private static boolean hasDdl(CatalogState log, TableProgress table) {
-    return listOperations(log, table.getFirstLogFrom(), table.cut()).stream()
+  /** Whether an operation on all of the table's rows lies between its first snapshot's {@code logFrom} and {@code end}. */
+  static boolean hasDdl(CatalogState log, TableProgress table, long end) {
+    return listOperations(log, table.getFirstLogFrom(), end).stream()
         .filter(operation -> operation.findTable().filter(table.getName()::equals).isPresent())
         .anyMatch(operation -> !(operation instanceof Operation.PurgeTombstones));
   }

@@ -1,5 +1,7 @@
 package dev.tallow.remote.full;
 
+import org.jspecify.annotations.Nullable;
+import dev.tallow.common.model.SourceFile;
 import dev.tallow.common.full.TableSnapshot;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.FullManifest.Chunk;
@@ -39,8 +41,7 @@ record TableProgress(
       long logFrom,
       long cut,
       List<FullManifest.Cutoff> cutoffs,
-      List<Chunk> chunks,
-      long sourceBytes) {}
+      List<Chunk> chunks, long sourceBytes, @Nullable List<SourceFile> files) {}
 
   /** A checkpoint before format version 3 lacks {@code parts} and {@code sharing}. */
   TableProgress {
@@ -122,6 +123,10 @@ record TableProgress(
         .toList();
   }
 
+  List<KeyRange> listUnsentRanges() {
+    return KeyRanges.subtractRanges(KeyRange.ALL, listChunks().stream().map(Chunk::range).toList());
+  }
+
   TableProgress withChunks(int rangeIndex, List<Chunk> rangeChunks, Sharing added) {
     List<List<Chunk>> updated = new ArrayList<>(chunks);
     updated.set(rangeIndex, rangeChunks);
@@ -132,7 +137,7 @@ record TableProgress(
   TableProgress renewSnapshot(TableSnapshot next, long nextLogFrom, long nextCut) {
     List<Part> allParts = new ArrayList<>(parts);
     toPart().ifPresent(allParts::add);
-    List<KeyRange> unsent = KeyRanges.subtractRanges(KeyRange.ALL, listRanges(listChunks()));
+    List<KeyRange> unsent = listUnsentRanges();
     List<TableSnapshot.Range> ranges = new ArrayList<>();
     for (TableSnapshot.Range range : next.ranges()) {
       KeyRanges.intersectRanges(range.keys(), unsent)
@@ -140,7 +145,7 @@ record TableProgress(
     }
     return new TableProgress(
         new TableSnapshot(
-            next.name(), next.schema(), next.enabled(), next.splitKeys(), next.cutoffs(), ranges),
+            next.name(), next.schema(), next.enabled(), next.splitKeys(), next.cutoffs(), ranges, next.files()),
         nextLogFrom,
         nextCut,
         Collections.nCopies(ranges.size(), List.of()),
@@ -174,7 +179,11 @@ record TableProgress(
             - estimateRemainingBytes();
     return stored.isEmpty()
         ? Optional.empty()
-        : Optional.of(new Part(logFrom, cut, cutoffs, stored, sourceBytes));
+        : Optional.of(new Part(logFrom, cut, cutoffs, stored, sourceBytes, clipFiles(ranges))); }
+
+  private @Nullable List<SourceFile> clipFiles(List<KeyRange> ranges) {
+    return snapshot.files() == null ? null
+        : snapshot.files().stream().flatMap(file -> KeyRanges.intersectRanges(file.range(), ranges).stream().map(keys -> new SourceFile(file.id(), keys))).toList();
   }
 
   private static List<KeyRange> listRanges(List<Chunk> chunks) {
@@ -210,7 +219,7 @@ record TableProgress(
         allParts.get(0).cut(),
         snapshot.splitKeys(),
         allParts.stream().flatMap(part -> part.cutoffs().stream()).toList(),
-        listChunks().stream().filter(chunk -> !chunk.isEmpty()).toList(),
-        renewals);
+        listChunks().stream().filter(chunk -> !chunk.isEmpty()).toList(), renewals,
+   allParts.stream().anyMatch(part -> part.files() == null) ? null : allParts.stream().flatMap(part -> Objects.requireNonNull(part.files()).stream()).toList());
   }
 }

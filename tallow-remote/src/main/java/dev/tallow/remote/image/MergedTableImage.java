@@ -1,5 +1,7 @@
 package dev.tallow.remote.image;
 
+import java.util.Optional;
+import dev.tallow.common.model.SourceFile;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellCursors;
@@ -61,7 +63,11 @@ final class MergedTableImage implements TenantImage.TableImage {
 
   @Override
   public TableChunks getChunks() {
-    return chunks;
+    return chunks; }
+
+  @Override
+  public Optional<List<SourceFile>> findSourceFiles() {
+    return Optional.ofNullable(history.getBaseline()).map(FullManifest.TableBaseline::files);
   }
 
   @Override

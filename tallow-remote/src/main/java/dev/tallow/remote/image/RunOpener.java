@@ -1,5 +1,6 @@
 package dev.tallow.remote.image;
 
+import dev.tallow.common.store.Checksums;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.FullManifest;
@@ -77,6 +78,15 @@ final class RunOpener {
         return guardCursor(path, guard(path, () -> reader.read(table, range)));
       }
     };
+  }
+
+  /** Reads a run, and checks it against its checksum. */
+  void verifyRun(String directory, ObjectRef run, long runOffset) throws IOException {
+    String path = directory + "/" + run.name();
+    byte[] content = guard(path, () -> storage.objects().read(path, runOffset, Math.toIntExact(run.size())));
+    if (Checksums.compute(content) != run.checksum()) {
+      throw reportIfDamaged(path, new CorruptObjectException(path, "the run at offset " + runOffset + " fails its checksum"));
+    }
   }
 
   private CellCursor guardCursor(String path, CellCursor cells) {

@@ -1,5 +1,6 @@
 package dev.tallow.remote.image;
 
+import dev.tallow.common.model.Cell;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.tallow.common.model.CellCursor;
@@ -62,6 +63,26 @@ public final class TableChunks {
 
   public CellCursor read(KeyRange keys) throws IOException {
     return readChunks(listEntries(keys), keys);
+  }
+
+  /**
+   * Verifies the cells that {@code chunk} has in {@code keys}, and returns their raw size. Only a
+   * chunk that {@code keys} divide is decoded.
+   */
+  public long verifyCells(Chunk chunk, KeyRange keys) throws IOException {
+    if (chunk.range().intersect(keys).equals(chunk.range())) {
+      for (ObjectRef run : chunk.runs()) {
+        opener.verifyRun(chunk.resolveDirectory(directory), run, chunk.getOffset());
+      }
+      return chunk.getRawBytes();
+    }
+    long rawBytes = 0;
+    try (CellCursor cells = readChunks(List.of(chunk), keys)) {
+      for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
+        rawBytes += cell.rawSize();
+      }
+    }
+    return rawBytes;
   }
 
   private CellCursor readChunks(List<Chunk> chunks, KeyRange keys) throws IOException {

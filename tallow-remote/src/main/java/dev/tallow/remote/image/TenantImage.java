@@ -1,5 +1,6 @@
 package dev.tallow.remote.image;
 
+import dev.tallow.common.model.SourceFile;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.KeyRange;
@@ -73,6 +74,9 @@ public interface TenantImage extends Closeable {
 
     /** Returns the table's chunks in the full; none if the log holds the whole table. */
     TableChunks getChunks();
+
+    /** Returns the store files whose cells {@link #getChunks} holds, if they are known. */
+    Optional<List<SourceFile>> findSourceFiles();
 
     /** Returns the full's {@link MaskedCells}; none if {@code purge} covers its whole snapshot. */
     CellCursor readMaskedCells(Operation.PurgeTombstones purge, KeyRange range) throws IOException;

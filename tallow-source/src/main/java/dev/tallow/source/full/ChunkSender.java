@@ -81,6 +81,15 @@ final class ChunkSender {
     }
   }
 
+  /** Asks the server to store the first rows of {@code keys} without their cells. */
+  ChunkReply requestReuse(KeyRange keys) throws IOException, InterruptedException {
+    if (!task.baseline() || !task.compare()) {
+      return ChunkReply.of(Outcome.DIFFERS);
+    }
+    pipeline.waitUntilEmpty();
+    return remote.sendChunk(new ChunkRequest(task.id(), keys, Step.REUSE, Cell.EMPTY, 0, List.of(), true, task.routingKey()), Cell.EMPTY);
+  }
+
   private final class Transfer {
     private final KeyRange keys;
     private final Rows rows;

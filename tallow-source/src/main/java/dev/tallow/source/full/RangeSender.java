@@ -1,5 +1,6 @@
 package dev.tallow.source.full;
 
+import dev.tallow.common.full.ChunkReply;
 import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.config.LinkSettings;
 import dev.tallow.common.config.Settings;
@@ -184,22 +185,30 @@ public final class RangeSender {
     RunFormat format = context.runFormats().apply(task.id().full().tenant());
     long chunkBytes = context.settings().get().get(FullSettings.CHUNK_SIZE);
     ChunkSender sender = new ChunkSender(context.remote(), format, task, pipeline, chunkBytes / 4);
-    try (CellCursor cells =
-        context.source().readSnapshot(task.id().snapshot(), keys, task.ttlTime())) {
-      ChunkCutter cutter = new ChunkCutter(cells, keys, chunkBytes);
+KeyRange remaining = keys;
+    do {
+      ChunkReply reply = sender.requestReuse(remaining);
+      KeyRange prefix = reply.getPrefix(remaining);
+      byte[] end = reply.outcome() == ChunkReply.Outcome.STORED ? prefix.end() : readAndSend(task, prefix, sender, pipeline, sliceEnd);
+      if (Arrays.equals(end, keys.end())) {
+        return null;
+      }
+      remaining = new KeyRange(end, keys.end());
+    } while (context.clock().millis() < sliceEnd);
+    return remaining;
+  }
+
+  /** Sends chunks of {@code keys} until {@code sliceEnd}, and returns the end of the last one. */
+  private byte[] readAndSend(RangeTask task, KeyRange keys, ChunkSender sender, ChunkPipeline pipeline, long sliceEnd) throws IOException, InterruptedException {
+    try (CellCursor cells = context.source().readSnapshot(task.id().snapshot(), keys, task.ttlTime())) {
+      ChunkCutter cutter = new ChunkCutter(cells, keys, context.settings().get().get(FullSettings.CHUNK_SIZE));
       while (true) {
         ChunkCutter.Piece piece = cutter.nextPiece();
         readThrottle.accept(piece.cells().stream().mapToLong(Cell::rawSize).sum());
         sender.send(piece);
         pipeline.waitForCapacity();
-        if (piece.continues()) {
-          continue;
-        }
-        if (Arrays.equals(piece.keys().end(), keys.end())) {
-          return null;
-        }
-        if (context.clock().millis() >= sliceEnd) {
-          return new KeyRange(piece.keys().end(), keys.end());
+        if (!piece.continues() && (Arrays.equals(piece.keys().end(), keys.end()) || context.clock().millis() >= sliceEnd)) {
+          return piece.keys().end();
         }
       }
     }

@@ -1,5 +1,7 @@
 package dev.tallow.source.full;
 
+import dev.tallow.common.full.FullRemote;
+import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.config.FullSettings;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,10 +15,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the snapshots that no full needs, and enforces {@code full.pinned-cap} even with the link
- * down. Deleting a needed snapshot is safe: its full finds it missing and takes another.
+ * down. Deleting a needed snapshot is safe: its full finds it missing and takes another for its unsent rows.
  */
 public final class SnapshotCollector {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotCollector.class);
+
+  /** This fraction of the cap stays free for the files archived between two checks, and bounds those of sent rows. */
+  private static final int SLACK_DIVISOR = 20;
 
   private final FullAgentContext context;
   private final SnapshotTaker taker;
@@ -42,7 +47,7 @@ public final class SnapshotCollector {
     Map<String, String> tenants = context.source().listSnapshots();
     // A snapshot that is committed after this line was uncommitted here, so one check keeps it.
     Set<String> uncommitted = taker.listUncommittedSnapshots();
-    Map<String, Set<String>> needed = new HashMap<>();
+    Map<String, FullRemote.SnapshotNames> needed = new HashMap<>();
     for (Map.Entry<String, String> snapshot : tenants.entrySet()) {
       String tenant = snapshot.getValue();
       if (!context.ownership().owns(tenant) || uncommitted.contains(snapshot.getKey())) {
@@ -52,7 +57,7 @@ public final class SnapshotCollector {
         if (!needed.containsKey(tenant)) {
           needed.put(tenant, listNeededSnapshots(tenant));
         }
-        if (!needed.get(tenant).contains(snapshot.getKey())) {
+        if (!isNeeded(snapshot.getKey(), needed.get(tenant))) {
           context.source().deleteSnapshot(snapshot.getKey());
         }
       } catch (IOException e) {
@@ -61,10 +66,16 @@ public final class SnapshotCollector {
     }
   }
 
-  private Set<String> listNeededSnapshots(String tenant) throws IOException, InterruptedException {
+  /** A snapshot pins a whole table, so the files of its sent rows are released by renewing it. */
+  private boolean isNeeded(String name, FullRemote.SnapshotNames needed) throws IOException {
+    List<KeyRange> unsent = needed.unsentRanges().get(name);
+    long slackBytes = getPinnedCap() / SLACK_DIVISOR;
+    return needed.names().contains(name) && (unsent == null || pinnedBytes <= slackBytes || context.source().measurePinnedBytes(name, unsent) <= slackBytes);
+  }
+
+  private FullRemote.SnapshotNames listNeededSnapshots(String tenant) throws IOException, InterruptedException {
     return !context.spool().open(tenant).getState().mode().isProtected()
-        ? Set.of()
-        : context.remote().listNeededSnapshots(tenant).names();
+        ? new FullRemote.SnapshotNames(Set.of(), Map.of()) : context.remote().listNeededSnapshots(tenant);
   }
 
   /** Measures pinned files, and deletes the snapshots that pin most until the rest fit the cap. */
@@ -72,14 +83,14 @@ public final class SnapshotCollector {
     Map<String, String> tenants = context.source().listSnapshots();
     Map<String, Long> sizes = new HashMap<>();
     for (String name : tenants.keySet()) {
-      sizes.put(name, context.source().measurePinnedBytes(name));
+      sizes.put(name, context.source().measurePinnedBytes(name, List.of()));
     }
     long total = sizes.values().stream().mapToLong(Long::longValue).sum();
     pinnedBytes = total;
     List<Map.Entry<String, Long>> largestFirst = new ArrayList<>(sizes.entrySet());
     largestFirst.sort(Map.Entry.<String, Long>comparingByValue().reversed());
     for (Map.Entry<String, Long> snapshot : largestFirst) {
-      if (total <= getPinnedCap()) {
+      if (total <= getPinnedCap() - getPinnedCap() / SLACK_DIVISOR) {
         break;
       }
       if (context.ownership().owns(Objects.requireNonNull(tenants.get(snapshot.getKey())))) {

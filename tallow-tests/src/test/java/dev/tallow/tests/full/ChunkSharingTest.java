@@ -1,5 +1,6 @@
 package dev.tallow.tests.full;
 
+import java.nio.file.StandardOpenOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -163,7 +164,36 @@ class ChunkSharingTest extends FullSimulationTestBase {
   }
 
   @Test
-  void erasureDeletesSharedObjects() throws Exception {
+  void rebaselineReadsOnlyChangedStoreFiles() throws Exception {
+    start(1, SETTINGS);
+    putRows(table, 8_000, 1, 200);
+    simulation.runFull(catalog);
+    for (int round = 0; round < 3; round++) {
+      putRows(table, 1, 1, 200);
+      table.pollLast();
+      simulation.appendGap(catalog, simulation.now + HOUR);
+      simulation.source.rangeCount++;
+      simulation.source.readCellCount = 0;
+
+      assertRestores(simulation.runDueFull(catalog));
+
+      assertThat(simulation.source.readCellCount).isBetween(400L, 1_200L);
+    }
+  }
+
+  @Test
+  void rebaselineReplacesADamagedChunkOfAnUnchangedStoreFile() throws Exception {
+    start(1, SETTINGS);
+    putRows(table, 3_000, 1, 200);
+    Files.write(getFirstObject(simulation.runFull(catalog)), new byte[10], StandardOpenOption.WRITE);
+    simulation.appendGap(catalog, simulation.now + HOUR);
+
+    assertRestores(simulation.runDueFull(catalog));
+
+    assertThat(listEventTypes()).contains("corruption");
+  }
+
+  @Test void erasureDeletesSharedObjects() throws Exception {
     start(1, SETTINGS);
     putRows(table, 1_000, 1, 200);
     Backup first = simulation.runFull(catalog);

@@ -112,6 +112,36 @@ class DifferentialFullIT {
     await().atMost(TIMEOUT).until(() -> tenant.countSnapshots() == 0);
   }
 
+  @Test
+  void rebaselineSharesUnchangedStoreFilesWithoutReadingThem() throws Exception {
+    FullTestTenant tenant = new FullTestTenant(FIXTURE, "proven");
+    TableName table = tenant.createTable("t", ColumnFamilyDescriptorBuilder.of(FAMILY));
+    tenant.putRows(table, IntStream.range(0, ROW_COUNT), VALUE_LENGTH);
+    tenant.waitUntilBackedUp();
+    tenant.runFull();
+    FIXTURE.runJson("tenant", "pause", tenant.name);
+    tenant.write(table, createDeletes(7, 1));
+
+    // At this rate, reading the table would take 20 minutes.
+    FIXTURE.getCluster().updateSetting("full.read-rate", "5KB");
+    try {
+      FIXTURE.runJson("tenant", "rebaseline", tenant.name);
+      FIXTURE.runJson("tenant", "resume", tenant.name);
+      tenant.waitUntilBackedUp();
+    } finally {
+      FIXTURE.getCluster().updateSetting("full.read-rate", "300MB");
+    }
+
+    JsonNode rebaseline = Iterables.getLast(tenant.listFulls());
+    for (JsonNode backup : FIXTURE.runJson("backup", "list", tenant.name)) {
+      if (backup.get("state").asText().equals("complete") && !backup.get("anchor").equals(rebaseline.get("id"))) {
+        FIXTURE.runJson("backup", "expire", backup.get("id").asText());
+      }
+    }
+    tenant.assertRestores(rebaseline);
+    assertThat(FIXTURE.runCommand("verify", tenant.name, "--deep").exitCode()).isZero();
+  }
+
   @Test void everyKindOfStoreFileIsRead() throws Exception {
     FullTestTenant tenant = new FullTestTenant(FIXTURE, "files");
     Admin admin = tenant.admin;

@@ -1,5 +1,7 @@
 package dev.tallow.tests.full;
 
+import dev.tallow.tests.Compactions;
+import org.apache.hadoop.hbase.client.Delete;
 import dev.tallow.tests.harness.CommandResult;
 import org.apache.hadoop.conf.Configuration;
 import java.util.concurrent.Future;
@@ -92,9 +94,9 @@ class FullRecoveryIT {
     String id = FIXTURE.runJson("backup", "start", offline.name, "--full").get("id").asText();
 
     await().atMost(TIMEOUT).untilAsserted(() -> {
-      CommandResult status = FIXTURE.runCommand("status", "--check", "--json");
-      assertThat(status.stdout()).contains("region " + region.getEncodedName() + " of table offline:t is CLOSED");
-      assertThat(status.exitCode()).isEqualTo(1);
+      CommandResult status = FIXTURE.runCommand("status", "--json");
+assertThat(status.stdout()).as(status.stderr()).contains("region " + region.getEncodedName() + " of table offline:t is CLOSED");
+      assertThat(FIXTURE.runCommand("status", "--check").exitCode()).isEqualTo(1);
     });
     assertThat(offline.admin.getLocks()).doesNotContain("SnapshotProcedure");
     // This is what remains of a snapshot whose region went offline after the agent's check.
@@ -113,6 +115,39 @@ class FullRecoveryIT {
     stuck.get();
     offline.assertRestores(offline.waitUntilComplete(id));
     await().atMost(TIMEOUT).until(() -> offline.countSnapshots() == 0);
+  }
+
+  @Test
+  void compactionOverThePinnedCapRenewsOnlyTheUnsentRows() throws Exception {
+    DevCluster cluster = FIXTURE.getCluster();
+    FullTestTenant tenant = new FullTestTenant(FIXTURE, "pinned");
+    TableName table = tenant.createTable("t", ColumnFamilyDescriptorBuilder.of(FAMILY));
+    tenant.putRows(table, IntStream.range(0, 20_000), 1000);
+    tenant.waitUntilBackedUp();
+    cluster.updateSetting("link.bandwidth", "2Mbps");
+    cluster.updateSetting("full.pinned-cap", "1MB");
+    String id = startResend(tenant);
+    try {
+      tenant.putRows(table, IntStream.range(0, 200), 100);
+      tenant.write(table, IntStream.range(200, 400).mapToObj(index -> new Delete(FullTestTenant.getRow(index))).toList());
+      tenant.admin.flush(table);
+      Compactions.waitUntilIdle(tenant.admin, table);
+      long flushTime = System.currentTimeMillis();
+      tenant.admin.majorCompact(table);
+      await().atMost(TIMEOUT).until(() -> tenant.admin.getLastMajorCompactionTimestamp(table) >= flushTime);
+      // Closing the region archives its compacted files.
+      tenant.admin.move(tenant.admin.getRegions(table).get(0).getEncodedNameAsBytes());
+      await().atMost(TIMEOUT).until(() -> tenant.listEventTypes().contains("snapshot_restart"));
+    } finally {
+      cluster.updateSetting("full.pinned-cap", "2TB");
+      cluster.updateSetting("link.bandwidth", "200Mbps");
+    }
+
+    JsonNode full = tenant.waitUntilComplete(id);
+    assertThat(full.get("link_bytes").asLong()).isLessThan(full.get("stored_bytes").asLong() * 101 / 100);
+    tenant.assertRestores(full);
+    tenant.runFull();
+    assertThat(tenant.listEventTypes()).doesNotContain("chain_mismatch");
   }
 
   /** H4. Each full's cut plus the later log must give the source's final content. */

@@ -1,5 +1,11 @@
 package dev.tallow.tests.full;
 
+import java.util.stream.Collectors;
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
+import dev.tallow.common.full.Rows;
+import dev.tallow.common.model.SourceFile;
+import com.google.common.primitives.Bytes;
 import java.util.HashSet;
 import java.io.IOException;
 import java.util.Set;
@@ -85,7 +91,11 @@ final class SimulatedSource implements SnapshotSource {
   }
 
   @Override
-  public Optional<TableSnapshot> takeSnapshot(String tenant, String table, String snapshotName) throws IOException {
+public Optional<String> describeOfflineRegions(String tenant, String table) {
+  return Optional.of(tenant).filter(offlineTenants::contains).map(name -> "a region of " + name + " is offline");
+}
+
+@Override public Optional<TableSnapshot> takeSnapshot(String tenant, String table, String snapshotName) throws IOException {
  if (offlineTenants.contains(tenant)) { throw new FullSimulation.InjectedFailure(); }
     List<Cell> cells = List.copyOf(getTable(tenant, table));
     snapshots.put(snapshotName, new Snapshot(tenant, table, cells));
@@ -99,7 +109,7 @@ final class SimulatedSource implements SnapshotSource {
     var cutoff = new FullManifest.Cutoff(KeyRange.ALL, FAMILY, Long.MAX_VALUE);
     return Optional.of(
         new TableSnapshot(
-            snapshotName, createSchema(table), true, List.of(), List.of(cutoff), ranges));
+            snapshotName, createSchema(table), true, List.of(), List.of(cutoff), ranges, listFiles(cells)));
   }
 
   @Override
@@ -125,11 +135,11 @@ final class SimulatedSource implements SnapshotSource {
   }
 
   @Override
-  public long measurePinnedBytes(String snapshotName) {
+  public long measurePinnedBytes(String snapshotName, List<KeyRange> excludedRanges) {
     Snapshot snapshot = snapshots.get(snapshotName);
     TreeSet<Cell> live = getTable(snapshot.tenant(), snapshot.table());
     return measureBytes(
-        snapshot.cells().stream().filter(cell -> !cell.equals(live.ceiling(cell))).toList());
+        snapshot.cells().stream().filter(cell -> excludedRanges.stream().noneMatch(keys -> keys.contains(cell.row()))).filter(cell -> !cell.equals(live.ceiling(cell))).toList());
   }
 
   @Override
@@ -145,5 +155,13 @@ final class SimulatedSource implements SnapshotSource {
     return rangeIndex % rangeCount == 0
         ? Cell.EMPTY
         : new byte[] {(byte) (256 * rangeIndex / rangeCount)};
+  }
+
+/** Rows with the same first four bits share a file, which changes whenever one of its cells does. */
+  private static List<SourceFile> listFiles(List<Cell> cells) {
+    return cells.stream().collect(Collectors.groupingBy(cell -> cell.row()[0] & 0xf0)).values().stream()
+        .map(file -> new SourceFile(Longs.fromByteArray(new Rows(file).computeDigest()),
+            new KeyRange(file.get(0).row(), Bytes.concat(Iterables.getLast(file).row(), new byte[1]))))
+        .toList();
   }
 }

@@ -62,7 +62,20 @@ class SnapshotRenewalTest extends FullSimulationTestBase {
   }
 
   @Test
-  void truncationBetweenTheSnapshotsDiscardsTheSentRows() throws Exception {
+  void onlyFilesOfSentRowsAreReleasedBelowTheCap() throws Exception {
+    startAndStall(20);
+    updateCells(index -> index >= ROW_COUNT - 100);
+    startAndStall(5);
+    assertThat(simulation.source.snapshots).containsOnlyKeys("snapshot-0");
+
+    updateCells(index -> index < 100);
+    startAndStall(5);
+
+    assertThat(simulation.source.snapshots).containsOnlyKeys("snapshot-1");
+    assertRestores(simulation.runFull(catalog));
+  }
+
+  @Test void truncationBetweenTheSnapshotsDiscardsTheSentRows() throws Exception {
     startAndStall(20);
     table.clear();
     simulation.appendOperation(catalog, new Operation.TruncateTable(TABLE));

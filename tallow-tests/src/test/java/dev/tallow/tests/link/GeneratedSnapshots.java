@@ -120,7 +120,7 @@ final class GeneratedSnapshots implements SnapshotSource {
   }
 
   @Override
-  public long measurePinnedBytes(String snapshotName) {
+  public long measurePinnedBytes(String snapshotName, List<KeyRange> excludedRanges) {
     return 0;
   }
 

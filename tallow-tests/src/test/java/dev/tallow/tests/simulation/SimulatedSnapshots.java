@@ -101,7 +101,7 @@ record SimulatedSnapshots(SimulatedCluster cluster, Scheduler scheduler, Simulat
   }
 
   @Override
-  public long measurePinnedBytes(String snapshotName) {
+  public long measurePinnedBytes(String snapshotName, List<KeyRange> excludedRanges) {
     return 0;
   }
 
