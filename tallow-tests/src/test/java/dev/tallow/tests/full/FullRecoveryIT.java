@@ -94,7 +94,7 @@ class FullRecoveryIT {
     String id = FIXTURE.runJson("backup", "start", offline.name, "--full").get("id").asText();
 
     await().atMost(TIMEOUT).untilAsserted(() -> {
-      CommandResult status = FIXTURE.runCommand("status", "--json");
+      CommandResult status = FIXTURE.runCommand("status");
 assertThat(status.stdout()).as(status.stderr()).contains("region " + region.getEncodedName() + " of table offline:t is CLOSED");
       assertThat(FIXTURE.runCommand("status", "--check").exitCode()).isEqualTo(1);
     });
