@@ -94,7 +94,7 @@ public final class TallowCommand {
     commands.put("events", EventsCommand.class);
     commands.put("backup", BackupCommand.class);
     commands.put("seed", SeedCommand.class);
- commands.put("restore",  RestoreCommand.class);
+    commands.put("restore", RestoreCommand.class);
     commands.put("restores", RestoresCommand.class);
     commands.put("revert", RevertCommand.class);
     commands.put("reverts", RevertsCommand.class);

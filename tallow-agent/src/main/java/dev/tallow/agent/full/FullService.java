@@ -58,8 +58,8 @@ public final class FullService {
             source,
             new LinkFullRemote(link));
     SnapshotCollector collector = new SnapshotCollector(context);
-WorkPoller poller = new WorkPoller(context, collector.getTaker());
-agent.stalls().addSource(collector.getTaker()::listStalls);
+    WorkPoller poller = new WorkPoller(context, collector.getTaker());
+    agent.stalls().addSource(collector.getTaker()::listStalls);
     TaskRunner tasks = agent.tasks();
     tasks.repeat("full-poll", () -> getPollInterval(agent, poller), poller::runOnce);
     tasks.repeat(

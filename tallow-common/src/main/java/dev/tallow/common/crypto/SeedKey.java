@@ -1,14 +1,13 @@
 package dev.tallow.common.crypto;
 
-import java.util.Base64;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.CorruptObjectException;
 import java.io.IOException;
-import dev.tallow.common.model.TenantId;
-
+import java.util.Base64;
 
 /**
- * The key of one tenant's seeds. The repository keeps it under the tenant's data key, so erasing the
- * tenant makes its seeds unreadable.
+ * The key of one tenant's seeds. The repository keeps it under the tenant's data key, so erasing
+ * the tenant makes its seeds unreadable.
  *
  * @param encodedKey 256 bits in Base64
  */
@@ -21,7 +20,9 @@ public record SeedKey(TenantId tenant, String encodedKey) {
     return createCipher(name).encrypt(content);
   }
 
-  /** Throws {@link CorruptObjectException} if {@code stored} is damaged or has another key or name. */
+  /**
+   * Throws {@link CorruptObjectException} if {@code stored} is damaged or has another key or name.
+   */
   public byte[] decrypt(String name, byte[] stored) throws IOException {
     if (stored.length % FrameCipher.STORED_FRAME_BYTES == 0) {
       throw new CorruptObjectException(name, "it is truncated at " + stored.length + " bytes");

@@ -1,7 +1,7 @@
 package dev.tallow.common.full;
 
-import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.KeyRange;
 import java.util.List;
 
 /**
@@ -9,7 +9,8 @@ import java.util.List;
  *
  * @param rowCount of the candidate
  * @param holes ranges of timestamps in which the candidate has no cell
- * @param missing what the candidate lacks: a bit per probe, or the packed ids of rows. In a reply to {@code REUSE}, the end of the rows that the outcome concerns.
+ * @param missing what the candidate lacks: a bit per probe, or the packed ids of rows. In a reply
+ *     to {@code REUSE}, the end of the rows that the outcome concerns.
  */
 public record ChunkReply(Outcome outcome, int rowCount, List<Hole> holes, byte[] missing) {
   /** What the sender does next. */
@@ -35,7 +36,7 @@ public record ChunkReply(Outcome outcome, int rowCount, List<Hole> holes, byte[]
     return new ChunkReply(outcome, 0, List.of(), Cell.EMPTY);
   }
 
-/** Returns a reply to {@code REUSE} whose outcome concerns only the first rows {@code prefix}. */
+  /** Returns a reply to {@code REUSE} whose outcome concerns only the first rows {@code prefix}. */
   public static ChunkReply ofPrefix(Outcome outcome, KeyRange prefix) {
     return new ChunkReply(outcome, 0, List.of(), prefix.end());
   }

@@ -39,8 +39,8 @@ public record ChunkRequest(
   /** The steps, in the order in which a sender tries them. */
   public enum Step {
     /** Asks the server to store the first rows unread, if their store files are unchanged. */
- REUSE,
- /** Builds the server's candidate and compares digests. */
+    REUSE,
+    /** Builds the server's candidate and compares digests. */
     COMPARE,
     /** Carries cells that the candidate lacks; they supersede and mask as log does. */
     CELLS,

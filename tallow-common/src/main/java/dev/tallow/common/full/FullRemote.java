@@ -1,12 +1,12 @@
 package dev.tallow.common.full;
 
-import java.util.Map;
-import java.util.Objects;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.TenantId;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +45,11 @@ public interface FullRemote {
    * @param knownChecksums of the work that the agent has; a server does not repeat it
    */
   record Poll(
-      String agent, List<String> agents, Set<String> heldTenants, Set<String> stalledTenants, Set<Long> knownChecksums) {
+      String agent,
+      List<String> agents,
+      Set<String> heldTenants,
+      Set<String> stalledTenants,
+      Set<Long> knownChecksums) {
     /** An agent before format version 3 omits {@code stalledTenants}. */
     public Poll {
       stalledTenants = Objects.requireNonNullElse(stalledTenants, Set.of());

@@ -47,7 +47,11 @@ public interface SnapshotSource {
   /** Returns the tenant of each of Tallow's snapshots, by snapshot name. */
   Map<String, String> listSnapshots() throws IOException;
 
-  /** Returns the size of the snapshot's files that its table no longer uses, without the files of the rows {@code excludedRanges}. */ long measurePinnedBytes(String snapshotName, List<KeyRange> excludedRanges) throws IOException;
+  /**
+   * Returns the size of the snapshot's files that its table no longer uses, without the files of
+   * the rows {@code excludedRanges}.
+   */
+  long measurePinnedBytes(String snapshotName, List<KeyRange> excludedRanges) throws IOException;
 
   /** Deletes a snapshot. A missing snapshot is not an error. */
   void deleteSnapshot(String snapshotName) throws IOException;

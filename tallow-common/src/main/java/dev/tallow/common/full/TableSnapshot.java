@@ -1,11 +1,11 @@
 package dev.tallow.common.full;
 
-import org.jspecify.annotations.Nullable;
-import dev.tallow.common.model.SourceFile;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.SourceFile;
 import dev.tallow.common.model.TableSchema;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One table's snapshot at the source.
@@ -20,8 +20,15 @@ public record TableSnapshot(
     boolean enabled,
     List<byte[]> splitKeys,
     List<FullManifest.Cutoff> cutoffs,
-    List<Range> ranges, @Nullable List<SourceFile> files) {
-  public TableSnapshot(String name, TableSchema schema, boolean enabled, List<byte[]> splitKeys, List<FullManifest.Cutoff> cutoffs, List<Range> ranges) {
+    List<Range> ranges,
+    @Nullable List<SourceFile> files) {
+  public TableSnapshot(
+      String name,
+      TableSchema schema,
+      boolean enabled,
+      List<byte[]> splitKeys,
+      List<FullManifest.Cutoff> cutoffs,
+      List<Range> ranges) {
     this(name, schema, enabled, splitKeys, cutoffs, ranges, null);
   }
 

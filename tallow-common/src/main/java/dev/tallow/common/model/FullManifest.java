@@ -24,7 +24,7 @@ public record FullManifest(
    * @param splitKeys the region boundaries
    * @param chunks ordered by range and disjoint; rows outside every chunk do not exist
    * @param renewals ordered by range and disjoint
- * @param files the store files whose cells the chunks hold; null if they are unknown
+   * @param files the store files whose cells the chunks hold; null if they are unknown
    */
   public record TableBaseline(
       TableSchema schema,
@@ -34,7 +34,8 @@ public record FullManifest(
       List<byte[]> splitKeys,
       List<Cutoff> cutoffs,
       List<Chunk> chunks,
-      List<Renewal> renewals, @Nullable List<SourceFile> files) {
+      List<Renewal> renewals,
+      @Nullable List<SourceFile> files) {
     /** A manifest before format version 3 lacks {@code renewals}. */
     public TableBaseline {
       renewals = Objects.requireNonNullElse(renewals, List.of());

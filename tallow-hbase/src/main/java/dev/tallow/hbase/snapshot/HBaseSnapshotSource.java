@@ -1,6 +1,5 @@
 package dev.tallow.hbase.snapshot;
 
-import java.util.concurrent.Future;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.tallow.common.config.FullSettings;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -55,12 +55,14 @@ public final class HBaseSnapshotSource implements SnapshotSource {
 
   private static final int MAX_CACHED_MANIFEST_COUNT = 64;
 
-  /** A running snapshot is abandoned when two checks this far apart find the same offline region. */
+  /**
+   * A running snapshot is abandoned when two checks this far apart find the same offline region.
+   */
   private static final Duration REGION_CHECK_INTERVAL = Duration.ofSeconds(10);
 
   private final HBaseSite site;
   private final String namePrefix;
- private final Duration timeToLive;
+  private final Duration timeToLive;
   private final Configuration configuration;
   private final Supplier<Settings> settings;
   private final Cache<String, SnapshotFiles> manifests =
@@ -80,7 +82,8 @@ public final class HBaseSnapshotSource implements SnapshotSource {
   }
 
   /** HBase deletes each snapshot after {@code timeToLive}. */
-  public HBaseSnapshotSource(HBaseSite site, Supplier<Settings> settings, String namePrefix, Duration timeToLive) {
+  public HBaseSnapshotSource(
+      HBaseSite site, Supplier<Settings> settings, String namePrefix, Duration timeToLive) {
     this.timeToLive = timeToLive;
     this.namePrefix = namePrefix;
     this.site = site;
@@ -147,8 +150,13 @@ public final class HBaseSnapshotSource implements SnapshotSource {
               ? SnapshotType.SKIPFLUSH
               : SnapshotType.FLUSH;
       Map<String, Object> properties = Map.of("TTL", timeToLive.toSeconds());
-      waitForSnapshot(admin, name, admin.snapshotAsync(new SnapshotDescription(snapshotName, name, type, null, -1, -1, properties)), timeout);
-} catch (ExecutionException | TimeoutException e) {
+      waitForSnapshot(
+          admin,
+          name,
+          admin.snapshotAsync(
+              new SnapshotDescription(snapshotName, name, type, null, -1, -1, properties)),
+          timeout);
+    } catch (ExecutionException | TimeoutException e) {
       throw new IOException(
           "the snapshot of table %s failed or exceeded full.snapshot-timeout=%ds: %s"
               .formatted(name, timeout.toSeconds(), e),
@@ -159,13 +167,15 @@ public final class HBaseSnapshotSource implements SnapshotSource {
         SnapshotPlanner.plan(getFiles(snapshotName), snapshotName, enabled, chunkBytes));
   }
 
-  private static void waitForSnapshot(Admin admin, TableName table, Future<Void> snapshot, Duration timeout)
+  private static void waitForSnapshot(
+      Admin admin, TableName table, Future<Void> snapshot, Duration timeout)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     long deadline = System.nanoTime() + timeout.toNanos();
     Optional<String> previous = Optional.empty();
     while (true) {
       try {
-        snapshot.get(Math.min(REGION_CHECK_INTERVAL.toNanos(), timeout.toNanos()), TimeUnit.NANOSECONDS);
+        snapshot.get(
+            Math.min(REGION_CHECK_INTERVAL.toNanos(), timeout.toNanos()), TimeUnit.NANOSECONDS);
         return;
       } catch (TimeoutException e) {
         Optional<String> offline = OfflineRegions.describeRegions(admin, table);
@@ -229,14 +239,16 @@ public final class HBaseSnapshotSource implements SnapshotSource {
   }
 
   @Override
-  public long measurePinnedBytes(String snapshotName, List<KeyRange> excludedRanges) throws IOException {
+  public long measurePinnedBytes(String snapshotName, List<KeyRange> excludedRanges)
+      throws IOException {
     try {
       SnapshotFiles files = getFiles(snapshotName);
       Set<String> names =
           Stream.concat(
                   files.getMobFiles().stream(),
                   files.getRegions().stream().flatMap(region -> region.files().stream()))
-              .filter(file -> excludedRanges.stream().noneMatch(file.keys()::overlaps)).map(file -> file.link().getArchivePath().getName())
+              .filter(file -> excludedRanges.stream().noneMatch(file.keys()::overlaps))
+              .map(file -> file.link().getArchivePath().getName())
               .collect(Collectors.toSet());
       Path archive = HFileArchiveUtil.getTableArchivePath(configuration, files.getTable());
       long bytes = 0;

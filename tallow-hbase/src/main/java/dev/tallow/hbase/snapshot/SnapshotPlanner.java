@@ -1,14 +1,11 @@
 package dev.tallow.hbase.snapshot;
 
-import org.apache.hadoop.hbase.HConstants;
-import java.util.Optional;
-import dev.tallow.common.model.SourceFile;
-import java.util.UUID;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import dev.tallow.common.full.TableSnapshot;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.SourceFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,10 +14,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.apache.commons.lang3.reflect.MethodUtils;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.io.hfile.HFile;
 import org.apache.hadoop.hbase.io.hfile.HFileInfo;
 import org.apache.hadoop.hbase.regionserver.HStoreFile;
@@ -45,7 +45,7 @@ final class SnapshotPlanner {
   private final double mobExpansion;
   private final List<FullManifest.Cutoff> cutoffs = new ArrayList<>();
   private final List<SourceFile> sourceFiles = new ArrayList<>();
- private final List<TableSnapshot.Range> ranges = new ArrayList<>();
+  private final List<TableSnapshot.Range> ranges = new ArrayList<>();
 
   private SnapshotPlanner(SnapshotFiles files, long chunkBytes) throws IOException {
     this.files = files;
@@ -67,7 +67,13 @@ final class SnapshotPlanner {
     List<byte[]> splitKeys =
         files.getRegions().stream().skip(1).map(region -> region.keys().start()).toList();
     return new TableSnapshot(
-        name, files.getSchema(), enabled, splitKeys, planner.cutoffs, planner.ranges, planner.sourceFiles);
+        name,
+        files.getSchema(),
+        enabled,
+        splitKeys,
+        planner.cutoffs,
+        planner.ranges,
+        planner.sourceFiles);
   }
 
   private static long sum(List<SnapshotFiles.StoreFile> storeFiles) {
@@ -89,7 +95,7 @@ final class SnapshotPlanner {
         }
         rawBytes += storeFile.size() * getExpansion(file);
         describeFile(storeFile, file).ifPresent(sourceFiles::add);
- if (regionBytes > rangeBytes) {
+        if (regionBytes > rangeBytes) {
           addBlockSizes(file, storeFile.keys(), blockSizes);
         }
       } finally {
@@ -108,18 +114,30 @@ final class SnapshotPlanner {
       return Optional.empty();
     }
     byte[] lastRow = reader.getLastRowKey().orElseThrow();
-    KeyRange rows = new KeyRange(reader.getFirstRowKey().orElseThrow(), Arrays.copyOf(lastRow, lastRow.length + 1));
+    KeyRange rows =
+        new KeyRange(
+            reader.getFirstRowKey().orElseThrow(), Arrays.copyOf(lastRow, lastRow.length + 1));
     // Tags hold cell TTLs and references to MOB files.
     byte[] maxTagsLength = reader.getHFileInfo().get(HFileInfo.MAX_TAGS_LEN);
-    boolean constant = (maxTagsLength == null || Bytes.toInt(maxTagsLength) == 0)
-        && files.getSchema().findFamily(storeFile.family()).orElseThrow().ttlSeconds() == HConstants.FOREVER;
-    long id = Hashing.sha256().newHasher()
-        .putUnencodedChars(constant ? storeFile.link().getArchivePath().getName() : UUID.randomUUID().toString())
-        .putLong(reader.length())
-        .putBytes(storeFile.family())
-        .putBytes(files.getSchema().descriptor())
-        .hash().asLong();
-    return Optional.of(rows).filter(storeFile.keys()::overlaps).map(keys -> new SourceFile(id, keys.intersect(storeFile.keys())));
+    boolean constant =
+        (maxTagsLength == null || Bytes.toInt(maxTagsLength) == 0)
+            && files.getSchema().findFamily(storeFile.family()).orElseThrow().ttlSeconds()
+                == HConstants.FOREVER;
+    long id =
+        Hashing.sha256()
+            .newHasher()
+            .putUnencodedChars(
+                constant
+                    ? storeFile.link().getArchivePath().getName()
+                    : UUID.randomUUID().toString())
+            .putLong(reader.length())
+            .putBytes(storeFile.family())
+            .putBytes(files.getSchema().descriptor())
+            .hash()
+            .asLong();
+    return Optional.of(rows)
+        .filter(storeFile.keys()::overlaps)
+        .map(keys -> new SourceFile(id, keys.intersect(storeFile.keys())));
   }
 
   /** Returns the raw size of a file's cells for each byte of the file. */

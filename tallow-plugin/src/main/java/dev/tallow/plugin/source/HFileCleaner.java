@@ -1,15 +1,15 @@
 package dev.tallow.plugin.source;
 
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.apache.hadoop.hbase.master.MasterServices;
-import org.apache.hadoop.hbase.master.HMaster;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.hbase.master.HMaster;
+import org.apache.hadoop.hbase.master.MasterServices;
 import org.apache.hadoop.hbase.master.cleaner.BaseHFileCleanerDelegate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Holds the archived files that a WAL marker names until they are captured, within the budget. */
@@ -22,7 +22,7 @@ public final class HFileCleaner extends BaseHFileCleanerDelegate implements Hold
 
   private volatile @Nullable MasterServices master;
 
- public HFileCleaner() {
+  public HFileCleaner() {
     HeldFiles.markLoaded(HFileCleaner.class);
   }
 
@@ -40,11 +40,15 @@ public final class HFileCleaner extends BaseHFileCleanerDelegate implements Hold
         StuckSnapshots.unregisterProcedures(services);
       }
     } catch (IOException | RuntimeException | LinkageError e) {
-      LoggerFactory.getLogger(HFileCleaner.class).warn("Tallow cannot check its running snapshots: {}", e.toString());
+      LoggerFactory.getLogger(HFileCleaner.class)
+          .warn("Tallow cannot check its running snapshots: {}", e.toString());
     }
   }
 
-  @Override public void preClean() { HoldingCleaner.super.preClean(); unregisterStuckSnapshots();
+  @Override
+  public void preClean() {
+    HoldingCleaner.super.preClean();
+    unregisterStuckSnapshots();
     try {
       if (!new ClusterFlags(getConf()).isDisabled()) {
         heldNames = ControlDirectory.open(getConf()).listHeldStoreFiles();

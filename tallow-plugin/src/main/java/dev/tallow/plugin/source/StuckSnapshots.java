@@ -1,14 +1,14 @@
 package dev.tallow.plugin.source;
 
 import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.regex.Pattern;
-import org.apache.hadoop.hbase.master.RegionState;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.master.MasterServices;
-import org.apache.hadoop.hbase.procedure2.Procedure;
+import org.apache.hadoop.hbase.master.RegionState;
 import org.apache.hadoop.hbase.master.procedure.SnapshotProcedure;
+import org.apache.hadoop.hbase.procedure2.Procedure;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lets HBase clean archived files while one of Tallow's snapshots waits for an offline region.
@@ -37,15 +37,28 @@ final class StuckSnapshots {
           && snapshot.getSubmittedTime() < deadline
           && TALLOW_SNAPSHOT.matcher(snapshot.getSnapshotDesc().getName()).matches()
           && hasOfflineRegion(master, snapshot.getTableName(), deadline)) {
-        LOG.warn("snapshot {} waits for an offline region of table {}; it no longer blocks the HFile cleaner", snapshot.getSnapshotDesc().getName(), snapshot.getTableName());
-        master.getSnapshotManager().unregisterSnapshotProcedure(snapshot.getSnapshotDesc(), snapshot.getProcId());
+        LOG.warn(
+            "snapshot {} waits for an offline region of table {}; it no longer blocks the HFile cleaner",
+            snapshot.getSnapshotDesc().getName(),
+            snapshot.getTableName());
+        master
+            .getSnapshotManager()
+            .unregisterSnapshotProcedure(snapshot.getSnapshotDesc(), snapshot.getProcId());
       }
     }
   }
 
   private static boolean hasOfflineRegion(MasterServices master, TableName table, long deadline) {
     return master.getAssignmentManager().getRegionStates().getRegionStateNodes().stream()
-        .filter(node -> node.getTable().equals(table) && !node.isSplit() && !node.isInState(RegionState.State.MERGED))
-        .anyMatch(node -> node.isInState(RegionState.State.OPEN) ? !master.getServerManager().isServerOnline(node.getRegionLocation()) : node.getLastUpdate() < deadline);
+        .filter(
+            node ->
+                node.getTable().equals(table)
+                    && !node.isSplit()
+                    && !node.isInState(RegionState.State.MERGED))
+        .anyMatch(
+            node ->
+                node.isInState(RegionState.State.OPEN)
+                    ? !master.getServerManager().isServerOnline(node.getRegionLocation())
+                    : node.getLastUpdate() < deadline);
   }
 }

@@ -1,8 +1,5 @@
 package dev.tallow.remote.full;
 
-import dev.tallow.common.store.CachedValue;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.full.Candidate;
 import dev.tallow.common.full.FullRemote;
@@ -14,6 +11,7 @@ import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.KeyRanges;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
+import dev.tallow.common.store.CachedValue;
 import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.Storage;
@@ -37,6 +35,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +49,7 @@ final class CandidateSource implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(CandidateSource.class);
   private static final Duration PIN_LEASE = Duration.ofMinutes(15);
   private static final int MAX_GAP_COUNT = 8;
- private static final Duration SEED_LISTING_AGE = Duration.ofSeconds(5);
+  private static final Duration SEED_LISTING_AGE = Duration.ofSeconds(5);
 
   /**
    * An agent's chunk is at most twice the chunk size; a larger candidate is not worth repairing.
@@ -61,9 +61,9 @@ final class CandidateSource implements Closeable {
   private final String backupId;
   private final FullContext context;
   private final PinLease lease;
- private final Map<String, UnchangedRows> unchangedRows = new ConcurrentHashMap<>();
- private final Seeds seeds;
- private final CachedValue<List<String>> seedNames;
+  private final Map<String, UnchangedRows> unchangedRows = new ConcurrentHashMap<>();
+  private final Seeds seeds;
+  private final CachedValue<List<String>> seedNames;
   private final Map<String, Basis> bases = new HashMap<>();
 
   /**
@@ -71,11 +71,16 @@ final class CandidateSource implements Closeable {
    *
    * @param image the chain; null if the tenant has no stored full
    * @param attempt the chunks of an earlier attempt
- * @param chainEnd the end of the chain's contiguous log; older seeds are worse candidates
- * @param seeds the opened seeds, by the names of the imports
+   * @param chainEnd the end of the chain's contiguous log; older seeds are worse candidates
+   * @param seeds the opened seeds, by the names of the imports
    */
   private record Basis(
-      @Nullable TenantImage image, boolean exact, List<Long> gapTimes, TableChunks attempt, long chainEnd, Map<List<String>, List<TableChunks>> seeds) {}
+      @Nullable TenantImage image,
+      boolean exact,
+      List<Long> gapTimes,
+      TableChunks attempt,
+      long chainEnd,
+      Map<List<String>, List<TableChunks>> seeds) {}
 
   /**
    * A candidate, and the stored chunks that it was built from.
@@ -111,8 +116,12 @@ final class CandidateSource implements Closeable {
     return !seedNames.get().isEmpty();
   }
 
-  /** Returns the attempt if it covers {@code keys}, and otherwise the attempt or seed with most of them. */
-  private TableChunks selectUnreferencedChunks(Basis basis, String table, KeyRange keys) throws IOException {
+  /**
+   * Returns the attempt if it covers {@code keys}, and otherwise the attempt or seed with most of
+   * them.
+   */
+  private TableChunks selectUnreferencedChunks(Basis basis, String table, KeyRange keys)
+      throws IOException {
     List<String> names = seedNames.get();
     if (names.isEmpty() || covers(basis.attempt().listEntries(keys), keys)) {
       return basis.attempt();
@@ -190,14 +199,20 @@ final class CandidateSource implements Closeable {
   }
 
   /** A full that can prove an unbroken chain reuses nothing, because it must compare every row. */
-  UnchangedRows.Prefix reusePrefix(FullState state, FullRemote.RangeId range, KeyRange keys) throws IOException {
+  UnchangedRows.Prefix reusePrefix(FullState state, FullRemote.RangeId range, KeyRange keys)
+      throws IOException {
     TableProgress table = state.requireTable(range);
     try {
       Basis basis = getBasis(state, table);
       TenantImage.TableImage image = findTable(basis, table).orElse(null);
-      ChunkSharer sharer = image == null ? null : createSharer(image.getChunks(), ChunkSharer.Listing.MANIFEST);
+      ChunkSharer sharer =
+          image == null ? null : createSharer(image.getChunks(), ChunkSharer.Listing.MANIFEST);
       if (image != null && sharer != null && !basis.exact()) {
-        return unchangedRows.computeIfAbsent(sharer.baseId() + "/" + range.snapshot(), key -> UnchangedRows.of(image, table.snapshot())).sharePrefix(keys, sharer);
+        return unchangedRows
+            .computeIfAbsent(
+                sharer.baseId() + "/" + range.snapshot(),
+                key -> UnchangedRows.of(image, table.snapshot()))
+            .sharePrefix(keys, sharer);
       }
     } catch (CorruptObjectException | FileNotFoundException e) {
       LOG.warn("full {} reads rows {} again: {}", backupId, keys, e.toString());
@@ -206,7 +221,7 @@ final class CandidateSource implements Closeable {
   }
 
   /** Returns null unless {@code chunks} belong to an intact full; those of a seed do not. */
- private @Nullable ChunkSharer createSharer(TableChunks chunks, ChunkSharer.Listing listing)
+  private @Nullable ChunkSharer createSharer(TableChunks chunks, ChunkSharer.Listing listing)
       throws IOException {
     String baseId = chunks.getDirectory().substring(chunks.getDirectory().lastIndexOf('/') + 1);
     return Sharing.isIntact(catalog.getState(), baseId)
@@ -299,7 +314,13 @@ final class CandidateSource implements Closeable {
             .limit(MAX_GAP_COUNT)
             .toList();
 
-    return new Basis(TenantImages.openBestEffort(storage, catalog, plan), exact, gapTimes, attempt, Chains.findContiguousEnd(pinned, logFrom), new ConcurrentHashMap<>());
+    return new Basis(
+        TenantImages.openBestEffort(storage, catalog, plan),
+        exact,
+        gapTimes,
+        attempt,
+        Chains.findContiguousEnd(pinned, logFrom),
+        new ConcurrentHashMap<>());
   }
 
   private static long sumRawBytes(List<Chunk> chunks) {

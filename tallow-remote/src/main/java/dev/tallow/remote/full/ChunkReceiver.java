@@ -80,8 +80,10 @@ final class ChunkReceiver {
       sessions.remove(request.range());
       return ChunkReply.of(Outcome.STORED);
     }
-    if (request.step() == Step.REUSE) { return reuseRows(full, request); }
- FullState state = full.getState();
+    if (request.step() == Step.REUSE) {
+      return reuseRows(full, request);
+    }
+    FullState state = full.getState();
     Session session = findSession(request, state);
     if (session == null) {
       return ChunkReply.of(Outcome.BUSY);
@@ -132,20 +134,23 @@ final class ChunkReceiver {
           "the repository lacks run %s of rows %s; upload it again"
               .formatted(run.name(), request.keys()));
     }
-    
+
     ChunkBatch batch = ChunkBatch.of(new FullManifest.Chunk(request.keys(), List.of(run)));
     full.getChunkCommitter()
-        .commitChunks(request.range(), batch.withLinkBytes(run.size() + 2 * measureExchange(request, reply)));
+        .commitChunks(
+            request.range(), batch.withLinkBytes(run.size() + 2 * measureExchange(request, reply)));
     return reply;
   }
 
   private ChunkReply reuseRows(FullCoordinator full, ChunkRequest request) throws IOException {
-    UnchangedRows.Prefix prefix = full.getCandidates().reusePrefix(full.getState(), request.range(), request.keys());
+    UnchangedRows.Prefix prefix =
+        full.getCandidates().reusePrefix(full.getState(), request.range(), request.keys());
     if (prefix.chunks() == null) {
       return ChunkReply.ofPrefix(Outcome.DIFFERS, prefix.keys());
     }
     ChunkReply reply = ChunkReply.ofPrefix(Outcome.STORED, prefix.keys());
-    full.getChunkCommitter().addChunks(request.range(), prefix.chunks().withLinkBytes(measureExchange(request, reply)));
+    full.getChunkCommitter()
+        .addChunks(request.range(), prefix.chunks().withLinkBytes(measureExchange(request, reply)));
     return reply;
   }
 

@@ -1,18 +1,18 @@
 package dev.tallow.remote.full;
 
-import dev.tallow.common.store.IoFutures;
-import com.google.common.collect.PeekingIterator;
-import com.google.common.collect.Iterators;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.FullManifest.Chunk;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.KeyRanges;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.remote.catalog.Sharing;
 import dev.tallow.remote.image.TableChunks;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -53,14 +53,16 @@ record ChunkSharer(
    * @param cells what {@code base} has in {@code keys}
    */
   Optional<ChunkBatch> shareChunks(KeyRange keys, List<Cell> cells) throws IOException {
-    PeekingIterator<Cell> remaining = Iterators.peekingIterator(cells.iterator());
-    return shareMeasuredChunks(keys, chunk -> {
-      long rawBytes = 0;
-      while (remaining.hasNext() && chunk.range().endsAfter(remaining.peek().row())) {
-        rawBytes += remaining.next().rawSize();
-      }
-      return rawBytes;
-    });
+    Deque<Cell> remaining = new ArrayDeque<>(cells);
+    return shareMeasuredChunks(
+        keys,
+        chunk -> {
+          long rawBytes = 0;
+          while (!remaining.isEmpty() && chunk.range().endsAfter(remaining.element().row())) {
+            rawBytes += remaining.remove().rawSize();
+          }
+          return rawBytes;
+        });
   }
 
   /** As {@link #shareChunks}, for rows that the caller has not read. */
@@ -69,15 +71,16 @@ record ChunkSharer(
   }
 
   /** {@code measure} returns the raw bytes that each chunk, in order, has in {@code keys}. */
-  private Optional<ChunkBatch> shareMeasuredChunks(KeyRange keys, IoFutures.Mapper<Chunk, Long> measure) throws IOException {
+  private Optional<ChunkBatch> shareMeasuredChunks(
+      KeyRange keys, IoFutures.Mapper<Chunk, Long> measure) throws IOException {
     List<Chunk> shared = new ArrayList<>();
     Set<String> holders = new TreeSet<>();
-    
+
     for (Chunk entry : base.listEntries(keys)) {
       List<Chunk> siblings = base.expandEntry(entry);
       for (Chunk chunk : siblings) {
         long rawBytes = chunk.range().overlaps(keys) ? measure.apply(chunk) : 0;
-if (rawBytes == 0) {
+        if (rawBytes == 0) {
           continue;
         }
         if (chunk.runs().size() != 1

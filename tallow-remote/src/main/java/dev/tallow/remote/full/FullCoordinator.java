@@ -92,7 +92,7 @@ final class FullCoordinator {
 
   QueuedFull toQueued() throws IOException {
     QueuedFull full = new QueuedFull(getId(), backup, getState(), catalog.getState());
- return full.state().plan() != null && candidates.hasSeeds() ? full.withSeed() : full;
+    return full.state().plan() != null && candidates.hasSeeds() ? full.withSeed() : full;
   }
 
   void setEstimate(long sourceBytes) throws IOException {
@@ -187,7 +187,11 @@ final class FullCoordinator {
         }
       }
     }
-    if (indexed) { store(state, plan); if (!backup.isTableFull()) { new Seeds(storage, catalog).deleteSeeds(); }
+    if (indexed) {
+      store(state, plan);
+      if (!backup.isTableFull()) {
+        new Seeds(storage, catalog).deleteSeeds();
+      }
     }
   }
 

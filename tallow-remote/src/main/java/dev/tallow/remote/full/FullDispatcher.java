@@ -1,6 +1,5 @@
 package dev.tallow.remote.full;
 
-import java.util.Set;
 import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.full.FullRemote;
@@ -14,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Chooses one agent's work. The answer has a bounded size, however many fulls are queued. */
@@ -41,10 +41,15 @@ final class FullDispatcher {
 
   /**
    * Assigns work in priority order. A full gets snapshots only when it will soon be read, because
-   * snapshots pin files. The oldest full is exempt from every limit, so no full starves. The fulls of {@code blockedTenants} count against no limit, so they delay no other full.
+   * snapshots pin files. The oldest full is exempt from every limit, so no full starves. The fulls
+   * of {@code blockedTenants} count against no limit, so they delay no other full.
    */
   static Assignments assign(
-      List<QueuedFull> fulls, Set<String> blockedTenants, FullRemote.Poll poll, Settings settings, List<String> servers) {
+      List<QueuedFull> fulls,
+      Set<String> blockedTenants,
+      FullRemote.Poll poll,
+      Settings settings,
+      List<String> servers) {
     long admissionBytes = settings.get(FullSettings.ADMISSION_SIZE);
     List<QueuedFull> queue =
         fulls.stream()
@@ -52,14 +57,20 @@ final class FullDispatcher {
             .sorted(QueuedFull.createOrder(settings))
             .toList();
     QueuedFull oldest =
-        queue.stream().filter(full -> !blockedTenants.contains(full.id().tenant().name())).min(Comparator.comparingLong(full -> full.backup().started())).orElse(null);
+        queue.stream()
+            .filter(full -> !blockedTenants.contains(full.id().tenant().name()))
+            .min(Comparator.comparingLong(full -> full.backup().started()))
+            .orElse(null);
     FullDispatcher dispatcher = new FullDispatcher(poll, settings, servers);
     long bytesAhead = 0;
     for (QueuedFull full : queue) {
       boolean blocked = blockedTenants.contains(full.id().tenant().name());
- boolean admitted = full == oldest || blocked
+      boolean admitted =
+          full == oldest
+              || blocked
               || full.state().plan() != null
-              || bytesAhead < admissionBytes && dispatcher.snapshots.size() < MAX_FULL_COUNT + poll.stalledTenants().size();
+              || bytesAhead < admissionBytes
+                  && dispatcher.snapshots.size() < MAX_FULL_COUNT + poll.stalledTenants().size();
       if (full.state().needsSnapshots() && dispatcher.owns(full.id().tenant().name())) {
         dispatcher.addSnapshotWork(full, admitted);
       }
@@ -95,7 +106,9 @@ final class FullDispatcher {
     boolean compare =
         hasChain
             || !full.isResend()
-                && (full.seeded() || !full.state().earlierChunks().isEmpty() || !CandidateSource.listAttempts(full.catalog()).isEmpty());
+                && (full.seeded()
+                    || !full.state().earlierChunks().isEmpty()
+                    || !CandidateSource.listAttempts(full.catalog()).isEmpty());
     // Rounding keeps the assignments, and so their checksum, stable between polls.
     long remainingBytes =
         full.remainingBytes() | Math.max(0, Long.highestOneBit(full.remainingBytes()) / 8 - 1);

@@ -1,13 +1,12 @@
 package dev.tallow.remote.full;
 
-import dev.tallow.common.model.KeyRange;
-import java.util.TreeMap;
 import com.google.common.collect.Sets;
 import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.full.ChunkReply;
 import dev.tallow.common.full.ChunkRequest;
 import dev.tallow.common.full.FullRemote;
+import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.CachedValue;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -43,7 +43,7 @@ public final class FullServer implements FullRemote {
 
   private static final Duration BLOCKED_LIFETIME = Duration.ofSeconds(15);
 
- private final Storage storage;
+  private final Storage storage;
   private final Catalog catalog;
   private final Ownership ownership;
   private final Supplier<Settings> settings;
@@ -139,9 +139,12 @@ public final class FullServer implements FullRemote {
       }
     }
     long now = clock.millis();
-    Sets.union(poll.heldTenants(), poll.stalledTenants()).forEach(tenant -> blockedTimes.put(tenant, now));
+    Sets.union(poll.heldTenants(), poll.stalledTenants())
+        .forEach(tenant -> blockedTimes.put(tenant, now));
     blockedTimes.values().removeIf(time -> Math.abs(now - time) > BLOCKED_LIFETIME.toMillis());
-    Assignments assignments = FullDispatcher.assign(fulls, blockedTimes.keySet(), poll, settings.get(), ownership.getMembers());
+    Assignments assignments =
+        FullDispatcher.assign(
+            fulls, blockedTimes.keySet(), poll, settings.get(), ownership.getMembers());
     long checksum = Checksums.compute(storage.documents().encode(assignments));
     return List.of(
         new Work(checksum, poll.knownChecksums().contains(checksum) ? null : assignments));
@@ -165,7 +168,7 @@ public final class FullServer implements FullRemote {
   @Override
   public SnapshotNames listNeededSnapshots(String tenant) throws IOException {
     Set<String> names = new TreeSet<>();
- Map<String, List<KeyRange>> unsentRanges = new TreeMap<>();
+    Map<String, List<KeyRange>> unsentRanges = new TreeMap<>();
     // A promoted copy and the source's tenant have the same name.
     Set<TenantId> ids = new TreeSet<>();
     catalog.findTenant(tenant).ifPresent(ids::add);
@@ -174,12 +177,14 @@ public final class FullServer implements FullRemote {
       TenantCatalog tenantCatalog = catalog.open(id);
       Backup backup = FullCoordinator.findUnstoredFull(tenantCatalog.refresh()).orElse(null);
       if (backup != null) {
-        for (TableProgress table : open(tenantCatalog, backup).coordinator().refresh().listReadableTables()) {
+        for (TableProgress table :
+            open(tenantCatalog, backup).coordinator().refresh().listReadableTables()) {
           names.add(table.snapshot().name());
           if (!SnapshotWindows.hasDdl(tenantCatalog.getState(), table, Long.MAX_VALUE)) {
             unsentRanges.put(table.snapshot().name(), table.listUnsentRanges());
           }
-        }}
+        }
+      }
     }
     return new SnapshotNames(names, unsentRanges);
   }

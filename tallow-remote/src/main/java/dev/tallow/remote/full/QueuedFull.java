@@ -16,7 +16,8 @@ record QueuedFull(
     Backup backup,
     FullState state,
     CatalogState catalog,
-    long remainingBytes, boolean seeded) {
+    long remainingBytes,
+    boolean seeded) {
   QueuedFull(FullRemote.FullId id, Backup backup, FullState state, CatalogState catalog) {
     this(id, backup, state, catalog, state.getRemainingBytes(), false);
   }
@@ -26,7 +27,7 @@ record QueuedFull(
     return new QueuedFull(id, backup, state, catalog, remainingBytes, true);
   }
 
-/**
+  /**
    * Baselines first, by priority; then the least remaining work, so that small tenants never wait
    * for large.
    */

@@ -1,36 +1,36 @@
 package dev.tallow.remote.full;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.Callable;
+import dev.tallow.common.crypto.SeedKey;
+import dev.tallow.common.full.SeedFiles;
 import dev.tallow.common.model.FullManifest.Chunk;
-import dev.tallow.common.store.ChunkIndexes;
-import java.util.Collection;
-import java.util.Comparator;
-import dev.tallow.common.store.CorruptObjectException;
-import java.util.concurrent.Executor;
-import java.io.FileNotFoundException;
-import java.util.HashSet;
-import java.io.IOException;
-import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.KeyRanges;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.function.LongConsumer;
-import java.util.Map;
-import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.model.RefusedException;
-import dev.tallow.common.full.SeedFiles;
-import dev.tallow.common.crypto.SeedKey;
-import java.util.Set;
+import dev.tallow.common.store.ChunkIndexes;
+import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.IoFutures;
+import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
-import dev.tallow.remote.image.TableChunks;
 import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.image.TableChunks;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One tenant's imported seeds. No backup refers to them: a full compares its snapshots with them,
@@ -48,7 +48,9 @@ public record Seeds(Storage storage, TenantCatalog catalog) {
   record Manifest(long time, Map<String, List<Chunk>> tables) {}
 
   public SeedKey getOrCreateKey() throws IOException {
-    storage.objects().create(getKeyPath(), storage.documents().encode(SeedKey.generate(catalog.getTenant())));
+    storage
+        .objects()
+        .create(getKeyPath(), storage.documents().encode(SeedKey.generate(catalog.getTenant())));
     return readKey();
   }
 
@@ -57,7 +59,9 @@ public record Seeds(Storage storage, TenantCatalog catalog) {
     try {
       return storage.readDocument(getKeyPath(), SeedKey.class);
     } catch (FileNotFoundException e) {
-      throw new RefusedException("the repository has no seed key of tenant %s; export its seed again".formatted(catalog.getTenant()));
+      throw new RefusedException(
+          "the repository has no seed key of tenant %s; export its seed again"
+              .formatted(catalog.getTenant()));
     }
   }
 
@@ -66,7 +70,8 @@ public record Seeds(Storage storage, TenantCatalog catalog) {
    *
    * @param progress receives the size of each copied chunk
    */
-  public SeedFiles.Summary importSeed(SeedFiles seed, Executor executor, LongConsumer progress) throws IOException {
+  public SeedFiles.Summary importSeed(SeedFiles seed, Executor executor, LongConsumer progress)
+      throws IOException {
     Collection<String> problems = new ConcurrentLinkedQueue<>();
     Collection<SeedFiles.Entry> imported = new ConcurrentLinkedQueue<>();
     Set<String> storedNames = listStoredNames();
@@ -76,21 +81,25 @@ public record Seeds(Storage storage, TenantCatalog catalog) {
         imported.add(entry);
         continue;
       }
-      copies.add(() -> {
-        byte[] content;
-        try {
-          content = seed.readRun(entry);
-        } catch (IOException e) {
-          problems.add("run %s of table %s is unreadable: %s".formatted(entry.run().name(), entry.table(), e.getMessage()));
-          return 0L;
-        }
-        storage.objects().create(getDirectory() + "/" + entry.run().name(), content);
-        imported.add(entry);
-        progress.accept(content.length);
-        return entry.run().size();
-      });
+      copies.add(
+          () -> {
+            byte[] content;
+            try {
+              content = seed.readRun(entry);
+            } catch (IOException e) {
+              problems.add(
+                  "run %s of table %s is unreadable: %s"
+                      .formatted(entry.run().name(), entry.table(), e.getMessage()));
+              return 0L;
+            }
+            storage.objects().create(getDirectory() + "/" + entry.run().name(), content);
+            imported.add(entry);
+            progress.accept(content.length);
+            return entry.run().size();
+          });
     }
-    long writtenBytes = IoFutures.callAll(copies, executor).stream().mapToLong(Long::longValue).sum();
+    long writtenBytes =
+        IoFutures.callAll(copies, executor).stream().mapToLong(Long::longValue).sum();
     if (!imported.isEmpty()) {
       writeManifest(imported);
     }
@@ -100,24 +109,39 @@ public record Seeds(Storage storage, TenantCatalog catalog) {
   private Set<String> listStoredNames() throws IOException {
     Set<String> names = new HashSet<>();
     for (ObjectStore.Entry directory : storage.objects().list(getDirectory())) {
-      storage.objects().list(getDirectory() + "/" + directory.name()).forEach(file -> names.add(directory.name() + "/" + file.name()));
+      storage
+          .objects()
+          .list(getDirectory() + "/" + directory.name())
+          .forEach(file -> names.add(directory.name() + "/" + file.name()));
     }
     return names;
   }
 
   private void writeManifest(Collection<SeedFiles.Entry> entries) throws IOException {
     Map<String, List<Chunk>> tables = new TreeMap<>();
-    for (SeedFiles.Entry entry : entries.stream().sorted(Comparator.comparing(SeedFiles.Entry::keys, KeyRanges.BY_START)).toList()) {
-      tables.computeIfAbsent(entry.table(), table -> new ArrayList<>()).add(new Chunk(entry.keys(), List.of(entry.run())));
+    for (SeedFiles.Entry entry :
+        entries.stream()
+            .sorted(Comparator.comparing(SeedFiles.Entry::keys, KeyRanges.BY_START))
+            .toList()) {
+      tables
+          .computeIfAbsent(entry.table(), table -> new ArrayList<>())
+          .add(new Chunk(entry.keys(), List.of(entry.run())));
     }
     for (Map.Entry<String, List<Chunk>> table : tables.entrySet()) {
       table.setValue(writeIndexes(table.getValue()));
     }
     long time = entries.stream().mapToLong(SeedFiles.Entry::time).max().orElseThrow();
-    storage.objects().create(getManifestDirectory() + "/" + UUID.randomUUID(), storage.documents().encode(new Manifest(time, tables)));
+    storage
+        .objects()
+        .create(
+            getManifestDirectory() + "/" + UUID.randomUUID(),
+            storage.documents().encode(new Manifest(time, tables)));
   }
 
-  /** An index holds only adjacent chunks, so that its range does not claim the rows of a missing one. */
+  /**
+   * An index holds only adjacent chunks, so that its range does not claim the rows of a missing
+   * one.
+   */
   private List<Chunk> writeIndexes(List<Chunk> chunks) throws IOException {
     ChunkIndexes writer = new ChunkIndexes(storage, getDirectory());
     List<Chunk> indexes = new ArrayList<>();
@@ -128,7 +152,8 @@ public record Seeds(Storage storage, TenantCatalog catalog) {
       if (previous.overlaps(chunk.range())) {
         continue;
       }
-      if (group.size() == ChunkIndexes.CHUNK_COUNT || !Arrays.equals(previous.end(), chunk.range().start())) {
+      if (group.size() == ChunkIndexes.CHUNK_COUNT
+          || !Arrays.equals(previous.end(), chunk.range().start())) {
         indexes.add(writer.writeIndex(group));
         group.clear();
       }
@@ -140,18 +165,25 @@ public record Seeds(Storage storage, TenantCatalog catalog) {
 
   /** Lists the names of the completed imports. */
   List<String> listManifests() throws IOException {
-    return storage.objects().list(getManifestDirectory()).stream().map(ObjectStore.Entry::name).toList();
+    return storage.objects().list(getManifestDirectory()).stream()
+        .map(ObjectStore.Entry::name)
+        .toList();
   }
 
-  /** Opens {@code table} in those of the imports {@code names} that are newer than {@code minTime}. */
+  /**
+   * Opens {@code table} in those of the imports {@code names} that are newer than {@code minTime}.
+   */
   List<TableChunks> openTable(List<String> names, String table, long minTime) throws IOException {
     List<TableChunks> seeds = new ArrayList<>();
     for (String name : names) {
       try {
-        Manifest manifest = storage.readDocument(getManifestDirectory() + "/" + name, Manifest.class);
+        Manifest manifest =
+            storage.readDocument(getManifestDirectory() + "/" + name, Manifest.class);
         List<Chunk> indexes = manifest.tables().get(table);
         if (indexes != null && manifest.time() > minTime) {
-          seeds.add(TableChunks.openUnreferenced(storage, catalog.getTenant(), getDirectory(), table, indexes));
+          seeds.add(
+              TableChunks.openUnreferenced(
+                  storage, catalog.getTenant(), getDirectory(), table, indexes));
         }
       } catch (CorruptObjectException | FileNotFoundException e) {
         LOG.warn("a seed of tenant {} is ignored: {}", catalog.getTenant(), e.toString());

@@ -85,7 +85,10 @@ final class SnapshotWindows {
     return changed;
   }
 
-  /** Whether an operation on all of the table's rows lies between its first snapshot's {@code logFrom} and {@code end}. */
+  /**
+   * Whether an operation on all of the table's rows lies between its first snapshot's {@code
+   * logFrom} and {@code end}.
+   */
   static boolean hasDdl(CatalogState log, TableProgress table, long end) {
     return listOperations(log, table.getFirstLogFrom(), end).stream()
         .filter(operation -> operation.findTable().filter(table.getName()::equals).isPresent())

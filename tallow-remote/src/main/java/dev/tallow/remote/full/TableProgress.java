@@ -1,12 +1,11 @@
 package dev.tallow.remote.full;
 
-import org.jspecify.annotations.Nullable;
-import dev.tallow.common.model.SourceFile;
 import dev.tallow.common.full.TableSnapshot;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.FullManifest.Chunk;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.KeyRanges;
+import dev.tallow.common.model.SourceFile;
 import dev.tallow.common.store.ChunkIndexes;
 import dev.tallow.remote.catalog.Sharing;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One table of a running full.
@@ -41,7 +41,9 @@ record TableProgress(
       long logFrom,
       long cut,
       List<FullManifest.Cutoff> cutoffs,
-      List<Chunk> chunks, long sourceBytes, @Nullable List<SourceFile> files) {}
+      List<Chunk> chunks,
+      long sourceBytes,
+      @Nullable List<SourceFile> files) {}
 
   /** A checkpoint before format version 3 lacks {@code parts} and {@code sharing}. */
   TableProgress {
@@ -145,7 +147,13 @@ record TableProgress(
     }
     return new TableProgress(
         new TableSnapshot(
-            next.name(), next.schema(), next.enabled(), next.splitKeys(), next.cutoffs(), ranges, next.files()),
+            next.name(),
+            next.schema(),
+            next.enabled(),
+            next.splitKeys(),
+            next.cutoffs(),
+            ranges,
+            next.files()),
         nextLogFrom,
         nextCut,
         Collections.nCopies(ranges.size(), List.of()),
@@ -179,11 +187,18 @@ record TableProgress(
             - estimateRemainingBytes();
     return stored.isEmpty()
         ? Optional.empty()
-        : Optional.of(new Part(logFrom, cut, cutoffs, stored, sourceBytes, clipFiles(ranges))); }
+        : Optional.of(new Part(logFrom, cut, cutoffs, stored, sourceBytes, clipFiles(ranges)));
+  }
 
   private @Nullable List<SourceFile> clipFiles(List<KeyRange> ranges) {
-    return snapshot.files() == null ? null
-        : snapshot.files().stream().flatMap(file -> KeyRanges.intersectRanges(file.range(), ranges).stream().map(keys -> new SourceFile(file.id(), keys))).toList();
+    return snapshot.files() == null
+        ? null
+        : snapshot.files().stream()
+            .flatMap(
+                file ->
+                    KeyRanges.intersectRanges(file.range(), ranges).stream()
+                        .map(keys -> new SourceFile(file.id(), keys)))
+            .toList();
   }
 
   private static List<KeyRange> listRanges(List<Chunk> chunks) {
@@ -219,7 +234,12 @@ record TableProgress(
         allParts.get(0).cut(),
         snapshot.splitKeys(),
         allParts.stream().flatMap(part -> part.cutoffs().stream()).toList(),
-        listChunks().stream().filter(chunk -> !chunk.isEmpty()).toList(), renewals,
-   allParts.stream().anyMatch(part -> part.files() == null) ? null : allParts.stream().flatMap(part -> Objects.requireNonNull(part.files()).stream()).toList());
+        listChunks().stream().filter(chunk -> !chunk.isEmpty()).toList(),
+        renewals,
+        allParts.stream().anyMatch(part -> part.files() == null)
+            ? null
+            : allParts.stream()
+                .flatMap(part -> Objects.requireNonNull(part.files()).stream())
+                .toList());
   }
 }

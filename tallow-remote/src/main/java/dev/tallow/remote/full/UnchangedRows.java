@@ -1,15 +1,14 @@
 package dev.tallow.remote.full;
 
+import dev.tallow.common.full.TableSnapshot;
 import dev.tallow.common.model.FullManifest.Chunk;
-import java.io.IOException;
 import dev.tallow.common.model.KeyRange;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.tallow.common.model.SourceFile;
 import dev.tallow.remote.image.TableChunks;
-import dev.tallow.common.full.TableSnapshot;
 import dev.tallow.remote.image.TenantImage;
-
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a snapshot whose store files an earlier full has proven. A re-baseline shares their
@@ -30,12 +29,18 @@ record UnchangedRows(List<KeyRange> ranges) {
 
   static UnchangedRows of(TenantImage.TableImage image, TableSnapshot snapshot) {
     List<SourceFile> after = snapshot.files();
-    return after == null ? NONE : image.findSourceFiles().map(before -> new UnchangedRows(SourceFile.listUnchangedRanges(before, after))).orElse(NONE);
+    return after == null
+        ? NONE
+        : image
+            .findSourceFiles()
+            .map(before -> new UnchangedRows(SourceFile.listUnchangedRanges(before, after)))
+            .orElse(NONE);
   }
 
   /** Shares the unchanged rows at the start of {@code keys}, or returns the changed ones there. */
   Prefix sharePrefix(KeyRange keys, ChunkSharer sharer) throws IOException {
-    KeyRange unchanged = ranges.stream().filter(keys::overlaps).map(keys::intersect).findFirst().orElse(null);
+    KeyRange unchanged =
+        ranges.stream().filter(keys::overlaps).map(keys::intersect).findFirst().orElse(null);
     if (unchanged == null) {
       return new Prefix(keys, null);
     }

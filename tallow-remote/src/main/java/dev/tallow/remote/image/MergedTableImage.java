@@ -1,7 +1,5 @@
 package dev.tallow.remote.image;
 
-import java.util.Optional;
-import dev.tallow.common.model.SourceFile;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellCursors;
@@ -10,6 +8,7 @@ import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.SourceFile;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.resolve.MaskedCells;
 import dev.tallow.common.resolve.SupersededPutGuard;
@@ -20,6 +19,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +63,8 @@ final class MergedTableImage implements TenantImage.TableImage {
 
   @Override
   public TableChunks getChunks() {
-    return chunks; }
+    return chunks;
+  }
 
   @Override
   public Optional<List<SourceFile>> findSourceFiles() {

@@ -1,6 +1,5 @@
 package dev.tallow.remote.image;
 
-import dev.tallow.common.store.Checksums;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.FullManifest;
@@ -8,6 +7,7 @@ import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.Checksums;
 import dev.tallow.common.store.ChunkIndexes;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.RunFormat;
@@ -83,9 +83,13 @@ final class RunOpener {
   /** Reads a run, and checks it against its checksum. */
   void verifyRun(String directory, ObjectRef run, long runOffset) throws IOException {
     String path = directory + "/" + run.name();
-    byte[] content = guard(path, () -> storage.objects().read(path, runOffset, Math.toIntExact(run.size())));
+    byte[] content =
+        guard(path, () -> storage.objects().read(path, runOffset, Math.toIntExact(run.size())));
     if (Checksums.compute(content) != run.checksum()) {
-      throw reportIfDamaged(path, new CorruptObjectException(path, "the run at offset " + runOffset + " fails its checksum"));
+      throw reportIfDamaged(
+          path,
+          new CorruptObjectException(
+              path, "the run at offset " + runOffset + " fails its checksum"));
     }
   }
 

@@ -1,8 +1,8 @@
 package dev.tallow.remote.image;
 
-import dev.tallow.common.model.Cell;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.FullManifest.Chunk;
 import dev.tallow.common.model.KeyRange;

@@ -1,11 +1,11 @@
 package dev.tallow.remote.image;
 
-import dev.tallow.common.model.SourceFile;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.SourceFile;
 import dev.tallow.common.model.TableSchema;
 import java.io.Closeable;
 import java.io.IOException;

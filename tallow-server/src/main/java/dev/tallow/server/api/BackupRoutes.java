@@ -1,12 +1,11 @@
 package dev.tallow.server.api;
 
-import dev.tallow.common.crypto.SeedKey;
-import dev.tallow.remote.full.Seeds;
 import static dev.tallow.server.api.TenantParameter.requireTenant;
 
 import dev.tallow.common.config.CatalogSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.Units;
+import dev.tallow.common.crypto.SeedKey;
 import dev.tallow.common.link.SealRequests;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
@@ -19,6 +18,7 @@ import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.catalog.Verifier;
 import dev.tallow.remote.full.FullProgressReader;
+import dev.tallow.remote.full.Seeds;
 import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.ApiRequest;
 import dev.tallow.rpc.api.BackupView;
@@ -52,7 +52,7 @@ record BackupRoutes(
         Route.ofPost("/v1/tenants/{tenant}/seal", this::requestSeal),
         Route.ofPost("/v1/tenants/{tenant}/verify", this::verifyTenant, "deep"),
         Route.ofPost("/v1/tenants/{tenant}/seed-key", this::getSeedKey),
- Route.ofGet("/v1/backups/{id}", this::getBackup).withAccess(Route.Access.TENANT),
+        Route.ofGet("/v1/backups/{id}", this::getBackup).withAccess(Route.Access.TENANT),
         Route.ofPost("/v1/backups/{id}/cancel", this::cancelBackup, "dry_run"),
         Route.ofPost("/v1/backups/{id}/expire", this::expireBackup, "dry_run"));
   }

@@ -87,7 +87,10 @@ final class ChunkSender {
       return ChunkReply.of(Outcome.DIFFERS);
     }
     pipeline.waitUntilEmpty();
-    return remote.sendChunk(new ChunkRequest(task.id(), keys, Step.REUSE, Cell.EMPTY, 0, List.of(), true, task.routingKey()), Cell.EMPTY);
+    return remote.sendChunk(
+        new ChunkRequest(
+            task.id(), keys, Step.REUSE, Cell.EMPTY, 0, List.of(), true, task.routingKey()),
+        Cell.EMPTY);
   }
 
   private final class Transfer {

@@ -1,10 +1,10 @@
 package dev.tallow.source.full;
 
-import dev.tallow.common.full.ChunkReply;
 import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.config.LinkSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.full.ChunkCutter;
+import dev.tallow.common.full.ChunkReply;
 import dev.tallow.common.full.FullRemote;
 import dev.tallow.common.full.FullRemote.RangeId;
 import dev.tallow.common.full.FullRemote.RangeTask;
@@ -185,11 +185,14 @@ public final class RangeSender {
     RunFormat format = context.runFormats().apply(task.id().full().tenant());
     long chunkBytes = context.settings().get().get(FullSettings.CHUNK_SIZE);
     ChunkSender sender = new ChunkSender(context.remote(), format, task, pipeline, chunkBytes / 4);
-KeyRange remaining = keys;
+    KeyRange remaining = keys;
     do {
       ChunkReply reply = sender.requestReuse(remaining);
       KeyRange prefix = reply.getPrefix(remaining);
-      byte[] end = reply.outcome() == ChunkReply.Outcome.STORED ? prefix.end() : readAndSend(task, prefix, sender, pipeline, sliceEnd);
+      byte[] end =
+          reply.outcome() == ChunkReply.Outcome.STORED
+              ? prefix.end()
+              : readAndSend(task, prefix, sender, pipeline, sliceEnd);
       if (Arrays.equals(end, keys.end())) {
         return null;
       }
@@ -199,15 +202,21 @@ KeyRange remaining = keys;
   }
 
   /** Sends chunks of {@code keys} until {@code sliceEnd}, and returns the end of the last one. */
-  private byte[] readAndSend(RangeTask task, KeyRange keys, ChunkSender sender, ChunkPipeline pipeline, long sliceEnd) throws IOException, InterruptedException {
-    try (CellCursor cells = context.source().readSnapshot(task.id().snapshot(), keys, task.ttlTime())) {
-      ChunkCutter cutter = new ChunkCutter(cells, keys, context.settings().get().get(FullSettings.CHUNK_SIZE));
+  private byte[] readAndSend(
+      RangeTask task, KeyRange keys, ChunkSender sender, ChunkPipeline pipeline, long sliceEnd)
+      throws IOException, InterruptedException {
+    try (CellCursor cells =
+        context.source().readSnapshot(task.id().snapshot(), keys, task.ttlTime())) {
+      ChunkCutter cutter =
+          new ChunkCutter(cells, keys, context.settings().get().get(FullSettings.CHUNK_SIZE));
       while (true) {
         ChunkCutter.Piece piece = cutter.nextPiece();
         readThrottle.accept(piece.cells().stream().mapToLong(Cell::rawSize).sum());
         sender.send(piece);
         pipeline.waitForCapacity();
-        if (!piece.continues() && (Arrays.equals(piece.keys().end(), keys.end()) || context.clock().millis() >= sliceEnd)) {
+        if (!piece.continues()
+            && (Arrays.equals(piece.keys().end(), keys.end())
+                || context.clock().millis() >= sliceEnd)) {
           return piece.keys().end();
         }
       }

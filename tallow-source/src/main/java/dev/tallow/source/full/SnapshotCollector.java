@@ -1,8 +1,8 @@
 package dev.tallow.source.full;
 
+import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.full.FullRemote;
 import dev.tallow.common.model.KeyRange;
-import dev.tallow.common.config.FullSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,12 +15,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the snapshots that no full needs, and enforces {@code full.pinned-cap} even with the link
- * down. Deleting a needed snapshot is safe: its full finds it missing and takes another for its unsent rows.
+ * down. Deleting a needed snapshot is safe: its full finds it missing and takes another for its
+ * unsent rows.
  */
 public final class SnapshotCollector {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotCollector.class);
 
-  /** This fraction of the cap stays free for the files archived between two checks, and bounds those of sent rows. */
+  /**
+   * This fraction of the cap stays free for the files archived between two checks, and bounds those
+   * of sent rows.
+   */
   private static final int SLACK_DIVISOR = 20;
 
   private final FullAgentContext context;
@@ -70,12 +74,17 @@ public final class SnapshotCollector {
   private boolean isNeeded(String name, FullRemote.SnapshotNames needed) throws IOException {
     List<KeyRange> unsent = needed.unsentRanges().get(name);
     long slackBytes = getPinnedCap() / SLACK_DIVISOR;
-    return needed.names().contains(name) && (unsent == null || pinnedBytes <= slackBytes || context.source().measurePinnedBytes(name, unsent) <= slackBytes);
+    return needed.names().contains(name)
+        && (unsent == null
+            || pinnedBytes <= slackBytes
+            || context.source().measurePinnedBytes(name, unsent) <= slackBytes);
   }
 
-  private FullRemote.SnapshotNames listNeededSnapshots(String tenant) throws IOException, InterruptedException {
+  private FullRemote.SnapshotNames listNeededSnapshots(String tenant)
+      throws IOException, InterruptedException {
     return !context.spool().open(tenant).getState().mode().isProtected()
-        ? new FullRemote.SnapshotNames(Set.of(), Map.of()) : context.remote().listNeededSnapshots(tenant);
+        ? new FullRemote.SnapshotNames(Set.of(), Map.of())
+        : context.remote().listNeededSnapshots(tenant);
   }
 
   /** Measures pinned files, and deletes the snapshots that pin most until the rest fit the cap. */

@@ -1,13 +1,11 @@
 package dev.tallow.source.full;
 
-import java.util.Objects;
-import java.util.Optional;
-import dev.tallow.common.work.Stall;
 import dev.tallow.common.full.FullRemote;
 import dev.tallow.common.full.FullRemote.SnapshotRequest;
 import dev.tallow.common.full.SnapshotSource;
 import dev.tallow.common.full.TableSnapshot;
 import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.work.Stall;
 import dev.tallow.source.capture.CaptureClock;
 import dev.tallow.source.spool.SpoolState;
 import java.io.IOException;
@@ -18,6 +16,8 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -75,7 +75,8 @@ public final class SnapshotTaker {
       attempt = new Attempt(request, Math.max(request.notBefore(), spool.sealedTo()));
       attempts.put(tenant, attempt);
     }
-    // A committed attempt expires after ABANDON_TIMEOUT, so a repository that lost the commit gets new snapshots.
+    // A committed attempt expires after ABANDON_TIMEOUT, so a repository that lost the commit gets
+    // new snapshots.
     if (attempt.committed) {
       return;
     }
@@ -93,7 +94,9 @@ public final class SnapshotTaker {
     List<Stall> stalls = new ArrayList<>();
     for (Attempt attempt : attempts.values()) {
       Stall stall = attempt.stall;
-      if (stall != null && now - stall.since() >= STALL_DEADLINE.toMillis() && attempt.advancedAt > now - STALL_DEADLINE.toMillis()) {
+      if (stall != null
+          && now - stall.since() >= STALL_DEADLINE.toMillis()
+          && attempt.advancedAt > now - STALL_DEADLINE.toMillis()) {
         stalls.add(stall);
       }
     }
@@ -121,7 +124,7 @@ public final class SnapshotTaker {
     private CaptureClock.@Nullable Barrier barrier;
     private boolean committed;
     private long retryTime;
- private volatile @Nullable Stall stall;
+    private volatile @Nullable Stall stall;
     private volatile long advancedAt = Long.MAX_VALUE;
 
     Attempt(SnapshotRequest request, long minLogFrom) {
@@ -164,7 +167,8 @@ public final class SnapshotTaker {
     private boolean takeSnapshots() throws IOException, InterruptedException {
       // Outside the gate, which would count the retries as snapshots and pause all other tenants.
       if (stall != null && listing != null) {
-        Optional<String> offline = context.source().describeOfflineRegions(tenant, listing.pendingTables().element());
+        Optional<String> offline =
+            context.source().describeOfflineRegions(tenant, listing.pendingTables().element());
         if (offline.isPresent()) {
           recordFailure(offline.get(), "assign the region with the HBase shell or HBCK2");
           return false;
@@ -206,14 +210,20 @@ public final class SnapshotTaker {
         context.source().takeSnapshot(tenant, table, name).ifPresent(snapshots::add);
       } catch (IOException | RuntimeException e) {
         snapshotNames.remove(name);
-        recordFailure(Objects.requireNonNullElse(e.getMessage(), e.toString()), "check the table and the log of the HBase master"); throw e; }
+        recordFailure(
+            Objects.requireNonNullElse(e.getMessage(), e.toString()),
+            "check the table and the log of the HBase master");
+        throw e;
+      }
       stall = null;
-      pendingTables.remove(); }
+      pendingTables.remove();
+    }
 
     private void recordFailure(String cause, String nextStep) {
       long now = context.clock().millis();
       Stall previous = stall;
-      stall = new Stall("snapshot", tenant, previous == null ? now : previous.since(), cause, nextStep);
+      stall =
+          new Stall("snapshot", tenant, previous == null ? now : previous.since(), cause, nextStep);
       retryTime = now + RETRY_DELAY.toMillis();
     }
   }

@@ -1,10 +1,9 @@
 package dev.tallow.source.full;
 
-import java.util.stream.Collectors;
-import dev.tallow.common.work.Stall;
 import dev.tallow.common.full.FullRemote;
 import dev.tallow.common.full.FullRemote.Assignments;
 import dev.tallow.common.work.Ownership;
+import dev.tallow.common.work.Stall;
 import dev.tallow.source.spool.SpoolState;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -14,15 +13,17 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Keeps an agent's view of the work that the reachable servers have for it. Thread-safe. */
 public final class WorkPoller {
   private final FullAgentContext context;
- private final SnapshotTaker taker;
+  private final SnapshotTaker taker;
   private volatile Map<Long, Assignments> assignments = Map.of();
   private volatile Set<String> heldTenants = Set.of();
 
-  public WorkPoller(FullAgentContext context, SnapshotTaker taker) { this.taker = taker;
+  public WorkPoller(FullAgentContext context, SnapshotTaker taker) {
+    this.taker = taker;
     this.context = context;
   }
 
@@ -31,7 +32,13 @@ public final class WorkPoller {
     Map<Long, Assignments> known = assignments;
     FullRemote.Poll poll =
         new FullRemote.Poll(
-            ownership.getSelf(), ownership.getMembers(), heldTenants, taker.listStalls().stream().map(Stall::tenant).collect(Collectors.toCollection(TreeSet::new)), Set.copyOf(known.keySet()));
+            ownership.getSelf(),
+            ownership.getMembers(),
+            heldTenants,
+            taker.listStalls().stream()
+                .map(Stall::tenant)
+                .collect(Collectors.toCollection(TreeSet::new)),
+            Set.copyOf(known.keySet()));
     Map<Long, Assignments> current = new LinkedHashMap<>();
     for (FullRemote.Work work : context.remote().poll(poll)) {
       current.put(

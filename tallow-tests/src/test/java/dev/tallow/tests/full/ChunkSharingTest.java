@@ -1,6 +1,5 @@
 package dev.tallow.tests.full;
 
-import java.nio.file.StandardOpenOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -18,6 +17,7 @@ import dev.tallow.remote.catalog.Verifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -185,7 +185,8 @@ class ChunkSharingTest extends FullSimulationTestBase {
   void rebaselineReplacesADamagedChunkOfAnUnchangedStoreFile() throws Exception {
     start(1, SETTINGS);
     putRows(table, 3_000, 1, 200);
-    Files.write(getFirstObject(simulation.runFull(catalog)), new byte[10], StandardOpenOption.WRITE);
+    Files.write(
+        getFirstObject(simulation.runFull(catalog)), new byte[10], StandardOpenOption.WRITE);
     simulation.appendGap(catalog, simulation.now + HOUR);
 
     assertRestores(simulation.runDueFull(catalog));
@@ -193,7 +194,8 @@ class ChunkSharingTest extends FullSimulationTestBase {
     assertThat(listEventTypes()).contains("corruption");
   }
 
-  @Test void erasureDeletesSharedObjects() throws Exception {
+  @Test
+  void erasureDeletesSharedObjects() throws Exception {
     start(1, SETTINGS);
     putRows(table, 1_000, 1, 200);
     Backup first = simulation.runFull(catalog);

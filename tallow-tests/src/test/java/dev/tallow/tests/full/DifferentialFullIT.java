@@ -1,8 +1,5 @@
 package dev.tallow.tests.full;
 
-import com.google.common.collect.Iterables;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static dev.tallow.tests.full.FullTestTenant.FAMILY;
 import static dev.tallow.tests.full.FullTestTenant.TIMEOUT;
 import static dev.tallow.tests.full.FullTestTenant.getRow;
@@ -10,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.tests.Compactions;
 import dev.tallow.tests.harness.ClusterFixture;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -26,6 +25,7 @@ import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What fulls read from snapshots, and what they cost on the link (T7). */
 class DifferentialFullIT {
@@ -96,7 +96,11 @@ class DifferentialFullIT {
     tenant.putRows(table, IntStream.range(0, ROW_COUNT), VALUE_LENGTH);
     assertThat(FIXTURE.runCommand("seed", "import", disk.toString()).exitCode()).isEqualTo(2);
 
-    JsonNode exported = FIXTURE.runJson("seed", "export", tenant.name, "--to", disk.toString()).get("tenants").get(0);
+    JsonNode exported =
+        FIXTURE
+            .runJson("seed", "export", tenant.name, "--to", disk.toString())
+            .get("tenants")
+            .get(0);
     tenant.putRows(table, IntStream.range(0, 1000), VALUE_LENGTH);
     FIXTURE.runJson("seed", "export", "--all", "--to", disk.toString());
     JsonNode imported = FIXTURE.runJson("seed", "import", disk.toString());
@@ -106,8 +110,10 @@ class DifferentialFullIT {
 
     assertThat(imported.get("tenants")).contains(exported);
     JsonNode baseline = Iterables.getLast(tenant.listFulls());
-    System.out.printf("seeded: table=%s link=%s%n", baseline.get("stored_bytes"), baseline.get("link_bytes"));
-    assertThat(baseline.get("link_bytes").asLong()).isBetween(1000L * VALUE_LENGTH, 2000L * VALUE_LENGTH);
+    System.out.printf(
+        "seeded: table=%s link=%s%n", baseline.get("stored_bytes"), baseline.get("link_bytes"));
+    assertThat(baseline.get("link_bytes").asLong())
+        .isBetween(1000L * VALUE_LENGTH, 2000L * VALUE_LENGTH);
     tenant.assertRestores(baseline);
     await().atMost(TIMEOUT).until(() -> tenant.countSnapshots() == 0);
   }
@@ -134,7 +140,8 @@ class DifferentialFullIT {
 
     JsonNode rebaseline = Iterables.getLast(tenant.listFulls());
     for (JsonNode backup : FIXTURE.runJson("backup", "list", tenant.name)) {
-      if (backup.get("state").asText().equals("complete") && !backup.get("anchor").equals(rebaseline.get("id"))) {
+      if (backup.get("state").asText().equals("complete")
+          && !backup.get("anchor").equals(rebaseline.get("id"))) {
         FIXTURE.runJson("backup", "expire", backup.get("id").asText());
       }
     }
@@ -142,7 +149,8 @@ class DifferentialFullIT {
     assertThat(FIXTURE.runCommand("verify", tenant.name, "--deep").exitCode()).isZero();
   }
 
-  @Test void everyKindOfStoreFileIsRead() throws Exception {
+  @Test
+  void everyKindOfStoreFileIsRead() throws Exception {
     FullTestTenant tenant = new FullTestTenant(FIXTURE, "files");
     Admin admin = tenant.admin;
     assertThat(tenant.runFull().get("state").asText()).isEqualTo("complete");

@@ -65,7 +65,8 @@ class FullQueueTest extends FullSimulationTestBase {
 
   @Test
   void baselineWhoseSnapshotsFailAdmitsTheFullsBehindIt() throws Exception {
-    simulation = new FullSimulation(directory.resolve("admission"), 1, Map.of("full.admission-size", "1KB"));
+    simulation =
+        new FullSimulation(directory.resolve("admission"), 1, Map.of("full.admission-size", "1KB"));
     simulation.source.offlineTenants.add("offline");
     TenantCatalog offline = startBaseline("offline", 100);
     TenantCatalog larger = startBaseline("larger", 200);

@@ -238,7 +238,7 @@ final class FullSimulation implements CaptureClock {
             source,
             link);
     collector = new SnapshotCollector(context);
-poller = new WorkPoller(context, collector.getTaker());
+    poller = new WorkPoller(context, collector.getTaker());
     sender = new RangeSender(context, poller, rawBytes -> {}, Runnable::run);
   }
 

@@ -167,4 +167,12 @@ final class FullTestTenant {
     }
     return cells;
   }
+
+  /** Starts a full that sends everything, and waits until it has stored a chunk. */
+  String startResend() throws Exception {
+    await().atMost(TIMEOUT).until(() -> countSnapshots() == 0);
+    String id = fixture.runJson("backup", "start", name, "--full", "--resend").get("id").asText();
+    await().atMost(TIMEOUT).until(() -> showBackup(id).get("link_bytes").asLong() > 0);
+    return id;
+  }
 }

@@ -1,29 +1,30 @@
 package dev.tallow.tests.full;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.tallow.remote.catalog.Backup;
-import org.junit.jupiter.api.BeforeEach;
-import dev.tallow.common.objectstore.FileObjectStore;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.List;
-import java.util.function.LongConsumer;
-import java.util.Map;
-import com.google.common.base.Preconditions;
-import dev.tallow.source.full.SeedExporter;
-import dev.tallow.common.full.SeedFiles;
-import dev.tallow.common.crypto.SeedKey;
-import dev.tallow.remote.full.Seeds;
-import java.nio.file.StandardOpenOption;
-import dev.tallow.common.storage.Storages;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.nio.file.Path;
+
+import com.google.common.base.Preconditions;
 import com.google.common.primitives.Bytes;
+import dev.tallow.common.crypto.SeedKey;
+import dev.tallow.common.full.SeedFiles;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.remote.catalog.Backup;
+import dev.tallow.remote.full.Seeds;
+import dev.tallow.source.full.SeedExporter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Baselines that start from a seed. */
 class SeedTest extends FullSimulationTestBase {
@@ -35,7 +36,9 @@ class SeedTest extends FullSimulationTestBase {
     start(1, Map.of("full.chunk-size", "64KB"));
     putRows(table, 20_000, 1, 200);
     seeds = new Seeds(simulation.repositoryStorage, catalog);
-    files = new SeedFiles(Storages.open(new FileObjectStore(directory.resolve("disk"))), seeds.getOrCreateKey());
+    files =
+        new SeedFiles(
+            Storages.open(new FileObjectStore(directory.resolve("disk"))), seeds.getOrCreateKey());
   }
 
   @Test
@@ -51,7 +54,8 @@ class SeedTest extends FullSimulationTestBase {
     assertRestores(full);
     assertThat(summary.problems()).isEmpty();
     assertThat(full.linkBytes()).isBetween(changeBytes / 2, full.storedBytes() / 10);
-    assertThat(simulation.repositoryStorage.objects().list(catalog.getDirectory() + "/seed")).isEmpty();
+    assertThat(simulation.repositoryStorage.objects().list(catalog.getDirectory() + "/seed"))
+        .isEmpty();
   }
 
   @Test
@@ -74,13 +78,18 @@ class SeedTest extends FullSimulationTestBase {
   @Test
   void exportAndImportResume() throws Exception {
     AtomicInteger writtenCount = new AtomicInteger();
-    assertThatThrownBy(() -> exportSeed(bytes -> Preconditions.checkState(writtenCount.incrementAndGet() < 50))).isInstanceOf(IllegalStateException.class);
+    assertThatThrownBy(
+            () ->
+                exportSeed(bytes -> Preconditions.checkState(writtenCount.incrementAndGet() < 50)))
+        .isInstanceOf(IllegalStateException.class);
     long partialBytes = importSeed().writtenBytes();
     simulation.source.rangeCount = 3;
 
     SeedFiles.Summary exported = exportSeed(bytes -> {});
 
-    assertThat(exported.writtenBytes()).isPositive().isEqualTo(exported.storedBytes() - partialBytes);
+    assertThat(exported.writtenBytes())
+        .isPositive()
+        .isEqualTo(exported.storedBytes() - partialBytes);
     assertThat(importSeed().writtenBytes()).isEqualTo(exported.writtenBytes());
     assertThat(simulation.source.snapshots).isEmpty();
     Backup full = simulation.runFull(catalog);
@@ -93,7 +102,10 @@ class SeedTest extends FullSimulationTestBase {
     long chunkCount = exportSeed(bytes -> {}).chunkCount();
     List<String> problems = new ArrayList<>();
 
-    assertThat(new SeedFiles(files.storage(), SeedKey.generate(catalog.getTenant())).listEntries(problems)).isEmpty();
+    assertThat(
+            new SeedFiles(files.storage(), SeedKey.generate(catalog.getTenant()))
+                .listEntries(problems))
+        .isEmpty();
 
     assertThat(problems).hasSize((int) chunkCount);
     for (Path run : listRuns()) {
@@ -101,8 +113,16 @@ class SeedTest extends FullSimulationTestBase {
     }
   }
 
-  private SeedFiles.Summary exportSeed(LongConsumer progress) throws IOException, InterruptedException {
-    return new SeedExporter(simulation.source, files, 64_000, () -> Instant.ofEpochMilli(simulation.now), Runnable::run, progress).exportTenant();
+  private SeedFiles.Summary exportSeed(LongConsumer progress)
+      throws IOException, InterruptedException {
+    return new SeedExporter(
+            simulation.source,
+            files,
+            64_000,
+            () -> Instant.ofEpochMilli(simulation.now),
+            Runnable::run,
+            progress)
+        .exportTenant();
   }
 
   private SeedFiles.Summary importSeed() throws IOException {

@@ -1,14 +1,9 @@
 package dev.tallow.tests.full;
 
-import java.util.stream.Collectors;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import dev.tallow.common.full.Rows;
-import dev.tallow.common.model.SourceFile;
-import com.google.common.primitives.Bytes;
-import java.util.HashSet;
-import java.io.IOException;
-import java.util.Set;
 import dev.tallow.common.full.SnapshotSource;
 import dev.tallow.common.full.TableSnapshot;
 import dev.tallow.common.model.Cell;
@@ -17,16 +12,21 @@ import dev.tallow.common.model.CellCursors;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.SourceFile;
 import dev.tallow.common.model.TableSchema;
 import java.io.FileNotFoundException;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The simulation's HBase: tables of single-version cells, and snapshots of them. */
@@ -39,7 +39,7 @@ final class SimulatedSource implements SnapshotSource {
   final Map<String, Snapshot> snapshots = new TreeMap<>();
   Runnable afterSnapshot = () -> {};
   final Set<String> offlineTenants = new HashSet<>();
- int snapshotCount;
+  int snapshotCount;
   int rangeCount = 2;
   long readCellCount;
 
@@ -91,12 +91,18 @@ final class SimulatedSource implements SnapshotSource {
   }
 
   @Override
-public Optional<String> describeOfflineRegions(String tenant, String table) {
-  return Optional.of(tenant).filter(offlineTenants::contains).map(name -> "a region of " + name + " is offline");
-}
+  public Optional<String> describeOfflineRegions(String tenant, String table) {
+    return Optional.of(tenant)
+        .filter(offlineTenants::contains)
+        .map(name -> "a region of " + name + " is offline");
+  }
 
-@Override public Optional<TableSnapshot> takeSnapshot(String tenant, String table, String snapshotName) throws IOException {
- if (offlineTenants.contains(tenant)) { throw new FullSimulation.InjectedFailure(); }
+  @Override
+  public Optional<TableSnapshot> takeSnapshot(String tenant, String table, String snapshotName)
+      throws IOException {
+    if (offlineTenants.contains(tenant)) {
+      throw new FullSimulation.InjectedFailure();
+    }
     List<Cell> cells = List.copyOf(getTable(tenant, table));
     snapshots.put(snapshotName, new Snapshot(tenant, table, cells));
     afterSnapshot.run();
@@ -109,7 +115,13 @@ public Optional<String> describeOfflineRegions(String tenant, String table) {
     var cutoff = new FullManifest.Cutoff(KeyRange.ALL, FAMILY, Long.MAX_VALUE);
     return Optional.of(
         new TableSnapshot(
-            snapshotName, createSchema(table), true, List.of(), List.of(cutoff), ranges, listFiles(cells)));
+            snapshotName,
+            createSchema(table),
+            true,
+            List.of(),
+            List.of(cutoff),
+            ranges,
+            listFiles(cells)));
   }
 
   @Override
@@ -139,7 +151,10 @@ public Optional<String> describeOfflineRegions(String tenant, String table) {
     Snapshot snapshot = snapshots.get(snapshotName);
     TreeSet<Cell> live = getTable(snapshot.tenant(), snapshot.table());
     return measureBytes(
-        snapshot.cells().stream().filter(cell -> excludedRanges.stream().noneMatch(keys -> keys.contains(cell.row()))).filter(cell -> !cell.equals(live.ceiling(cell))).toList());
+        snapshot.cells().stream()
+            .filter(cell -> excludedRanges.stream().noneMatch(keys -> keys.contains(cell.row())))
+            .filter(cell -> !cell.equals(live.ceiling(cell)))
+            .toList());
   }
 
   @Override
@@ -157,11 +172,21 @@ public Optional<String> describeOfflineRegions(String tenant, String table) {
         : new byte[] {(byte) (256 * rangeIndex / rangeCount)};
   }
 
-/** Rows with the same first four bits share a file, which changes whenever one of its cells does. */
+  /**
+   * Rows with the same first four bits share a file, which changes whenever one of its cells does.
+   */
   private static List<SourceFile> listFiles(List<Cell> cells) {
-    return cells.stream().collect(Collectors.groupingBy(cell -> cell.row()[0] & 0xf0)).values().stream()
-        .map(file -> new SourceFile(Longs.fromByteArray(new Rows(file).computeDigest()),
-            new KeyRange(file.get(0).row(), Bytes.concat(Iterables.getLast(file).row(), new byte[1]))))
+    return cells.stream()
+        .collect(Collectors.groupingBy(cell -> cell.row()[0] & 0xf0))
+        .values()
+        .stream()
+        .map(
+            file ->
+                new SourceFile(
+                    Longs.fromByteArray(new Rows(file).computeDigest()),
+                    new KeyRange(
+                        file.get(0).row(),
+                        Bytes.concat(Iterables.getLast(file).row(), new byte[1]))))
         .toList();
   }
 }

@@ -75,7 +75,8 @@ class SnapshotRenewalTest extends FullSimulationTestBase {
     assertRestores(simulation.runFull(catalog));
   }
 
-  @Test void truncationBetweenTheSnapshotsDiscardsTheSentRows() throws Exception {
+  @Test
+  void truncationBetweenTheSnapshotsDiscardsTheSentRows() throws Exception {
     startAndStall(20);
     table.clear();
     simulation.appendOperation(catalog, new Operation.TruncateTable(TABLE));

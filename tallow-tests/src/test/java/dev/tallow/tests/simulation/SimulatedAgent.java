@@ -119,7 +119,7 @@ final class SimulatedAgent {
 
   private void startFulls(Simulation simulation, FullAgentContext context) {
     SnapshotCollector collector = new SnapshotCollector(context);
-WorkPoller poller = new WorkPoller(context, collector.getTaker());
+    WorkPoller poller = new WorkPoller(context, collector.getTaker());
     RangeSender sender = new RangeSender(context, poller, rawBytes -> {}, Runnable::run);
     process.repeat(
         1,
