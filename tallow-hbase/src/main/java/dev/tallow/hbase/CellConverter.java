@@ -5,12 +5,21 @@ import dev.tallow.common.model.CellType;
 import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.PrivateCellUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between HBase's cells and Tallow's. */
 public final class CellConverter {
   private CellConverter() {}
 
   public static Cell fromHBase(org.apache.hadoop.hbase.Cell cell, long sequenceId) {
+    return fromHBase(cell, sequenceId, null);
+  }
+
+  /**
+   * Shares the row and family arrays of {@code previous} where they are equal, which saves memory.
+   */
+  public static Cell fromHBase(
+      org.apache.hadoop.hbase.Cell cell, long sequenceId, @Nullable Cell previous) {
     CellType type =
         switch (cell.getType()) {
           case Put -> CellType.PUT;
@@ -20,8 +29,12 @@ public final class CellConverter {
           case DeleteFamilyVersion -> CellType.DELETE_FAMILY_VERSION;
         };
     return new Cell(
-        CellUtil.cloneRow(cell),
-        CellUtil.cloneFamily(cell),
+        previous != null && CellUtil.matchingRows(cell, previous.row())
+            ? previous.row()
+            : CellUtil.cloneRow(cell),
+        previous != null && CellUtil.matchingFamily(cell, previous.family())
+            ? previous.family()
+            : CellUtil.cloneFamily(cell),
         CellUtil.cloneQualifier(cell),
         cell.getTimestamp(),
         type,

@@ -38,7 +38,10 @@ final class RegionCursor implements CellCursor {
 
     boolean advance() throws IOException {
       org.apache.hadoop.hbase.Cell next = scanner.next();
-      cell = next == null ? null : CellConverter.fromHBase(next, Math.max(0, next.getSequenceId()));
+      cell =
+          next == null
+              ? null
+              : CellConverter.fromHBase(next, Math.max(0, next.getSequenceId()), cell);
       scanner.shipped();
       return cell != null && keys.endsAfter(cell.row());
     }

@@ -34,6 +34,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -315,7 +316,7 @@ final class CandidateSource implements Closeable {
             .toList();
 
     return new Basis(
-        TenantImages.openBestEffort(storage, catalog, plan),
+        TenantImages.openBestEffort(storage, catalog, plan, context.executor()),
         exact,
         gapTimes,
         attempt,
@@ -327,13 +328,25 @@ final class CandidateSource implements Closeable {
     return chunks.stream().mapToLong(Chunk::getRawBytes).sum();
   }
 
-  /** Frees what was built for the snapshots that the full has stored or replaced. */
+  /** Frees what was built for the spans and snapshots that the full has stored or replaced. */
   synchronized void releaseUnused(CommitLog<FullState, FullChange> log) throws IOException {
     // A state that is read under the lock is as new as that of any open basis.
     FullState state = log.getCached().state();
     for (String snapshotName : List.copyOf(bases.keySet())) {
-      if (state.findTable(snapshotName).filter(table -> !table.isStored()).isEmpty()) {
+      TableProgress table = state.findTable(snapshotName).orElse(null);
+      if (table == null || table.isStored()) {
         release(snapshotName);
+        continue;
+      }
+      Optional<TenantImage.TableImage> image =
+          findTable(Objects.requireNonNull(bases.get(snapshotName)), table);
+      if (image.isPresent()) {
+        List<KeyRange> remaining =
+            table
+                .listRemainingRanges()
+                .mapToObj(index -> table.snapshot().ranges().get(index).keys())
+                .toList();
+        image.get().releaseSpans(span -> remaining.stream().noneMatch(span::overlaps));
       }
     }
   }

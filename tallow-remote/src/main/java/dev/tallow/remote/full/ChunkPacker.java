@@ -110,7 +110,7 @@ record ChunkPacker(ObjectStore objects, String directory, long packBytes) {
     Sets.difference(Set.copyOf(obsolete), Set.copyOf(retained))
         .forEach(chunk -> names.add(chunk.runs().get(0).name()));
     for (String name : names) {
-      objects.delete(directory + "/" + name);
+      objects.deleteObject(directory + "/" + name);
     }
   }
 }

@@ -6,12 +6,14 @@ import dev.tallow.common.work.Ownership;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.TenantCatalog;
 import java.time.InstantSource;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
  * What a server's side of one running full depends on.
  *
  * @param ownership over the servers
+ * @param executor reads the indexes of log parts
  */
 record FullContext(
     Storage storage,
@@ -19,7 +21,8 @@ record FullContext(
     Backup backup,
     Ownership ownership,
     Supplier<Settings> settings,
-    InstantSource clock) {
+    InstantSource clock,
+    Executor executor) {
   String getDirectory() {
     return catalog.getFullDirectory(backup.id());
   }

@@ -136,7 +136,8 @@ final class FullCoordinator {
   }
 
   /** Checks the plan against the log, and stores the full once nothing is missing. */
-  void advance(FullState state) throws IOException {
+  void advance() throws IOException {
+    FullState state = log.getRecent().state();
     if (!state.mismatches().isEmpty()) {
       catalog.reportMismatch(backup.id(), String.join(", ", state.mismatches()));
     }

@@ -148,13 +148,13 @@ final class FullDispatcher {
 
   /**
    * Lists the agent's next ranges. Ranges are dealt in turn: with hashing, the agent with most of
-   * them would finish alone. Each agent cycles through the spans, starting at a different one, so
-   * that all servers are busy.
+   * them would finish alone. Each agent cycles through the active spans, starting at a different
+   * one, so that all servers are busy.
    */
   private List<Integer> listAgentRanges(TableProgress table, RangeSpans spans, int maxCount) {
     List<String> agents = poll.agents().stream().sorted().toList();
     int agentIndex = agents.indexOf(poll.agent());
-    int firstSpan = agentIndex * spans.getSpanCount() / agents.size();
+    int firstSpan = agentIndex * spans.getActiveSpanCount() / agents.size();
     long offset = table.snapshot().name().hashCode();
     return table
         .listRemainingRanges()
@@ -162,11 +162,14 @@ final class FullDispatcher {
         .boxed()
         .sorted(
             Comparator.comparingInt(
-                    (Integer index) ->
+                    (Integer index) -> spans.getSpanIndex(index) / spans.getActiveSpanCount())
+                .thenComparingInt(
+                    index ->
                         (index - spans.getFirstRange(spans.getSpanIndex(index))) / agents.size())
                 .thenComparingInt(
                     index ->
-                        Math.floorMod(spans.getSpanIndex(index) - firstSpan, spans.getSpanCount())))
+                        Math.floorMod(
+                            spans.getSpanIndex(index) - firstSpan, spans.getActiveSpanCount())))
         .limit(maxCount)
         .toList();
   }

@@ -9,7 +9,6 @@ import dev.tallow.common.full.FullRemote;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
-import dev.tallow.common.store.CachedValue;
 import dev.tallow.common.store.Checksums;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Ownership;
@@ -27,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,12 +35,6 @@ import org.slf4j.LoggerFactory;
 public final class FullServer implements FullRemote {
   private static final Logger LOG = LoggerFactory.getLogger(FullServer.class);
 
-  /** How soon a full's owner sees the commits of other servers. */
-  private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
-
-  /** The same for a full whose ranges all servers commit. */
-  private static final Duration DISTRIBUTED_REFRESH_INTERVAL = Duration.ofSeconds(1);
-
   private static final Duration BLOCKED_LIFETIME = Duration.ofSeconds(15);
 
   private final Storage storage;
@@ -48,23 +42,22 @@ public final class FullServer implements FullRemote {
   private final Ownership ownership;
   private final Supplier<Settings> settings;
   private final InstantSource clock;
+  private final Executor executor;
   private final ChunkReceiver receiver;
-  private final Map<TenantId, Running> running = new ConcurrentHashMap<>();
+  private final Map<TenantId, FullCoordinator> running = new ConcurrentHashMap<>();
 
   /** When an agent last reported that each tenant's full cannot proceed. */
   private final Map<String, Long> blockedTimes = new ConcurrentHashMap<>();
 
-  private record Running(
-      FullCoordinator coordinator,
-      CachedValue<FullState> refresher,
-      CachedValue<FullState> distributedRefresher) {}
-
+  /** {@code executor} reads the indexes of log parts. */
   public FullServer(
       Storage storage,
       Catalog catalog,
       Ownership ownership,
       Supplier<Settings> settings,
-      InstantSource clock) {
+      InstantSource clock,
+      Executor executor) {
+    this.executor = executor;
     this.storage = storage;
     this.catalog = catalog;
     this.ownership = ownership;
@@ -85,20 +78,15 @@ public final class FullServer implements FullRemote {
   /** Notices the tenant's running full and advances it, or frees what an ended full held. */
   public void runOnce(TenantId tenant) throws IOException {
     TenantCatalog tenantCatalog = catalog.open(tenant);
-    Running known = running.get(tenant);
+    FullCoordinator known = running.get(tenant);
     boolean owned = ownership.owns(tenant.name());
-    CatalogState state = owned ? tenantCatalog.getState() : tenantCatalog.refresh();
+    CatalogState state = owned ? tenantCatalog.getState() : tenantCatalog.getRecent();
     Backup backup = FullCoordinator.findUnstoredFull(state).orElse(null);
-    if (known != null
-        && (backup == null || !backup.id().equals(known.coordinator().getId().backupId()))) {
+    if (known != null && (backup == null || !backup.id().equals(known.getId().backupId()))) {
       close(known);
     }
     if (backup != null && owned) {
-      Running full = open(tenantCatalog, backup);
-      boolean distributed =
-          FullDispatcher.isDistributed(full.coordinator().getState(), settings.get());
-      (distributed ? full.distributedRefresher() : full.refresher()).get();
-      full.coordinator().advance(full.coordinator().getState());
+      open(tenantCatalog, backup).advance();
     }
   }
 
@@ -115,9 +103,9 @@ public final class FullServer implements FullRemote {
       return false;
     }
     long cut = backup.findStored().map(Backup.Stored::cut).orElse(0L);
-    Running full = running.get(tenant);
+    FullCoordinator full = running.get(tenant);
     if (full != null) {
-      for (TableProgress table : full.coordinator().getState().tables()) {
+      for (TableProgress table : full.getState().tables()) {
         cut = Math.max(cut, table.cut());
       }
     }
@@ -128,11 +116,11 @@ public final class FullServer implements FullRemote {
   @Override
   public List<Work> poll(Poll poll) {
     List<QueuedFull> fulls = new ArrayList<>();
-    for (Running full : running.values()) {
-      FullId id = full.coordinator().getId();
+    for (FullCoordinator full : running.values()) {
+      FullId id = full.getId();
       try {
         if (ownership.owns(id.tenant().name())) {
-          fulls.add(full.coordinator().toQueued());
+          fulls.add(full.toQueued());
         }
       } catch (IOException e) {
         LOG.warn("full {} gets no work in this poll: {}", id.backupId(), e.toString());
@@ -177,8 +165,7 @@ public final class FullServer implements FullRemote {
       TenantCatalog tenantCatalog = catalog.open(id);
       Backup backup = FullCoordinator.findUnstoredFull(tenantCatalog.refresh()).orElse(null);
       if (backup != null) {
-        for (TableProgress table :
-            open(tenantCatalog, backup).coordinator().refresh().listReadableTables()) {
+        for (TableProgress table : open(tenantCatalog, backup).refresh().listReadableTables()) {
           names.add(table.snapshot().name());
           if (!SnapshotWindows.hasDdl(tenantCatalog.getState(), table, Long.MAX_VALUE)) {
             unsentRanges.put(table.snapshot().name(), table.listUnsentRanges());
@@ -198,17 +185,14 @@ public final class FullServer implements FullRemote {
       return receiver.storeUpload(tenantCatalog.getFullDirectory(id.backupId()), request, payload);
     }
     // Only the catalog's commit stores a full, so chunks of one that has just ended do no harm.
-    Running known = running.get(id.tenant());
-    FullCoordinator full =
-        known != null && known.coordinator().getId().equals(id)
-            ? known.coordinator()
-            : requireRunning(id);
+    FullCoordinator known = running.get(id.tenant());
+    FullCoordinator full = known != null && known.getId().equals(id) ? known : requireRunning(id);
     return receiver.receive(full, request, payload);
   }
 
   private FullCoordinator requireRunning(FullId id) throws IOException {
     TenantCatalog tenantCatalog = catalog.open(id.tenant());
-    return open(tenantCatalog, requireBackup(tenantCatalog, id)).coordinator();
+    return open(tenantCatalog, requireBackup(tenantCatalog, id));
   }
 
   private static Backup requireBackup(TenantCatalog tenantCatalog, FullId id) throws IOException {
@@ -217,33 +201,27 @@ public final class FullServer implements FullRemote {
         .orElseThrow(() -> new RefusedException("full " + id.backupId() + " is not running"));
   }
 
-  private Running open(TenantCatalog tenantCatalog, Backup backup) throws IOException {
+  private FullCoordinator open(TenantCatalog tenantCatalog, Backup backup) throws IOException {
     while (true) {
-      Running full =
+      FullCoordinator full =
           running.computeIfAbsent(
               tenantCatalog.getTenant(),
-              tenant -> {
-                var coordinator =
-                    new FullCoordinator(
-                        new FullContext(
-                            storage, tenantCatalog, backup, ownership, settings, clock));
-                return new Running(
-                    coordinator,
-                    new CachedValue<>(clock, REFRESH_INTERVAL, coordinator::refresh),
-                    new CachedValue<>(clock, DISTRIBUTED_REFRESH_INTERVAL, coordinator::refresh));
-              });
-      if (full.coordinator().getId().backupId().equals(backup.id())) {
+              tenant ->
+                  new FullCoordinator(
+                      new FullContext(
+                          storage, tenantCatalog, backup, ownership, settings, clock, executor)));
+      if (full.getId().backupId().equals(backup.id())) {
         return full;
       }
       close(full);
     }
   }
 
-  private void close(Running full) throws IOException {
-    FullId id = full.coordinator().getId();
+  private void close(FullCoordinator full) throws IOException {
+    FullId id = full.getId();
     running.remove(id.tenant(), full);
     receiver.closeSessions(id);
-    full.coordinator().getCandidates().close();
+    full.getCandidates().close();
     catalog.open(id.tenant()).unpin(id.backupId());
   }
 }

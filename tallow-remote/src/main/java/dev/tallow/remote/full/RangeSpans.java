@@ -13,8 +13,17 @@ record RangeSpans(TableSnapshot snapshot, int serverCount) {
   /** Several spans even out a log that is concentrated in some rows, and merge in parallel. */
   private static final int SPANS_PER_SERVER = 4;
 
-  int getSpanCount() {
+  /** Bounds the merged log that a server keeps on its disk for one span. */
+  private static final int MAX_RANGES_PER_SPAN = 12;
+
+  /** Returns the number of consecutive spans that are read at the same time. */
+  int getActiveSpanCount() {
     return Math.min(snapshot.ranges().size(), SPANS_PER_SERVER * serverCount);
+  }
+
+  int getSpanCount() {
+    return getActiveSpanCount()
+        * (1 + snapshot.ranges().size() / (getActiveSpanCount() * MAX_RANGES_PER_SPAN));
   }
 
   int getSpanIndex(int rangeIndex) {

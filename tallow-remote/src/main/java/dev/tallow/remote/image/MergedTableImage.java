@@ -33,6 +33,7 @@ final class MergedTableImage implements TenantImage.TableImage {
   private final TableChunks chunks;
   private final @Nullable CutoffIndex cutoffs;
   private final Map<KeyRange, TableLog> logsBySpan = new HashMap<>();
+  private final Map<KeyRange, SpillFile> spillsBySpan = new HashMap<>();
 
   /**
    * What the tables of one image share.
@@ -126,7 +127,7 @@ final class MergedTableImage implements TenantImage.TableImage {
 
   @Override
   public CellCursor read(KeyRange range, KeyRange span, long ttlTime) throws IOException {
-    CellCursor raw = readRaw(chunks.read(range), range, span, cell -> true);
+    CellCursor raw = readRaw(chunks.read(range), getLog(span).read(range), cell -> true);
     if (!inputs.netSegments().isEmpty()) {
       raw =
           new SupersededPutGuard(
@@ -140,7 +141,8 @@ final class MergedTableImage implements TenantImage.TableImage {
       FullManifest.TableBaseline snapshot, CellCursor chunkCells, KeyRange range, KeyRange span)
       throws IOException {
     CutoffIndex snapshotCutoffs = new CutoffIndex(snapshot);
-    CellCursor raw = readRaw(chunkCells, range, span, snapshotCutoffs::covers);
+    CellCursor raw =
+        readRaw(chunkCells, getLog(span).readSequentially(range), snapshotCutoffs::covers);
     return history.resolve(raw, snapshot.schema(), range, snapshot.logFrom());
   }
 
@@ -153,13 +155,11 @@ final class MergedTableImage implements TenantImage.TableImage {
   }
 
   private CellCursor readRaw(
-      CellCursor chunkCells, KeyRange range, KeyRange span, Predicate<Cell> logFilter)
-      throws IOException {
+      CellCursor chunkCells, CellCursor logCells, Predicate<Cell> logFilter) {
     return CellCursors.merge(
         List.of(
             CellCursors.filter(chunkCells, cell -> history.getFamilyStartTime(cell) == 0),
-            CellCursors.filter(
-                getLog(span).read(range), cell -> followsBaseline(cell) && logFilter.test(cell))));
+            CellCursors.filter(logCells, cell -> followsBaseline(cell) && logFilter.test(cell))));
   }
 
   private boolean followsBaseline(Cell cell) {
@@ -177,10 +177,25 @@ final class MergedTableImage implements TenantImage.TableImage {
               .filter(piece -> piece.range().overlaps(span))
               .map(piece -> piece.restrict(span))
               .toList();
-      log = new TableLog(getSchema().name(), pieces, inputs.opener().getFormat(), inputs.spill());
+      SpillFile spill =
+          inputs.exact()
+              ? inputs.spill()
+              : spillsBySpan.computeIfAbsent(span, key -> inputs.spill().createChild());
+      log = new TableLog(getSchema().name(), pieces, inputs.opener().getFormat(), spill);
       logsBySpan.put(span, log);
     }
     return log;
+  }
+
+  @Override
+  public synchronized void releaseSpans(Predicate<KeyRange> finished) throws IOException {
+    for (KeyRange span : logsBySpan.keySet().stream().filter(finished).toList()) {
+      logsBySpan.remove(span);
+      SpillFile spill = spillsBySpan.remove(span);
+      if (spill != null) {
+        spill.close();
+      }
+    }
   }
 
   private List<LogPart> listParts() throws IOException {

@@ -1,5 +1,6 @@
 package dev.tallow.remote.image;
 
+import com.google.common.io.Closer;
 import dev.tallow.common.store.ObjectStore;
 import java.io.Closeable;
 import java.io.FileNotFoundException;
@@ -20,7 +21,16 @@ final class SpillFile implements ObjectStore, Closeable {
   private final Map<String, Extent> extents = new HashMap<>();
   private @Nullable RandomAccessFile file;
 
+  private final Closer children = Closer.create();
+
   private record Extent(long offset, int length) {}
+
+  /** Returns another file, which may be closed earlier and is closed with this one. */
+  synchronized SpillFile createChild() {
+    SpillFile child = new SpillFile();
+    children.register(child);
+    return child;
+  }
 
   private RandomAccessFile getFile() throws IOException {
     if (file == null) {
@@ -81,8 +91,10 @@ final class SpillFile implements ObjectStore, Closeable {
 
   @Override
   public synchronized void close() throws IOException {
-    if (file != null) {
-      file.close();
+    try (children) {
+      if (file != null) {
+        file.close();
+      }
     }
   }
 }

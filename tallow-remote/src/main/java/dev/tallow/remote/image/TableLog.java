@@ -28,6 +28,7 @@ final class TableLog {
   private final RunFormat format;
   private final SpillFile spill;
   private final List<Node> roots;
+  private final ResumingSource resumingSource;
 
   TableLog(String table, List<SortedRun.Piece> pieces, RunFormat format, SpillFile spill) {
     this.table = table;
@@ -45,10 +46,16 @@ final class TableLog {
               .toList();
     }
     this.roots = nodes;
+    resumingSource = new ResumingSource(this::read);
   }
 
   CellCursor read(KeyRange range) throws IOException {
     return mergeNodes(roots, range);
+  }
+
+  /** As {@link #read}, for a caller that will probably read the following rows next. */
+  CellCursor readSequentially(KeyRange range) throws IOException {
+    return resumingSource.read(range);
   }
 
   private static CellCursor mergeNodes(List<Node> nodes, KeyRange range) throws IOException {

@@ -11,6 +11,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** A tenant's content at one cut, computed from a full and the log. Thread-safe. */
 public interface TenantImage extends Closeable {
@@ -71,6 +72,12 @@ public interface TenantImage extends Closeable {
     CellCursor readAsOf(
         FullManifest.TableBaseline snapshot, CellCursor chunkCells, KeyRange range, KeyRange span)
         throws IOException;
+
+    /**
+     * Frees the merged log of the spans that will not be read again; an exact image keeps its disk
+     * space.
+     */
+    void releaseSpans(Predicate<KeyRange> finished) throws IOException;
 
     /** Returns the table's chunks in the full; none if the log holds the whole table. */
     TableChunks getChunks();

@@ -43,9 +43,10 @@ public final class TenantImages {
    * Opens an approximation that ignores gaps in the log and invalidated tables. It serves only as
    * the base that a differential full compares a snapshot with.
    */
-  public static TenantImage openBestEffort(Storage storage, TenantCatalog catalog, RestorePlan plan)
+  public static TenantImage openBestEffort(
+      Storage storage, TenantCatalog catalog, RestorePlan plan, Executor executor)
       throws IOException {
-    return openImage(storage, catalog, plan, false, MoreExecutors.directExecutor());
+    return openImage(storage, catalog, plan, false, executor);
   }
 
   private static TenantImage openImage(

@@ -14,6 +14,7 @@ import java.time.Duration;
 public final class FullReceiver {
   private static final Duration STEP_INTERVAL = Duration.ofMillis(500);
   private static final int THREAD_COUNT = 8;
+  private static final int INDEX_THREAD_COUNT = 16;
 
   private FullReceiver() {}
 
@@ -24,7 +25,8 @@ public final class FullReceiver {
             context.catalog(),
             context.ownership(),
             context.settings(),
-            context.clock());
+            context.clock(),
+            context.tasks().newExecutor("full-index", INDEX_THREAD_COUNT));
     handlers.register(FullMethods.POLL, (poll, payload) -> server.poll(poll).get(0));
     handlers.register(FullMethods.SEND_CHUNK, server::sendChunk);
     handlers.register(

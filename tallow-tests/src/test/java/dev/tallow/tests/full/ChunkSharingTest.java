@@ -56,6 +56,21 @@ class ChunkSharingTest extends FullSimulationTestBase {
   }
 
   @Test
+  void logOfManyRunsIsMergedForEachSpan() throws Exception {
+    start(1, Map.of("full.chunk-size", "2KB"));
+    putRows(table, 3_000, 1, 200);
+    simulation.runFull(catalog);
+    for (int segment = 0; segment < 40; segment++) {
+      updateCells(index -> simulation.random.nextInt(100) == 0);
+    }
+    simulation.source.rangeCount = 150;
+
+    assertRestores(simulation.runFull(catalog));
+
+    assertThat(listEventTypes()).doesNotContain("chain_mismatch");
+  }
+
+  @Test
   void chunksAreStoredInPacks() throws Exception {
     start(1, SETTINGS);
     putRows(table, 5_000, 1, 200);

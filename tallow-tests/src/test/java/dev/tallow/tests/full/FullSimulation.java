@@ -220,7 +220,12 @@ final class FullSimulation implements CaptureClock {
     servers.put(
         name,
         new FullServer(
-            repositoryStorage, repository, new ServerOwnership(name), () -> settings, clock));
+            repositoryStorage,
+            repository,
+            new ServerOwnership(name),
+            () -> settings,
+            clock,
+            Runnable::run));
   }
 
   private void restartAgent() {

@@ -46,7 +46,7 @@ final class SimulatedServer {
     Supplier<Settings> settings = () -> simulation.settings;
     repeatForOwned(3, new ChainScheduler(repository, settings)::runOnce);
     double maintenanceTicks = simulation.getMaintenanceTicks();
-    this.fulls = new FullServer(storage, repository, process, settings, process);
+    this.fulls = new FullServer(storage, repository, process, settings, process, Runnable::run);
     process.repeat(
         Math.max(1, maintenanceTicks / 15),
         () -> process.runForEach(fulls.listActiveTenants(), fulls::runOnce));
