@@ -40,6 +40,10 @@ Calling it damage at once was the first idea, and is wrong. FSHLog samples its l
 
 A crashed server's last file has no recorded length. The reader uses the last length that it sampled; if it sampled none, it accepts a partial last entry, as HBase's recovery does.
 
+## Failed rolls
+
+The first fault campaign with links reported a gap that no fault justified. HBase advances its current file name before it creates the file, and keeps that name if the creation fails. A sample could then name that empty file with the old writer's length, and the cleaner gave it a hold marker, but it had no link. The plugin now tracks the writer's file itself, and the reader follows only links.
+
 ## A family named METAFAMILY
 
 HBase accepts it. The first attempt marked such writes in the WAL key, and the standby got 0 of 100 rows: HBase skips `preWALAppend` for an edit of only that family. The plugin now adds a marker cell.

@@ -5,6 +5,7 @@ import dev.tallow.plugin.source.LossRecord;
 import dev.tallow.plugin.source.ServerRecords;
 import dev.tallow.plugin.source.SpoolContinuity;
 import dev.tallow.plugin.source.WalFileName;
+import dev.tallow.plugin.source.WalLinks;
 import dev.tallow.source.capture.WalPosition;
 import dev.tallow.source.capture.WalSource.Loss;
 import dev.tallow.source.capture.WalSource.Sample;
@@ -12,7 +13,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -68,8 +68,12 @@ record DeadServerSampler(SourceCluster cluster, ServerRegistry registry) {
     if (!records.isCovered()) {
       registry.claimArchivedWals();
     }
-    NavigableSet<WalFileName> files = new TreeSet<>(records.listWalFiles());
-    cluster.flags().getWalLinks(server).listLinks().forEach(link -> files.add(link.file()));
+    // Links come last and take precedence, because a cleaner also holds the file of a failed roll.
+    List<WalFileName> files = new ArrayList<>(new TreeSet<>(records.listWalFiles()));
+    cluster.flags().getWalLinks(server).listLinks().stream()
+        .map(WalLinks.Link::file)
+        .sorted()
+        .forEach(files::add);
     Map<String, WalPosition> ends = new TreeMap<>();
     for (WalFileName file : files) {
       ends.put(file.stream(), new WalPosition(file.toString(), HBaseWalSource.END_OF_FILE));

@@ -30,7 +30,14 @@ final class WalChain {
             .filter(link -> link.file().stream().equals(last.stream()))
             .toList();
     files.add(last);
-    files.addAll(control.getServer(last.server()).listWalFiles(last.stream()));
+    if (links.isEmpty() || findOrigin().isPresent()) {
+      // A later file without a link is left by a failed roll, and has no entry.
+      files.addAll(
+          control
+              .getServer(last.server())
+              .listWalFiles(last.stream())
+              .headSet(findOrigin().orElse(last), true));
+    }
     links.stream()
         .filter(link -> link.predecessor() != null)
         .forEach(link -> files.add(link.file()));
@@ -56,6 +63,7 @@ final class WalChain {
   boolean isContiguousAfter(WalFileName file) throws IOException {
     return links.isEmpty()
         || findSyncedLength(file).isPresent()
+        || findOrigin().filter(origin -> file.compareTo(origin) < 0).isPresent()
         || precedesCapture(getNextFile(file));
   }
 

@@ -274,6 +274,8 @@ final class MasterJournal {
           ControlDirectory control = ControlDirectory.open(master.getConfiguration());
           if (purpose == SampleService.Purpose.CAPTURE) {
             writer.getContinuity().incrementCounter(control);
+            // A spool that lacks only capture passes is then detected after a restart of HBase too.
+            writer.getContinuity().copyCounter();
           }
           JournalFiles files = control.getJournal();
           Set<String> heldTenants = new TreeSet<>();

@@ -1,7 +1,9 @@
 package dev.tallow.plugin.source;
 
 import java.io.IOException;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.regionserver.wal.AbstractFSWAL;
@@ -17,7 +19,10 @@ final class WalTracker implements WALActionsListener {
   private final Consumer<String> lossRecorder;
 
   /** The link of the last roll. HBase holds its roll lock around both calls of a listener. */
-  private WalLinks.@Nullable Link lastLink;
+  private volatile WalLinks.@Nullable Link lastLink;
+
+  /** The file of the current writer. After a failed roll, HBase names one that was never in use. */
+  private final AtomicReference<@Nullable WalFileName> activeFile = new AtomicReference<>();
 
   static final class ClosedWalException extends IOException {
     private static final long serialVersionUID = 1L;
@@ -37,22 +42,24 @@ final class WalTracker implements WALActionsListener {
 
   void startTracking() throws IOException {
     wal.registerWALActionsListener(this);
-    recordFile(new WalLinks.Link(getSyncedOffset().file(), null));
+    WalFileName first = getSyncedOffset().file();
+    activeFile.compareAndSet(null, first);
+    recordFile(new WalLinks.Link(first, null));
   }
 
   @Override
   public void preLogRoll(Path oldPath, Path newPath) {
     Hook.runGuarded(
         () -> {
-          // After a failed roll, oldPath names a file that was never in use.
-          WalFileName previous =
-              lastLink == null ? WalFileName.parse(oldPath.getName()) : lastLink.file();
+          WalLinks.Link last = lastLink;
+          WalFileName previous = last == null ? resolveFile(oldPath) : last.file();
           // HBase already answers to the new name, with the length of the old writer.
           long length = wal.getLogFileSizeIfBeingWritten(newPath).orElse(0);
-          lastLink =
+          var link =
               new WalLinks.Link(
                   WalFileName.parse(newPath.getName()), new WalOffset(previous, length));
-          recordFile(lastLink);
+          lastLink = link;
+          recordFile(link);
         },
         lossRecorder);
   }
@@ -62,6 +69,7 @@ final class WalTracker implements WALActionsListener {
   public void postLogRoll(Path oldPath, Path newPath) {
     Hook.runGuarded(
         () -> {
+          activeFile.set(WalFileName.parse(newPath.getName()));
           WalLinks.Link link = lastLink;
           WalOffset previous = link == null ? null : link.predecessor();
           long length = wal.getLogFileSizeIfBeingWritten(oldPath).orElse(0);
@@ -83,16 +91,26 @@ final class WalTracker implements WALActionsListener {
 
   /** Unlike {@link #getSyncedOffset}, does not wait for a roll, which waits for the writer. */
   WalFileName getCurrentFile() {
-    return WalFileName.parse(wal.getCurrentFileName().getName());
+    return resolveFile(wal.getCurrentFileName());
+  }
+
+  private WalFileName resolveFile(Path currentPath) {
+    return Objects.requireNonNullElseGet(
+        activeFile.get(), () -> WalFileName.parse(currentPath.getName()));
   }
 
   WalOffset getSyncedOffset() throws IOException {
     // The length is absent if the WAL rolled between the two calls, or is closed.
     for (int attempt = 0; attempt < 10; attempt++) {
-      Path file = wal.getCurrentFileName();
-      OptionalLong length = wal.getLogFileSizeIfBeingWritten(file);
-      if (length.isPresent() && file.equals(wal.getCurrentFileName())) {
-        return new WalOffset(WalFileName.parse(file.getName()), length.getAsLong());
+      Path path = wal.getCurrentFileName();
+      OptionalLong length = wal.getLogFileSizeIfBeingWritten(path);
+      WalFileName file = resolveFile(path);
+      WalLinks.Link link = lastLink;
+      // After a roll that failed between its two calls of this listener, the writer is unknown.
+      if (length.isPresent()
+          && path.equals(wal.getCurrentFileName())
+          && (link == null || link.file().equals(file))) {
+        return new WalOffset(file, length.getAsLong());
       }
     }
     throw new ClosedWalException(wal);

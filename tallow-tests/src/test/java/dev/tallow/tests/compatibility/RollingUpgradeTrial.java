@@ -54,6 +54,8 @@ class RollingUpgradeTrial {
         directory,
         "",
         List.of(
+            "env",
+            "TALLOW_SKIP_BUILD=1",
             oldLauncher,
             "dev",
             "up",
@@ -140,7 +142,14 @@ class RollingUpgradeTrial {
     ExternalProgram.runCommand(
         directory,
         "",
-        List.of(oldLauncher, "dev", command, argument, "--dir=" + directory.resolve("cluster")));
+        List.of(
+            "env",
+            "TALLOW_SKIP_BUILD=1",
+            oldLauncher,
+            "dev",
+            command,
+            argument,
+            "--dir=" + directory.resolve("cluster")));
   }
 
   /** The guide asks for an orderly stop of HBase's processes. Daemons may be killed. */

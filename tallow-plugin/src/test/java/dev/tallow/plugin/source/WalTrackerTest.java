@@ -1,0 +1,53 @@
+package dev.tallow.plugin.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallow.plugin.PluginSettings;
+import java.io.File;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.HBaseConfiguration;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.regionserver.wal.AbstractFSWAL;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.apache.hadoop.hbase.wal.WALFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WalTrackerTest {
+  @Test
+  void failedRollLeavesNoFileInSamplesOrLinks(@TempDir File directory) throws IOException {
+    Configuration configuration = HBaseConfiguration.create();
+    configuration.set(HConstants.HBASE_DIR, directory.toURI().toString());
+    configuration.set(PluginSettings.SPOOL_KEY, directory.toURI().toString());
+    configuration.set(WALFactory.WAL_PROVIDER, "filesystem");
+    configuration.setBoolean(CommonFSUtils.UNSAFE_STREAM_CAPABILITY_ENFORCE, false);
+    assertThat(new File(directory, HConstants.HREGION_OLDLOGDIR_NAME).mkdir()).isTrue();
+    String server = "host,1,2";
+    WalLinks links = new ClusterFlags(configuration).getWalLinks(server);
+    List<String> losses = new ArrayList<>();
+    try (var wal = (AbstractFSWAL<?>) new WALFactory(configuration, server).getWAL(null)) {
+      var writer = new RecordWriter(configuration, server, cause -> control -> {}, control -> {});
+      WalTracker tracker = new WalTracker(wal, links, writer, losses::add);
+      tracker.startTracking();
+      WalOffset first = tracker.getSyncedOffset();
+
+      wal.rollWriter(true);
+      WalOffset second = tracker.getSyncedOffset();
+
+      // Local files lack the capabilities, so HBase creates the next file and then refuses it.
+      configuration.setBoolean(CommonFSUtils.UNSAFE_STREAM_CAPABILITY_ENFORCE, true);
+      assertThatThrownBy(() -> wal.rollWriter(true)).isInstanceOf(IOException.class);
+
+      assertThat(wal.getCurrentFileName().getName()).isNotEqualTo(second.file().toString());
+      assertThat(tracker.getSyncedOffset()).isEqualTo(second);
+      assertThat(links.listLinks())
+          .containsExactly(
+              new WalLinks.Link(first.file(), null), new WalLinks.Link(second.file(), first));
+    }
+    assertThat(losses).isEmpty();
+  }
+}
