@@ -76,6 +76,13 @@ final class InstallGuide {
     ExternalProgram.runCommand(directory, "", command);
   }
 
+  /** Adds the dev cluster and the demo, which the production archive must lack. */
+  void unpackTools() throws IOException, InterruptedException {
+    assertThat(runScript("tallow bench faults", 2).stderr()).contains("tools.tar.gz");
+    String version = runScript("tallow --version", 0).stdout().split(" ")[1];
+    runExample("tar -xzf tallow-" + version + "-tools.tar.gz -C /opt");
+  }
+
   Path getConfigDirectory() {
     return directory.resolve("etc");
   }

@@ -136,6 +136,7 @@ class InstallationIT {
   }
 
   private void startCluster() throws Exception {
+    guide.unpackTools();
     resources.add(() -> guide.runScript("tallow dev down --dir cluster", 0));
     guide.runScript(
         "tallow dev up --dir cluster --agents 0 --servers 0 --region-servers 1 --remote-region-servers 1 --data-nodes 1 --port-base "

@@ -27,6 +27,7 @@ class ManualIT {
   void unpackArchive() throws Exception {
     guide = new InstallGuide(Installation.getCurrent().home(), directory);
     guide.runSection("Unpack");
+    guide.unpackTools();
   }
 
   @Test
