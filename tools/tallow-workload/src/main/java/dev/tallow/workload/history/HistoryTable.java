@@ -1,5 +1,6 @@
 package dev.tallow.workload.history;
 
+import com.google.common.base.Throwables;
 import dev.tallow.workload.CheckResult;
 import dev.tallow.workload.Cut;
 import dev.tallow.workload.RecordedTable;
@@ -204,14 +205,17 @@ final class HistoryTable {
 
   private Request sendOnce(String description, Call call) {
     long beginTime = System.currentTimeMillis();
-    Outcome outcome = Outcome.ACKNOWLEDGED;
+
     try (Table table = writeConnection.getTable(getName())) {
       call.send(table);
     } catch (IOException e) {
-      outcome = Outcome.classify(e);
-      LOG.debug("{} on {} is {}", description, getName(), outcome, e);
+      return new Request(
+          description + " with " + Throwables.getCausalChain(e),
+          beginTime,
+          System.currentTimeMillis(),
+          Outcome.classify(e));
     }
-    return new Request(description, beginTime, System.currentTimeMillis(), outcome);
+    return new Request(description, beginTime, System.currentTimeMillis(), Outcome.ACKNOWLEDGED);
   }
 
   /**

@@ -52,6 +52,7 @@ final class SerialRow implements RowRecord {
   private final List<SourceChange> sourceChanges = new ArrayList<>();
   private @Nullable String sourceViolation;
   private @Nullable Request unobservedRequest;
+  private @Nullable Request lastRejectedRequest;
   private RequestEffect unobservedEffect = RequestEffect.NONE;
   private long lastReadTime = Long.MIN_VALUE;
 
@@ -69,6 +70,8 @@ final class SerialRow implements RowRecord {
     if (request.outcome() != Outcome.FAILED) {
       unobservedRequest = request;
       unobservedEffect = effect;
+    } else {
+      lastRejectedRequest = request;
     }
   }
 
@@ -116,9 +119,13 @@ final class SerialRow implements RowRecord {
       unstableChanges.add(Set.copyOf(changes.keySet()));
       if (sourceViolation == null && changes.containsValue(SourceChange.UNEXPLAINED)) {
         sourceViolation =
-            "changed at the source in a way that no flush or compaction explains: %s, by %s -> {%s}, after:%s"
+            "changed at the source in a way that no flush or compaction explains: %s, by %s -> {%s}; last rejected request: %s; after:%s"
                 .formatted(
-                    changes, request, state, formatSteps(steps.size() - 1, steps.size() - 1));
+                    changes,
+                    request,
+                    state,
+                    lastRejectedRequest,
+                    formatSteps(steps.size() - 1, steps.size() - 1));
       }
     }
     classifier.recordWrite(effect, writtenCells);
