@@ -70,3 +70,20 @@ tests:
           - {labels: '{alertname="TallowStandbyBehind"}', value: 1}
           - {labels: '{alertname="TallowProcessDown"}', value: 1}
           - {labels: '{alertname="TallowSiteUnmonitored"}', value: 1}
+
+  - name: a disproved chain fires for a day, beside a failed drill and a stalled job
+    interval: 1m
+    input_series:
+      - {series: 'tallow_link_up{site="source"}', values: 1x1500}
+      - {series: 'tallow_link_up{site="remote"}', values: 1x1500}
+      - {series: 'tallow_tenant_chain_disproved_timestamp_seconds{tenant="a"}', values: 0x1500}
+      - {series: 'tallow_tenant_drill_failed{tenant="b"}', values: 1x10}
+      - {series: 'tallow_stalled_jobs{site="source"}', values: 2x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="TallowChainDisproved"}', value: 1}
+          - {labels: '{alertname="TallowDrillFailed"}', value: 1}
+          - {labels: '{alertname="TallowJobStalled"}', value: 1}
+      - {expr: ALERTS, eval_time: 1450m, exp_samples: []}

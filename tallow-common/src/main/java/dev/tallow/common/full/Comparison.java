@@ -32,6 +32,12 @@ public final class Comparison {
     Rows read() throws IOException;
   }
 
+  /** Opens the chunk's cells in the chain's full and log, with those that are no longer visible. */
+  @FunctionalInterface
+  public interface HistoryOpener {
+    CellCursor openHistory() throws IOException;
+  }
+
   public Comparison(Candidate candidate, RowsReader rowsAtCut) {
     this.rowsAtCut = rowsAtCut;
     this.candidate = candidate;
@@ -42,27 +48,28 @@ public final class Comparison {
     return rows;
   }
 
-  /**
+    /**
    * Whether an unbroken chain would restore other puts than {@code snapshotRows} has. Cutoffs do
    * not say whether the snapshot holds a bulk load, so rows that the rest of its window changes are
-   * not checked. Nor are {@link Rows#listUnstableRows}. TTLs apply at {@code cut}: a flush in the
-   * window drops an expired tombstone, and the snapshot then has its put from an older file.
+   * not checked. Nor are {@link Rows#listUnstableRows} and {@link UnstableVersions}. TTLs apply at
+   * {@code cut}: a flush in the window drops an expired tombstone, and the snapshot then has its put
+   * from an older file.
    */
-  public boolean contradictsChain(Rows snapshotRows, TableSchema schema, long cut)
+  public boolean contradictsChain(Rows snapshotRows, TableSchema schema, long cut, HistoryOpener history)
       throws IOException {
     if (!candidate.exact() || snapshotRows == candidate.rows()) {
       return false;
     }
+    Rows chain = candidate.rows().resolveCells(schema, cut);
     Set<ByteBuffer> differing =
-        Sets.difference(
-            candidate
-                .rows()
-                .resolveCells(schema, cut)
-                .listRowsWithOtherPuts(snapshotRows.resolveCells(schema, cut)),
-            Sets.union(
-                candidate.rows().listUnstableRows(schema), snapshotRows.listUnstableRows(schema)));
-    return !differing.isEmpty()
-        && !candidate.rows().listRowsWithOtherPuts(rowsAtCut.read()).containsAll(differing);
+        new HashSet<>(
+            chain.listRowsWithOtherPuts(UnstableVersions.omitReturnedVersions(snapshotRows.resolveCells(schema, cut), chain, schema)));
+    differing.removeAll(candidate.rows().listUnstableRows(schema));
+    differing.removeAll(snapshotRows.listUnstableRows(schema));
+    if (!differing.isEmpty()) {
+      differing.removeAll(candidate.rows().listRowsWithOtherPuts(rowsAtCut.read()));
+    }
+    return !differing.isEmpty() && !UnstableVersions.listRows(history.openHistory(), cut).containsAll(differing);
   }
 
   /**

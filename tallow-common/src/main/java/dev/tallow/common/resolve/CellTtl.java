@@ -13,7 +13,7 @@ public final class CellTtl {
 
   private CellTtl() {}
 
-  static boolean isExpired(Cell cell, long ttlTime) {
+  public static boolean isExpired(Cell cell, long ttlTime) {
     int offset = findTag(cell.tags());
     return offset >= 0
         && cell.timestamp() + ByteBuffer.wrap(cell.tags()).getLong(offset + Short.BYTES + 1)

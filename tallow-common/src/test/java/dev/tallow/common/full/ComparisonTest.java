@@ -1,5 +1,9 @@
 package dev.tallow.common.full;
 
+import java.util.ArrayList;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.model.Cell;
@@ -14,6 +18,7 @@ import org.junit.jupiter.api.Test;
 class ComparisonTest {
   private static final byte[] NAME = {'f'};
   private static final long CUT = 1002;
+  private static final Comparison.HistoryOpener NO_HISTORY = () -> CellCursor.of(List.of());
   private static final TableSchema PLAIN = createSchema(TableSchema.KeepDeleted.FALSE);
 
   @Test
@@ -27,8 +32,8 @@ class ComparisonTest {
         new Comparison(new Candidate(chain, false, true, List.of()), () -> chain);
     TableSchema keeping = createSchema(TableSchema.KeepDeleted.TRUE);
 
-    assertThat(comparison.contradictsChain(createRows(""), keeping, CUT)).isFalse();
-    assertThat(comparison.contradictsChain(createRows("a"), keeping, CUT)).isTrue();
+    assertThat(comparison.contradictsChain(createRows(""), keeping, CUT, NO_HISTORY)).isFalse();
+    assertThat(comparison.contradictsChain(createRows("a"), keeping, CUT, NO_HISTORY)).isTrue();
   }
 
   @Test
@@ -36,9 +41,9 @@ class ComparisonTest {
     Candidate beforeLoad = new Candidate(createRows("a"), false, true, List.of());
     Comparison comparison = new Comparison(beforeLoad, () -> createRows("ab"));
 
-    assertThat(comparison.contradictsChain(createRows("ab"), PLAIN, CUT)).isFalse();
-    assertThat(comparison.contradictsChain(createRows("abc"), PLAIN, CUT)).isTrue();
-    assertThat(comparison.contradictsChain(createRows("b"), PLAIN, CUT)).isTrue();
+    assertThat(comparison.contradictsChain(createRows("ab"), PLAIN, CUT, NO_HISTORY)).isFalse();
+    assertThat(comparison.contradictsChain(createRows("abc"), PLAIN, CUT, NO_HISTORY)).isTrue();
+    assertThat(comparison.contradictsChain(createRows("b"), PLAIN, CUT, NO_HISTORY)).isTrue();
   }
 
   @Test
@@ -54,8 +59,8 @@ class ComparisonTest {
         TableSchema.ofFamily(
             new TableSchema.Family(NAME, 3, 0, 1, TableSchema.KeepDeleted.FALSE, false));
 
-    assertThat(comparison.contradictsChain(createRows("f"), oneSecondTtl, CUT)).isFalse();
-    assertThat(comparison.contradictsChain(createRows("f"), oneSecondTtl, CUT - 1)).isTrue();
+    assertThat(comparison.contradictsChain(createRows("f"), oneSecondTtl, CUT, NO_HISTORY)).isFalse();
+    assertThat(comparison.contradictsChain(createRows("f"), oneSecondTtl, CUT - 1, NO_HISTORY)).isTrue();
   }
 
   @Test
@@ -72,8 +77,34 @@ class ComparisonTest {
     Comparison comparison =
         new Comparison(new Candidate(chain, false, true, List.of()), () -> chain);
 
-    assertThat(comparison.contradictsChain(snapshot, PLAIN, CUT)).isFalse();
-    assertThat(comparison.contradictsChain(new Rows(List.of(tombstone)), PLAIN, CUT)).isTrue();
+    assertThat(comparison.contradictsChain(snapshot, PLAIN, CUT, NO_HISTORY)).isFalse();
+    assertThat(comparison.contradictsChain(new Rows(List.of(tombstone)), PLAIN, CUT, NO_HISTORY)).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DELETE_VERSION", "DELETE_FAMILY_VERSION"})
+  void versionThatADeleteUncoveredAndACompactionDroppedIsNoMismatch(CellType type) throws IOException {
+    Rows chain = createRows("fg");
+    byte[] qualifier = type == CellType.DELETE_VERSION ? NAME : Cell.EMPTY;
+    List<Cell> history = new ArrayList<>(chain.getCells());
+    history.add(0, new Cell(NAME, NAME, qualifier, 2, type, Cell.EMPTY, Cell.EMPTY, 0, 0));
+    Comparison comparison = new Comparison(new Candidate(chain, false, true, List.of()), () -> chain);
+
+    assertThat(comparison.contradictsChain(createRows("g"), PLAIN, CUT, () -> CellCursor.of(history))).isFalse();
+    assertThat(comparison.contradictsChain(createRows("f"), PLAIN, CUT, () -> CellCursor.of(history))).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,0,false", "true,2,true", "false,0,true"})
+  void onlyAnOlderVersionCanReturnUnderNewVersionBehavior(boolean newVersionBehavior, long timestamp, boolean expected) throws IOException {
+    Rows chain = createRows("f");
+    List<Cell> snapshot = new ArrayList<>(chain.getCells());
+    snapshot.add(new Cell(NAME, NAME, NAME, timestamp, CellType.PUT, NAME, Cell.EMPTY, 0, 0));
+    snapshot.sort(Cell.ORDER);
+    TableSchema schema = TableSchema.ofFamily(new TableSchema.Family(NAME, 2, 0, Integer.MAX_VALUE, TableSchema.KeepDeleted.FALSE, newVersionBehavior));
+    Comparison comparison = new Comparison(new Candidate(chain, false, true, List.of()), () -> chain);
+
+    assertThat(comparison.contradictsChain(new Rows(snapshot), schema, CUT, NO_HISTORY)).isEqualTo(expected);
   }
 
   private static TableSchema createSchema(TableSchema.KeepDeleted keepDeleted) {

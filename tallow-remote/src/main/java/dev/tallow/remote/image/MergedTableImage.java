@@ -126,8 +126,13 @@ final class MergedTableImage implements TenantImage.TableImage {
   }
 
   @Override
+  public CellCursor readHistory(KeyRange range, KeyRange span) throws IOException {
+    return readRaw(chunks.read(range), getLog(span).read(range), cell -> true);
+  }
+
+  @Override
   public CellCursor read(KeyRange range, KeyRange span, long ttlTime) throws IOException {
-    CellCursor raw = readRaw(chunks.read(range), getLog(span).read(range), cell -> true);
+    CellCursor raw = readHistory(range, span);
     if (!inputs.netSegments().isEmpty()) {
       raw =
           new SupersededPutGuard(

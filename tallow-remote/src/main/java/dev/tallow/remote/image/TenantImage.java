@@ -63,6 +63,9 @@ public interface TenantImage extends Closeable {
      */
     CellCursor read(KeyRange range, KeyRange span, long ttlTime) throws IOException;
 
+    /** Returns the cells from which {@link #read} selects, with the deleted and expired ones. */
+    CellCursor readHistory(KeyRange range, KeyRange span) throws IOException;
+
     /**
      * As {@link #read}, but as the snapshot {@code snapshot} saw the table: of the log after its
      * {@code logFrom}, only what its cutoffs cover, with TTLs evaluated at that time.

@@ -1,5 +1,6 @@
 package dev.tallow.tests.full;
 
+import dev.tallow.common.resolve.CellTtl;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -174,6 +175,21 @@ class FullSimulationTest extends FullSimulationTestBase {
             () ->
                 Chains.planRestore(catalog.getTenant(), catalog.refresh(), repair.requireCut() - 1))
         .hasMessageContaining("is suspect");
+  }
+
+  @Test
+  void versionThatAnExpiredPutDisplacedWithdrawsNothing() throws Exception {
+    start(1, Map.of());
+    putRows(table, 100, 1, 50);
+    simulation.runFull(catalog);
+    Cell dropped = table.pollLast();
+    TableSchema.Family oneSecondTtl = new TableSchema.Family(dropped.family(), 1, 0, 1, TableSchema.KeepDeleted.FALSE, false);
+    Cell put = createCell(dropped.row(), dropped.qualifier(), simulation.now, CellType.PUT, dropped.value());
+    simulation.appendCells(catalog, TABLE, List.of(CellTtl.moveKeepingExpiry(put, simulation.now + 1, oneSecondTtl)));
+    simulation.now += HOUR;
+
+    assertRestores(simulation.runFull(catalog));
+    assertThat(listEventTypes()).doesNotContain("chain_mismatch");
   }
 
   @Test
