@@ -14,6 +14,7 @@ import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.DocumentFormat;
 import dev.tallow.common.store.NewerFormatException;
 import java.io.IOException;
+import java.util.Arrays;
 
 /** Documents as CBOR; docs/formats.md has the layout. */
 public final class CborDocumentFormat implements DocumentFormat {
@@ -36,6 +37,11 @@ public final class CborDocumentFormat implements DocumentFormat {
 
   static byte[] buildHeader() {
     return new byte[] {'T', 'D', VERSION};
+  }
+
+  public static boolean hasCurrentVersion(byte[] content) {
+    byte[] header = buildHeader();
+    return Arrays.equals(header, Arrays.copyOf(content, header.length));
   }
 
   /** Returns the type {@code container<parameter>}, for documents that are generic records. */

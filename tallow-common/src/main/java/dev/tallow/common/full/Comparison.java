@@ -1,6 +1,5 @@
 package dev.tallow.common.full;
 
-import com.google.common.collect.Sets;
 import dev.tallow.common.full.ChunkReply.Hole;
 import dev.tallow.common.full.ChunkReply.Outcome;
 import dev.tallow.common.model.Cell;
@@ -48,28 +47,31 @@ public final class Comparison {
     return rows;
   }
 
-    /**
+  /**
    * Whether an unbroken chain would restore other puts than {@code snapshotRows} has. Cutoffs do
    * not say whether the snapshot holds a bulk load, so rows that the rest of its window changes are
    * not checked. Nor are {@link Rows#listUnstableRows} and {@link UnstableVersions}. TTLs apply at
-   * {@code cut}: a flush in the window drops an expired tombstone, and the snapshot then has its put
-   * from an older file.
+   * {@code cut}: a flush in the window drops an expired tombstone, and the snapshot then has its
+   * put from an older file.
    */
-  public boolean contradictsChain(Rows snapshotRows, TableSchema schema, long cut, HistoryOpener history)
-      throws IOException {
+  public boolean contradictsChain(
+      Rows snapshotRows, TableSchema schema, long cut, HistoryOpener history) throws IOException {
     if (!candidate.exact() || snapshotRows == candidate.rows()) {
       return false;
     }
     Rows chain = candidate.rows().resolveCells(schema, cut);
     Set<ByteBuffer> differing =
         new HashSet<>(
-            chain.listRowsWithOtherPuts(UnstableVersions.omitReturnedVersions(snapshotRows.resolveCells(schema, cut), chain, schema)));
+            chain.listRowsWithOtherPuts(
+                UnstableVersions.omitReturnedVersions(
+                    snapshotRows.resolveCells(schema, cut), chain, schema)));
     differing.removeAll(candidate.rows().listUnstableRows(schema));
     differing.removeAll(snapshotRows.listUnstableRows(schema));
     if (!differing.isEmpty()) {
       differing.removeAll(candidate.rows().listRowsWithOtherPuts(rowsAtCut.read()));
     }
-    return !differing.isEmpty() && !UnstableVersions.listRows(history.openHistory(), cut).containsAll(differing);
+    return !differing.isEmpty()
+        && !UnstableVersions.listRows(history.openHistory(), cut).containsAll(differing);
   }
 
   /**

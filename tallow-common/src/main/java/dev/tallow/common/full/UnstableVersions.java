@@ -1,19 +1,20 @@
 package dev.tallow.common.full;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
-import dev.tallow.common.resolve.CellTtl;
 import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.TableSchema;
+import dev.tallow.common.resolve.CellTtl;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
-import java.io.IOException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import dev.tallow.common.model.TableSchema;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the versions whose presence at the source depends on when HBase flushed and compacted. A
  * chain and a snapshot may differ in them without either being wrong.
@@ -22,8 +23,9 @@ final class UnstableVersions {
   private UnstableVersions() {}
 
   /**
-   * Lists the rows of {@code history} with a live put below a version that was deleted, or whose own
-   * TTL ended before {@code ttlTime}. HBase may have dropped that put as an excess version first.
+   * Lists the rows of {@code history} with a live put below a version that was deleted, or whose
+   * own TTL ended before {@code ttlTime}. HBase may have dropped that put as an excess version
+   * first.
    */
   static Set<ByteBuffer> listRows(CellCursor history, long ttlTime) throws IOException {
     Set<ByteBuffer> rows = new HashSet<>();
@@ -51,7 +53,9 @@ final class UnstableVersions {
   /** A tombstone deletes the put with its own timestamp, which an expired put only displaces. */
   private static boolean isBelow(Cell put, @Nullable Cell removed) {
     return removed != null
-        && (removed.type() == CellType.DELETE_FAMILY_VERSION ? isSameFamily(removed, put) : isSameColumn(removed, put))
+        && (removed.type() == CellType.DELETE_FAMILY_VERSION
+            ? isSameFamily(removed, put)
+            : isSameColumn(removed, put))
         && (removed.type() == CellType.PUT || put.timestamp() < removed.timestamp());
   }
 
@@ -63,10 +67,16 @@ final class UnstableVersions {
     List<Cell> known = chain.getCells();
     List<Cell> kept = new ArrayList<>();
     for (Cell cell : snapshot.getCells()) {
-      boolean canReturn = schema.findFamily(cell.family()).filter(TableSchema.Family::newVersionBehavior).isPresent();
+      boolean canReturn =
+          schema
+              .findFamily(cell.family())
+              .filter(TableSchema.Family::newVersionBehavior)
+              .isPresent();
       int next = canReturn ? -Collections.binarySearch(known, cell, Cell::compareKeys) - 1 : 0;
       boolean followsColumn =
-          next > 0 && isSameColumn(known.get(next - 1), cell) && (next == known.size() || !isSameColumn(known.get(next), cell));
+          next > 0
+              && isSameColumn(known.get(next - 1), cell)
+              && (next == known.size() || !isSameColumn(known.get(next), cell));
       if (!followsColumn) {
         kept.add(cell);
       }
@@ -75,7 +85,8 @@ final class UnstableVersions {
   }
 
   private static boolean isSameFamily(Cell first, Cell second) {
-    return Arrays.equals(first.row(), second.row()) && Arrays.equals(first.family(), second.family());
+    return Arrays.equals(first.row(), second.row())
+        && Arrays.equals(first.family(), second.family());
   }
 
   private static boolean isSameColumn(Cell first, Cell second) {

@@ -83,10 +83,14 @@ record LogListing(
         || pendingBytes >= Math.max(checkpointBytes, MIN_CHECKPOINT_INTERVAL_BYTES);
   }
 
-  /** Returns the entries that a durable checkpoint at {@code floor} makes obsolete. */
+  /**
+   * Returns the entries that a durable checkpoint at {@code floor} makes obsolete. Two commits
+   * stay, so that the loss of the checkpoint does not look like a stray commit in an emptied store.
+   */
   List<ObjectStore.Entry> listObsolete(long floor) {
     return Stream.concat(
-            commits.headMap(floor).values().stream(), checkpoints.headMap(floor).values().stream())
+            commits.headMap(floor - 1).values().stream(),
+            checkpoints.headMap(floor).values().stream())
         .toList();
   }
 }

@@ -51,7 +51,10 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   private volatile @Nullable Checkpoint<S> cached;
   private ObjectStore.@Nullable Entry cachedFingerprint;
 
-  /** The version of a commit that this instance created and has not found in the history yet. */
+  /**
+   * The version of a commit that this instance may have created, and has not found in the history
+   * yet.
+   */
   private @Nullable Long unconfirmedVersion;
 
   /** One stored commit. {@code id} is random, and {@code parentId} is its predecessor's. */
@@ -116,8 +119,12 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
       Checkpoint<S> next = applyCommit(head, documents.decode(name, content, commitType));
       boolean created;
       try {
+        // A create that fails may still take effect.
+        unconfirmedVersion = version;
         created = store.create(name, content);
-        if (created && confirmCommit(next)) {
+        if (!created) {
+          unconfirmedVersion = null;
+        } else if (confirmCommit(next)) {
           return next.toVersioned();
         }
         head = readHead();
@@ -136,7 +143,6 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   /** Whether a listing shows that the commit just created follows the cached head. */
   private boolean confirmCommit(Checkpoint<S> next) throws IOException {
     long version = next.version();
-    unconfirmedVersion = version;
     LogListing listing = LogListing.read(store, directory);
     if (listing.getFloor() >= version
         || !listing.commits().containsKey(version)
@@ -206,7 +212,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     if (!listing.isContiguous()) {
       throw new CorruptObjectException(
           directory,
-          "a commit between checkpoint %d and version %d is missing; put it back from a copy"
+          "a commit between checkpoint %d and version %d is missing; put it back from a copy, or move the later commits away to continue from the state before it"
               .formatted(listing.getFloor(), listing.getHeadVersion()));
     }
     Checkpoint<S> head = replayLinkedCommits(start, listing);
@@ -267,14 +273,16 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
 
   /**
    * Whether the commits after {@code validVersion} are strays. Those that one lost object explains
-   * are not: a commit after a hole of one version, or after a missing start, which only its writer
-   * knows to be unacknowledged, and a commit that another builds on.
+   * are not: a commit that another builds on, and one after a hole of one version, which only its
+   * writer knows to be unacknowledged. A lost checkpoint leaves two linked commits, or a single one
+   * of an earlier format.
    */
   private boolean endsWithStrayCommits(LogListing listing, long validVersion) throws IOException {
     Set<Long> versions = listing.commits().tailMap(validVersion, false).keySet();
     for (long version : versions) {
       boolean followsLostObject =
-          validVersion == 0 || (version == validVersion + 2 && !versions.contains(version - 1));
+          (validVersion == 0 && !hasCurrentFormat(version))
+              || (version == validVersion + 2 && !versions.contains(version - 1));
       if (followsLostObject && !isUnconfirmed(version)) {
         return false;
       }
@@ -287,6 +295,10 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
       }
     }
     return !versions.isEmpty();
+  }
+
+  private boolean hasCurrentFormat(long version) throws IOException {
+    return CborDocumentFormat.hasCurrentVersion(store.read(getCommitName(version)));
   }
 
   private boolean isUnconfirmed(long version) {

@@ -1,9 +1,5 @@
 package dev.tallow.common.full;
 
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.model.Cell;
@@ -12,8 +8,12 @@ import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.resolve.CellResolver;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ComparisonTest {
   private static final byte[] NAME = {'f'};
@@ -59,8 +59,10 @@ class ComparisonTest {
         TableSchema.ofFamily(
             new TableSchema.Family(NAME, 3, 0, 1, TableSchema.KeepDeleted.FALSE, false));
 
-    assertThat(comparison.contradictsChain(createRows("f"), oneSecondTtl, CUT, NO_HISTORY)).isFalse();
-    assertThat(comparison.contradictsChain(createRows("f"), oneSecondTtl, CUT - 1, NO_HISTORY)).isTrue();
+    assertThat(comparison.contradictsChain(createRows("f"), oneSecondTtl, CUT, NO_HISTORY))
+        .isFalse();
+    assertThat(comparison.contradictsChain(createRows("f"), oneSecondTtl, CUT - 1, NO_HISTORY))
+        .isTrue();
   }
 
   @Test
@@ -78,33 +80,46 @@ class ComparisonTest {
         new Comparison(new Candidate(chain, false, true, List.of()), () -> chain);
 
     assertThat(comparison.contradictsChain(snapshot, PLAIN, CUT, NO_HISTORY)).isFalse();
-    assertThat(comparison.contradictsChain(new Rows(List.of(tombstone)), PLAIN, CUT, NO_HISTORY)).isTrue();
+    assertThat(comparison.contradictsChain(new Rows(List.of(tombstone)), PLAIN, CUT, NO_HISTORY))
+        .isTrue();
   }
 
   @ParameterizedTest
   @EnumSource(names = {"DELETE_VERSION", "DELETE_FAMILY_VERSION"})
-  void versionThatADeleteUncoveredAndACompactionDroppedIsNoMismatch(CellType type) throws IOException {
+  void versionThatADeleteUncoveredAndACompactionDroppedIsNoMismatch(CellType type)
+      throws IOException {
     Rows chain = createRows("fg");
     byte[] qualifier = type == CellType.DELETE_VERSION ? NAME : Cell.EMPTY;
     List<Cell> history = new ArrayList<>(chain.getCells());
     history.add(0, new Cell(NAME, NAME, qualifier, 2, type, Cell.EMPTY, Cell.EMPTY, 0, 0));
-    Comparison comparison = new Comparison(new Candidate(chain, false, true, List.of()), () -> chain);
+    Comparison comparison =
+        new Comparison(new Candidate(chain, false, true, List.of()), () -> chain);
 
-    assertThat(comparison.contradictsChain(createRows("g"), PLAIN, CUT, () -> CellCursor.of(history))).isFalse();
-    assertThat(comparison.contradictsChain(createRows("f"), PLAIN, CUT, () -> CellCursor.of(history))).isTrue();
+    assertThat(
+            comparison.contradictsChain(createRows("g"), PLAIN, CUT, () -> CellCursor.of(history)))
+        .isFalse();
+    assertThat(
+            comparison.contradictsChain(createRows("f"), PLAIN, CUT, () -> CellCursor.of(history)))
+        .isTrue();
   }
 
   @ParameterizedTest
   @CsvSource({"true,0,false", "true,2,true", "false,0,true"})
-  void onlyAnOlderVersionCanReturnUnderNewVersionBehavior(boolean newVersionBehavior, long timestamp, boolean expected) throws IOException {
+  void onlyAnOlderVersionCanReturnUnderNewVersionBehavior(
+      boolean newVersionBehavior, long timestamp, boolean expected) throws IOException {
     Rows chain = createRows("f");
     List<Cell> snapshot = new ArrayList<>(chain.getCells());
     snapshot.add(new Cell(NAME, NAME, NAME, timestamp, CellType.PUT, NAME, Cell.EMPTY, 0, 0));
     snapshot.sort(Cell.ORDER);
-    TableSchema schema = TableSchema.ofFamily(new TableSchema.Family(NAME, 2, 0, Integer.MAX_VALUE, TableSchema.KeepDeleted.FALSE, newVersionBehavior));
-    Comparison comparison = new Comparison(new Candidate(chain, false, true, List.of()), () -> chain);
+    TableSchema schema =
+        TableSchema.ofFamily(
+            new TableSchema.Family(
+                NAME, 2, 0, Integer.MAX_VALUE, TableSchema.KeepDeleted.FALSE, newVersionBehavior));
+    Comparison comparison =
+        new Comparison(new Candidate(chain, false, true, List.of()), () -> chain);
 
-    assertThat(comparison.contradictsChain(new Rows(snapshot), schema, CUT, NO_HISTORY)).isEqualTo(expected);
+    assertThat(comparison.contradictsChain(new Rows(snapshot), schema, CUT, NO_HISTORY))
+        .isEqualTo(expected);
   }
 
   private static TableSchema createSchema(TableSchema.KeepDeleted keepDeleted) {

@@ -330,4 +330,18 @@ class CommitLogTest {
     assertThatThrownBy(this::readTables).isInstanceOf(CorruptObjectException.class);
     assertThat(store.list("log")).hasSize(5);
   }
+
+  @Test
+  void strayCommitInAnEmptiedStoreIsSupersededButALostCheckpointIsDamage() throws IOException {
+    appendMany("t", 16);
+    store.delete(LogListing.formatName("log", 16, LogListing.CHECKPOINT));
+    assertThatThrownBy(this::readTables).isInstanceOf(CorruptObjectException.class);
+
+    byte[] stray = store.read(getCommitName(16));
+    store.delete("log");
+    store.create(getCommitName(16), stray);
+    appendMany("later", 1);
+
+    assertThat(readTables()).containsExactly("later0");
+  }
 }

@@ -10,7 +10,12 @@ import java.time.Instant;
  *
  * @param maxLagMillis the greatest lag of a standby that is current
  */
-record StandbyView(RemoteTenant tenant, RemoteTenant.Standby standby, long now, long maxLagMillis) {
+record StandbyView(
+    RemoteTenant tenant,
+    RemoteTenant.Standby standby,
+    long now,
+    long maxLagMillis,
+    Duration target) {
   /** Allows for the time that a tenant is queued behind the steps of others. */
   private static final Duration PROGRESS_DEADLINE = Duration.ofMinutes(2);
 
@@ -25,10 +30,14 @@ record StandbyView(RemoteTenant tenant, RemoteTenant.Standby standby, long now, 
     if (standby.error() != null) {
       return new Diagnosis(State.STALLED, "the standby fails: " + standby.error(), CHECK_CLUSTER);
     }
+    boolean isCurrent =
+        hasCopy()
+            && lag.toMillis() <= maxLagMillis
+            && (backup.state() != State.HEALTHY
+                || now - standby.watermark().time() <= target.toMillis());
     boolean isFollowing = standby.phase() == StandbyState.Phase.FOLLOWING;
     // A table that awaits its full holds the sync point too.
-    if (isFollowing
-        && ((hasCopy() && lag.toMillis() <= maxLagMillis) || backup.state() == State.BASELINING)) {
+    if (isFollowing && (isCurrent || backup.state() == State.BASELINING)) {
       return backup;
     }
     if (now - standby.getProgressTime() > Math.max(maxLagMillis, PROGRESS_DEADLINE.toMillis())) {

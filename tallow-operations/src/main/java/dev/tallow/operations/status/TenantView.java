@@ -73,7 +73,8 @@ record TenantView(
     Instant syncPoint = null;
     if (remote != null && remote.standby() != null) {
       Diagnosis standby =
-          new StandbyView(remote, remote.standby(), now, maxLagMillis).diagnoseStandby(backup);
+          new StandbyView(remote, remote.standby(), now, maxLagMillis, target)
+              .diagnoseStandby(backup);
       syncPoint = Times.toInstant(remote.standby().watermark().time());
       consumers.add(
           new Status.Consumer(

@@ -242,10 +242,13 @@ final class CandidateSource implements Closeable {
   }
 
   /** Opens every cell that the chain's full and log have in {@code keys}. */
-  CellCursor openHistory(FullState state, FullRemote.RangeId range, KeyRange keys) throws IOException {
+  CellCursor openHistory(FullState state, FullRemote.RangeId range, KeyRange keys)
+      throws IOException {
     TableProgress table = state.requireTable(range);
     Optional<TenantImage.TableImage> image = findTable(getBasis(state, table), table);
-    return image.isEmpty() ? CellCursor.of(List.of()) : image.get().readHistory(keys, getSpanKeys(table, range));
+    return image.isEmpty()
+        ? CellCursor.of(List.of())
+        : image.get().readHistory(keys, getSpanKeys(table, range));
   }
 
   private long getMaxRawBytes() {

@@ -315,7 +315,11 @@ final class ChunkReceiver {
           chunks.withLinkBytes(session.linkBytes.get() + storage.documents().encode(reply).length);
       Comparison comparison = session.comparison;
       if (comparison != null
-          && comparison.contradictsChain(rows, table.snapshot().schema(), table.cut(), () -> full.getCandidates().openHistory(state, request.range(), request.keys()))) {
+          && comparison.contradictsChain(
+              rows,
+              table.snapshot().schema(),
+              table.cut(),
+              () -> full.getCandidates().openHistory(state, request.range(), request.keys()))) {
         batch = batch.withMismatch();
       }
       if (request.step() == Step.LAST_RUN) {

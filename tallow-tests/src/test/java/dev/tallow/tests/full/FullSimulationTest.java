@@ -1,6 +1,5 @@
 package dev.tallow.tests.full;
 
-import dev.tallow.common.resolve.CellTtl;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.resolve.CellTtl;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.Branches;
 import dev.tallow.remote.catalog.Chains;
@@ -183,9 +183,13 @@ class FullSimulationTest extends FullSimulationTestBase {
     putRows(table, 100, 1, 50);
     simulation.runFull(catalog);
     Cell dropped = table.pollLast();
-    TableSchema.Family oneSecondTtl = new TableSchema.Family(dropped.family(), 1, 0, 1, TableSchema.KeepDeleted.FALSE, false);
-    Cell put = createCell(dropped.row(), dropped.qualifier(), simulation.now, CellType.PUT, dropped.value());
-    simulation.appendCells(catalog, TABLE, List.of(CellTtl.moveKeepingExpiry(put, simulation.now + 1, oneSecondTtl)));
+    TableSchema.Family oneSecondTtl =
+        new TableSchema.Family(dropped.family(), 1, 0, 1, TableSchema.KeepDeleted.FALSE, false);
+    Cell put =
+        createCell(
+            dropped.row(), dropped.qualifier(), simulation.now, CellType.PUT, dropped.value());
+    simulation.appendCells(
+        catalog, TABLE, List.of(CellTtl.moveKeepingExpiry(put, simulation.now + 1, oneSecondTtl)));
     simulation.now += HOUR;
 
     assertRestores(simulation.runFull(catalog));
