@@ -4,12 +4,14 @@ import dev.tallow.agent.AgentContext;
 import dev.tallow.agent.capture.CaptureService;
 import dev.tallow.agent.full.FullService;
 import dev.tallow.common.config.SiteSettings;
+import dev.tallow.common.model.Event;
 import dev.tallow.hbase.wal.PluginMonitor;
 import dev.tallow.operations.status.Coverage;
 import dev.tallow.operations.status.SourceProbe;
 import dev.tallow.source.capture.Progress;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /** Adds what a running agent knows to the health that the spool shows. */
@@ -55,5 +57,10 @@ final class AgentProbe implements SourceProbe {
   public Optional<CaptureProgress> findCaptureProgress(String tenant) {
     Progress progress = capture.getProgress(tenant);
     return Optional.of(new CaptureProgress(progress.time(), progress.blockingServer()));
+  }
+
+  @Override
+  public List<Event> listLossEvents() throws IOException {
+    return spool.listLossEvents();
   }
 }

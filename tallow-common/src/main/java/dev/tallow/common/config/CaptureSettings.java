@@ -11,7 +11,7 @@ public final class CaptureSettings {
           "capture.shards",
           null,
           Units::parseCount,
-          "number of groups of RegionServers that agents share; fixed at first start; by default one per 200 GB of log.cap, from 8 to 24, or fewer under a log.cap of 2.7 GB");
+          "number of groups of RegionServers that agents share; fixed at first start; by default one per 1 TB of log.cap, from 8 to 24, or fewer under a log.cap of 2.7 GB");
   public static final Setting<Duration> SEAL_INTERVAL =
       Setting.ofDuration(
           "log.seal-interval", "12s", "age at which a tenant's captured writes become a segment");

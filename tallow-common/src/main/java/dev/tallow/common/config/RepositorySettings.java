@@ -21,7 +21,7 @@ public final class RepositorySettings {
       Setting.ofText(
           "repository.s3.credentials-file",
           null,
-          "AWS credentials file whose default profile can access the bucket");
+          "AWS credentials file whose default profile can access the bucket; changes apply without a restart");
 
   private RepositorySettings() {}
 }

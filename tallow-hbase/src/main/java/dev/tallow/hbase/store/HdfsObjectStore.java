@@ -1,10 +1,13 @@
 package dev.tallow.hbase.store;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.tallow.common.objectstore.StagedObjectStore;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,6 +22,7 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
+import org.apache.hadoop.io.IOUtils;
 
 /** Objects as HDFS files. A create takes four NameNode calls, and a read or a listing one. */
 final class HdfsObjectStore extends StagedObjectStore {
@@ -29,6 +33,15 @@ final class HdfsObjectStore extends StagedObjectStore {
 
   private final DistributedFileSystem fileSystem;
   private final Path root;
+
+  /** Each open is a NameNode call, and a batch or a run is read in many ranges. */
+  private final Cache<String, FSDataInputStream> openFiles =
+      CacheBuilder.newBuilder()
+          .maximumSize(1024)
+          .expireAfterWrite(Duration.ofSeconds(3))
+          .<String, FSDataInputStream>removalListener(
+              removal -> IOUtils.closeStream(removal.getValue()))
+          .build();
 
   HdfsObjectStore(URI uri, Configuration siteConfiguration) throws IOException {
     Configuration configuration = HdfsClients.deriveStoreConfiguration(siteConfiguration);
@@ -111,14 +124,41 @@ final class HdfsObjectStore extends StagedObjectStore {
 
   @Override
   public byte[] readUpTo(String name, long offset, int maxLength) throws IOException {
-    try (FSDataInputStream input = fileSystem.open(resolve(name))) {
-      long size = ((HdfsDataInputStream) input).getVisibleLength();
-      byte[] content = new byte[(int) Math.max(0, Math.min(maxLength, size - offset))];
-      input.readFully(offset, content);
+    FSDataInputStream cached = openFiles.getIfPresent(name);
+    if (cached != null) {
+      try {
+        return readRange(cached, offset, maxLength);
+      } catch (IOException e) {
+        // The stream was closed or its blocks are gone; a new one gives the current answer.
+        openFiles.asMap().remove(name, cached);
+      }
+    }
+    FSDataInputStream input = null;
+    boolean retained = false;
+    try {
+      input = fileSystem.open(resolve(name));
+      byte[] content = readRange(input, offset, maxLength);
+      retained =
+          content.length < getLength(input) && openFiles.asMap().putIfAbsent(name, input) == null;
       return content;
     } catch (EOFException e) {
       throw convertConnectionFailure(name, e);
+    } finally {
+      if (!retained) {
+        IOUtils.closeStream(input);
+      }
     }
+  }
+
+  private static byte[] readRange(FSDataInputStream input, long offset, int maxLength)
+      throws IOException {
+    byte[] content = new byte[(int) Math.max(0, Math.min(maxLength, getLength(input) - offset))];
+    input.readFully(offset, content);
+    return content;
+  }
+
+  private static long getLength(FSDataInputStream input) {
+    return ((HdfsDataInputStream) input).getVisibleLength();
   }
 
   /**
@@ -148,6 +188,7 @@ final class HdfsObjectStore extends StagedObjectStore {
 
   @Override
   public void delete(String name) throws IOException {
+    openFiles.invalidate(name);
     fileSystem.delete(resolve(name), true);
   }
 

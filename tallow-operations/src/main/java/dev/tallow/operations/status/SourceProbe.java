@@ -29,5 +29,8 @@ public interface SourceProbe {
 
   Health readHealth() throws IOException;
 
+  /** Returns the events of {@link #readHealth}, which every report on a tenant needs. */
+  List<Event> listLossEvents() throws IOException;
+
   Optional<CaptureProgress> findCaptureProgress(String tenant) throws IOException;
 }

@@ -79,7 +79,7 @@ public final class SourceReporter implements SiteReader<SourceReport> {
       throws IOException, InterruptedException {
     String namespace = getNamespace(tenant);
     List<Event> siteEvents = new ArrayList<>();
-    for (Event event : probe.readHealth().events()) {
+    for (Event event : probe.listLossEvents()) {
       String name = event.tenant();
       if (name == null
           || ((namespace == null || namespace.equals(name))
@@ -165,7 +165,7 @@ public final class SourceReporter implements SiteReader<SourceReport> {
 
     /** Returns a loss that the plugin recorded and that capture has not turned into a gap yet. */
     private @Nullable Gap findUncapturedLoss(String tenant, long capturedTo) throws IOException {
-      return probe.readHealth().events().stream()
+      return probe.listLossEvents().stream()
           .filter(event -> event.time() > capturedTo && tenant.equals(event.tenant()))
           .map(event -> new Gap(Gap.Cause.CAPTURE_LOSS, event.message()))
           .findFirst()

@@ -26,7 +26,7 @@ public final class Shards {
 
   private static final int DEFAULT_SHARD_COUNT = 8;
   private static final int MAX_DEFAULT_SHARD_COUNT = 24;
-  private static final long LARGE_SHARD_BYTES = 20_000_000_000L;
+  private static final long LARGE_SHARD_BYTES = 100_000_000_000L;
   private static final long MIN_SHARD_BYTES = 32 << 20;
 
   private final List<Shard> shards;

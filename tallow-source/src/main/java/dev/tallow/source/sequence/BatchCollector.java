@@ -114,6 +114,13 @@ public final class BatchCollector {
       return;
     }
     long bytesBefore = shard.getState().getBatchBytes();
+    // A collection costs a commit and a listing of every shard, so it waits while there is space.
+    if (outcome == ShardCapture.Outcome.WAITING
+        && bytesBefore < shards.getBudget().getSealPressureBytes() / 4
+        && Math.abs(clock.millis() - observationTime)
+            < settings.get().get(CaptureSettings.SEAL_INTERVAL).toMillis() * 2 / 5) {
+      return;
+    }
     boolean backlogged = outcome == ShardCapture.Outcome.BACKLOGGED;
     compactBatches(
         removeSealedSlices(IoFutures.getResult(read != null && backlogged ? read : startRead())));

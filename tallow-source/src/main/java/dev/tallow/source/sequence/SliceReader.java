@@ -25,7 +25,9 @@ final class SliceReader {
       CacheBuilder.newBuilder()
           .maximumWeight(CACHE_BYTES)
           .weigher((Block block, byte[] content) -> content.length + 256)
-          .expireAfterWrite(Duration.ofSeconds(30))
+          // An agent seals its tenants together, and the garbage collector copies what outlives
+          // that.
+          .expireAfterAccess(Duration.ofSeconds(3))
           .build();
 
   private record Block(String batch, int offset, int length) {}

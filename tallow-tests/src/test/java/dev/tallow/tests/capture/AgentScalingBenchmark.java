@@ -35,7 +35,8 @@ class AgentScalingBenchmark {
   private static final int TENANT_COUNT = 400;
   private static final int SERVER_COUNT = 120;
   private static final long RATE = 83_000_000;
-  private static final Settings SETTINGS = new Settings(Map.of("log.cap", "5TB"));
+  private static final Settings SETTINGS =
+      new Settings(Map.of("link.bandwidth", "8Gbps", "log.cap", "5TB"));
   private static final String RESULT_PREFIX = "sealed ";
 
   @TempDir private Path directory;

@@ -31,7 +31,9 @@ class CaptureBenchmark {
   private static final int SECONDS = Integer.getInteger("benchmark.seconds", 120);
   private static final int SAMPLE_SECONDS = 5;
   private static final Settings SETTINGS =
-      new Settings(Map.of("log.cap", System.getProperty("benchmark.cap", "200GB")));
+      new Settings(
+          Map.of(
+              "link.bandwidth", "8Gbps", "log.cap", System.getProperty("benchmark.cap", "200GB")));
   private static final NetworkModel NETWORK =
       new NetworkModel(Long.getLong("benchmark.round-trip-millis", 3));
 
@@ -50,6 +52,7 @@ class CaptureBenchmark {
             NETWORK);
     MeteredStore store = new MeteredStore(new FileObjectStore(directory), NETWORK);
     List<Long> worstAges = new ArrayList<>();
+
     List<SyntheticAgent> agents = new ArrayList<>();
     double cpuBefore = CpuTimes.getOwnSeconds();
     try (TaskRunner tasks = new TaskRunner()) {
@@ -57,6 +60,7 @@ class CaptureBenchmark {
         Ownership ownership = FixedOwnership.ofAgent(index, AGENT_COUNT);
         agents.add(new SyntheticAgent(SETTINGS, ownership, tasks, store, source));
       }
+      agents.forEach(agent -> agent.connectNotifications(agents));
       CaptureService capture = agents.get(0).capture;
       long peakBatchBytes = 0;
       while (worstAges.size() < SECONDS / SAMPLE_SECONDS) {

@@ -2,11 +2,14 @@ package dev.tallow.tests.capture;
 
 import dev.tallow.agent.AgentContext;
 import dev.tallow.agent.capture.CaptureService;
+import dev.tallow.agent.spool.BufferService;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.BalancedOwnership;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Notifications;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.source.capture.WalSource;
@@ -28,23 +31,50 @@ final class SyntheticAgent {
   final CaptureService capture;
   final AtomicLong sealedBytes = new AtomicLong();
   final AtomicLong gapCount = new AtomicLong();
-  private final CappedSpool spool;
+  private final BufferedSpool spool;
   private final List<String> tenants;
+  private final Notifications notifications;
 
   SyntheticAgent(
       Settings settings, Ownership ownership, TaskRunner tasks, ObjectStore store, WalSource source)
       throws IOException {
-    Storage storage = Storages.open(store);
     InstantSource clock = InstantSource.system();
-    spool = new CappedSpool(storage, () -> settings, clock);
+    Storage storage = Storages.open(store).withNotifyingLogs(ownership, clock);
+    notifications = storage.notifications();
+    CappedSpool durable = new CappedSpool(storage, () -> settings, clock);
     tenants = source.listTenants().stream().filter(ownership::owns).toList();
-    capture =
-        CaptureService.start(
-            new AgentContext(() -> settings, clock, ownership, tasks, null, storage, spool),
-            source,
-            new BufferedSpool(spool, () -> settings, clock));
+    AgentContext context =
+        new AgentContext(
+            () -> settings,
+            clock,
+            new BalancedOwnership(ownership, storage),
+            tasks,
+            null,
+            storage,
+            durable);
+    spool = BufferService.start(context, durable);
+    spool.connectShipper(() -> true, () -> {});
+    capture = CaptureService.start(context, source, spool);
     tasks.repeatForEach(
         "release", () -> Duration.ofMillis(500), 16, () -> tenants, this::releaseSegments);
+  }
+
+  /** Notifies the other {@code agents} of this process, which otherwise poll. */
+  void connectNotifications(List<SyntheticAgent> agents) {
+    notifications.setTransport(
+        new Notifications.Transport() {
+          @Override
+          public void sendTopic(String topic) {
+            agents.stream()
+                .filter(agent -> agent != SyntheticAgent.this)
+                .forEach(agent -> agent.notifications.publishLocally(topic));
+          }
+
+          @Override
+          public boolean isConnected() {
+            return true;
+          }
+        });
   }
 
   private void releaseSegments(String tenant) throws IOException {
