@@ -51,6 +51,12 @@ final class StandbyCommand {
     @Option(names = "--timeout", paramLabel = "DURATION", description = "Default 30m.")
     Duration timeout = Duration.ofMinutes(30);
 
+    @Option(
+        names = "--keep-copy",
+        description =
+            "Do not wait for a re-baseline: promote the present copy, without the writes after its sync point.")
+    boolean keepCopy;
+
     @Mixin DryRunOption dryRun;
 
     private final Map<String, Promotion> promotions = new TreeMap<>();
@@ -108,7 +114,9 @@ final class StandbyCommand {
       Map<String, Future<Promotion>> responses = new TreeMap<>();
       for (String name : pending) {
         String path =
-            ApiClient.formatPath("/v1/tenants/%s/standby/promote?dry_run=%s", name, dryRun.isSet);
+            ApiClient.formatPath(
+                "/v1/tenants/%s/standby/promote?dry_run=%s&keep_copy=%s",
+                name, dryRun.isSet, keepCopy);
         responses.put(
             name,
             executor.submit(

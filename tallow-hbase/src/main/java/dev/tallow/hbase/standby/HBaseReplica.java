@@ -130,7 +130,7 @@ final class HBaseReplica implements StandbyReplica {
         FutureUtils.get(session.getAsyncConnection().getTable(table).getAll(gets))) {
       if (!result.containsColumn(attribute, attribute)) {
         throw new RefusedException(
-            "a region of standby table %s runs without the Tallow plugin; set %s in the remote hbase-site.xml"
+            "a region of standby table %s runs without the Tallow plugin; set %s in the remote hbase-site.xml, and read the RegionServer's log for a linkage fault"
                 .formatted(table, StandbyPluginSettings.getProperties()));
       }
       // The master's cache of namespaces can lag a modification.

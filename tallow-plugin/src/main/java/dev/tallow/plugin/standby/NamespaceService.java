@@ -2,10 +2,13 @@ package dev.tallow.plugin.standby;
 
 import com.google.protobuf.Service;
 import dev.tallow.plugin.BinaryRpc;
+import dev.tallow.plugin.PluginLinkage;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.NamespaceNotFoundException;
 import org.apache.hadoop.hbase.PleaseHoldException;
@@ -56,6 +59,10 @@ public final class NamespaceService {
   }
 
   private byte[] handleRequest(byte[] request) throws IOException {
+    Optional<String> fault = PluginLinkage.findFault(StandbyMasterObserver.class);
+    if (fault.isPresent()) {
+      throw new DoNotRetryIOException(fault.get());
+    }
     NamespaceDescriptor modified = NamespaceRows.decodeDescriptor(request);
     String namespace = modified.getName();
     Fence fence = Fence.find(modified);

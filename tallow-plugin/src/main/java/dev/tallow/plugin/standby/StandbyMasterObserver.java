@@ -1,6 +1,7 @@
 package dev.tallow.plugin.standby;
 
 import com.google.protobuf.Service;
+import dev.tallow.plugin.PluginLinkage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +60,7 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
 
   @Override
   public Optional<MasterObserver> getMasterObserver() {
-    return Optional.of(this);
+    return PluginLinkage.findFault(getClass()).isPresent() ? Optional.empty() : Optional.of(this);
   }
 
   @Override

@@ -40,10 +40,12 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
 
   private final RegionGate gate = new RegionGate();
   private final CutPin cut = new CutPin();
+  private final Optional<RegionObserver> observer =
+      GuardedObserver.wrapObserver(this, cut::releaseAnyCut);
 
   @Override
   public Optional<RegionObserver> getRegionObserver() {
-    return Optional.of(this);
+    return observer;
   }
 
   @Override
@@ -78,11 +80,7 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
       List<Pair<Path, Path>> files)
       throws IOException {
     if (Fence.findCallerSession() != null) {
-      try {
-        LoadOrder.assignSequenceIds((HRegion) context.getEnvironment().getRegion(), files);
-      } catch (RuntimeException | LinkageError e) {
-        throw new IOException("cannot assign a sequence id to the files " + files, e);
-      }
+      LoadOrder.assignSequenceIds((HRegion) context.getEnvironment().getRegion(), files);
     }
   }
 

@@ -180,13 +180,15 @@ final class TableStep {
     for (RowChange change : changes) {
       List<Cell> stored = raw.get(change);
       List<Cell> visibleCells = visible.get(change);
+      // An earlier attempt may have written tombstones that a repair omits.
+      writer.trackTombstones(change.getUnorderedCells());
       if (masked.isUndecided(change) || needsRepair(change, stored)) {
         undecided.add(change);
         undecidedBytes += change.getRawBytes();
         lastUndecidedRow = change.getRow();
         continue;
       }
-      writer.trackTombstones(change.getUnorderedCells());
+
       if (stored == null) {
         batch.addAll(omitSupersededCells(change.getUnorderedCells()));
         continue;

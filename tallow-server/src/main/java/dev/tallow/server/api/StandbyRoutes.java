@@ -27,7 +27,8 @@ import java.util.List;
 record StandbyRoutes(Repository catalog, InstantSource clock, HBaseSite site) {
   List<Route> listRoutes() {
     return List.of(
-        Route.ofPost("/v1/tenants/{tenant}/standby/promote", this::promoteTenant, "dry_run"));
+        Route.ofPost(
+            "/v1/tenants/{tenant}/standby/promote", this::promoteTenant, "dry_run", "keep_copy"));
   }
 
   private Promotion promoteTenant(ApiRequest request) throws IOException {
@@ -63,7 +64,10 @@ record StandbyRoutes(Repository catalog, InstantSource clock, HBaseSite site) {
     branches.reconcileOrigin(tenant);
     state = tenantCatalog.getState();
     StandbyControl.checkPromotable(tenant, state);
-    if (!request.isSet("dry_run")) {
+    boolean keepsCopy = request.isSet("keep_copy") || state.standby().skipsLoads();
+    if (!request.isSet("dry_run") && keepsCopy) {
+      StandbyControl.requestPromotionWithoutLoads(tenantCatalog);
+    } else if (!request.isSet("dry_run")) {
       StandbyControl.requestPromotion(tenantCatalog);
     }
     boolean promoted = state.standby().phase() == StandbyState.Phase.PROMOTED;
@@ -73,7 +77,7 @@ record StandbyRoutes(Repository catalog, InstantSource clock, HBaseSite site) {
         tenant.name(),
         promoted,
         syncPoint,
-        promoted ? syncPoint : Math.max(syncPoint, windowEnd),
+        promoted || (keepsCopy && syncPoint > 0) ? syncPoint : Math.max(syncPoint, windowEnd),
         clock.millis(),
         state.standby().error());
   }

@@ -301,6 +301,26 @@ abstract class StandbyRowCases {
   }
 
   @Test
+  void h6ReplayAccountsForThePurgedTombstonesOfTheFirstAttempt() throws Exception {
+    ScriptedTenant tenant = createTenant("accounted");
+    tenant.logCell(DELETE_FAMILY, "r3", "d:", 10);
+    tenant.applyAndCompare();
+    tenant.logCell(DELETE_COLUMN, "r1", "d:a", 100);
+    tenant.logCell(PUT, "r1", "d:b", 5);
+    tenant.logPurge();
+    tenant.logCell(PUT, "r3", "d:a", 5);
+    tenant.sealSegment();
+    cluster.failCall("purgeTombstones");
+    assertThatThrownBy(tenant::runApplier).hasMessageContaining(FailingCluster.MESSAGE);
+    tenant.applyAndCompare();
+
+    Cell put = tenant.logCell(PUT, "r1", "d:a", 50);
+    tenant.applyAndCompare();
+
+    assertThat(tenant.scanStandby()).contains(formatCell(put));
+  }
+
+  @Test
   void h6ColumnResetRemovesVersionThatCanBeWrittenAgain() throws Exception {
     ScriptedTenant tenant = createTenant("reset");
     tenant.logCell(PUT, "r3", "d:a", 1);
