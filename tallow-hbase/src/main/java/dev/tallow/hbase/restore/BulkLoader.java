@@ -8,7 +8,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import org.apache.hadoop.conf.Configuration;
+import java.util.Objects;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
@@ -20,26 +20,31 @@ import org.apache.hadoop.hbase.tool.BulkLoadHFilesTool;
 import org.apache.hadoop.hbase.tool.LoadIncrementalHFiles;
 import org.apache.hadoop.hbase.util.Pair;
 import org.apache.hbase.thirdparty.com.google.common.collect.Multimap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Bulk-loads one table. HBase names a load's staging directory after the user and the table, plus
- * 68 bytes, and HDFS allows 255. A table with a long name therefore uses a staging directory that
- * is created for {@code hbase:meta}; its files are loaded, and authorized, as any others.
+ * Bulk-loads one table at a time. HBase names a load's staging directory after the user and the
+ * table, plus 68 bytes, and HDFS allows 255. A table with a long name therefore uses a staging
+ * directory that is created for {@code hbase:meta}; its files are loaded, and authorized, as any
+ * others.
  */
 @SuppressWarnings("deprecation") // The tool inherits these methods from a deprecated class.
 final class BulkLoader extends BulkLoadHFilesTool {
   private static final int MAX_NAME_BYTES = 150;
 
-  private final Table target;
+  private final HBaseSite site;
+  private @Nullable Table currentTarget;
 
-  private BulkLoader(Configuration configuration, Table target) {
-    super(configuration);
-    this.target = target;
+  /**
+   * Parses HBase's XML defaults, which costs more than a small load, so instances are used again.
+   */
+  BulkLoader(HBaseSite site) {
+    super(site.getConfiguration());
+    this.site = site;
   }
 
   /** Loads {@code files}, given by family. They stay if {@code copy} is set. */
-  static void loadFiles(HBaseSite site, TableName name, Map<byte[], List<Path>> files, boolean copy)
-      throws IOException {
+  void loadFiles(TableName name, Map<byte[], List<Path>> files, boolean copy) throws IOException {
     Connection connection = site.getConnection();
     try (Admin admin = connection.getAdmin();
         Table target = connection.getTable(name);
@@ -47,16 +52,16 @@ final class BulkLoader extends BulkLoadHFilesTool {
             connection.getTable(
                 name.getName().length > MAX_NAME_BYTES ? TableName.META_TABLE_NAME : name);
         RegionLocator locator = connection.getRegionLocator(name)) {
-      new BulkLoader(site.getConfiguration(), target)
-          .doBulkLoad(
-              files,
-              site.getConfiguration().getBoolean(TableLoader.AVAILABILITY_CHECK_KEY, true)
-                  ? admin
-                  : skipAvailabilityCheck(admin),
-              stagingOwner,
-              locator,
-              false,
-              copy);
+      currentTarget = target;
+      doBulkLoad(
+          files,
+          site.getConfiguration().getBoolean(TableLoader.AVAILABILITY_CHECK_KEY, true)
+              ? admin
+              : skipAvailabilityCheck(admin),
+          stagingOwner,
+          locator,
+          false,
+          copy);
     }
   }
 
@@ -79,7 +84,7 @@ final class BulkLoader extends BulkLoadHFilesTool {
       Deque<LoadIncrementalHFiles.LoadQueueItem> queue,
       boolean silence)
       throws IOException {
-    super.prepareHFileQueue(files, target, queue, silence);
+    super.prepareHFileQueue(files, currentTarget, queue, silence);
   }
 
   @Override
@@ -89,7 +94,7 @@ final class BulkLoader extends BulkLoadHFilesTool {
       Table table,
       Pair<byte[][], byte[][]> keys)
       throws IOException {
-    return super.groupOrSplit(groups, item, target, keys);
+    return super.groupOrSplit(groups, item, currentTarget, keys);
   }
 
   @Override
@@ -99,6 +104,7 @@ final class BulkLoader extends BulkLoadHFilesTool {
       byte[] row,
       Collection<LoadIncrementalHFiles.LoadQueueItem> items,
       boolean copy) {
-    return super.buildClientServiceCallable(connection, target.getName(), row, items, copy);
+    return super.buildClientServiceCallable(
+        connection, Objects.requireNonNull(currentTarget).getName(), row, items, copy);
   }
 }

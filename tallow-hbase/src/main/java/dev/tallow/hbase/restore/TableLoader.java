@@ -9,6 +9,7 @@ import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.resolve.LayeredHistory;
 import dev.tallow.common.resolve.VisibleRowCounter;
 import dev.tallow.common.store.IoFutures;
+import dev.tallow.common.work.ObjectPool;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import java.io.IOException;
@@ -53,6 +54,7 @@ public final class TableLoader {
   static final int MAX_FILE_NAME_BYTES = 255;
 
   private final HBaseSite site;
+  private final ObjectPool<BulkLoader> bulkLoaders;
   private final @Nullable ReturnBudget budget;
 
   /**
@@ -75,6 +77,7 @@ public final class TableLoader {
   /** Writes files within {@code budget}, for a site that is across the link. */
   TableLoader(HBaseSite site, @Nullable ReturnBudget budget) {
     this.site = site;
+    this.bulkLoaders = new ObjectPool<>(() -> new BulkLoader(site));
     this.budget = budget;
   }
 
@@ -133,9 +136,16 @@ public final class TableLoader {
         (directory, layers) -> {
           // Each load has a greater sequence id than the one before.
           for (HFileSetWriter writer : layers) {
-            BulkLoader.loadFiles(site, name, writer.getFiles(), false);
+            loadFiles(name, writer.getFiles(), false);
           }
         });
+  }
+
+  private void loadFiles(TableName name, Map<byte[], List<Path>> files, boolean copy)
+      throws IOException {
+    BulkLoader bulkLoader = bulkLoaders.acquire();
+    bulkLoader.loadFiles(name, files, copy);
+    bulkLoaders.release(bulkLoader);
   }
 
   /** Creates a marker that is older than every kept file, so that their deletion is noticed. */
@@ -181,7 +191,7 @@ public final class TableLoader {
             fileSystem.listStatus(family, file -> !file.getName().startsWith("_"));
         files.put(Bytes.toBytes(family.getName()), List.of(FileUtil.stat2Paths(hfiles)));
       }
-      BulkLoader.loadFiles(site, target, files, true);
+      loadFiles(target, files, true);
     }
     requireKeptMarker(name);
   }

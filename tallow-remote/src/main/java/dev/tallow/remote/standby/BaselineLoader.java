@@ -152,11 +152,7 @@ final class BaselineLoader {
     JobPlan.Load load = job == null ? null : job.getPlan().load();
     if (job == null
         || load == null
-        || (job.getPlan().epoch() != copy.getEpoch()
-            && !copy.getReplica()
-                .listTables()
-                .containsAll(
-                    load.tables().stream().map(JobPlan.LoadedTable::destination).toList()))) {
+        || (job.getPlan().epoch() != copy.getEpoch() && !hasLoadedTables(standby, load))) {
       return abandonJob(standby);
     }
     try {
@@ -173,6 +169,16 @@ final class BaselineLoader {
     }
     completeLoad(state, progress, job, load);
     return true;
+  }
+
+  /** A swap drops each staging table once its clone exists. */
+  private boolean hasLoadedTables(StandbyState standby, JobPlan.Load load) throws IOException {
+    Set<String> tables = copy.getReplica().listTables();
+    return load.tables().stream()
+        .allMatch(
+            table ->
+                tables.contains(table.destination())
+                    || (standby.hasJob(Activity.SWAP) && tables.contains(table.schema().name())));
   }
 
   /** Forgets the loaded rows. The next epoch fences the servers that still write them. */
@@ -236,10 +242,12 @@ final class BaselineLoader {
   private void publishTables(
       StandbyState standby, StandbyState.Progress progress, JobPlan.Load load) throws IOException {
     StandbyReplica replica = copy.getReplica();
+    Set<String> presentTables = replica.listTables();
     for (JobPlan.LoadedTable table : load.tables()) {
-      if (table.isStaged()) {
+      if (table.isStaged() && presentTables.contains(table.destination())) {
         recordSwap(standby, progress);
         replica.replaceTable(table.schema(), table.destination());
+        replica.dropTable(table.destination());
       }
       replica.setTableEnabled(table.schema().name(), table.enabled());
     }
@@ -265,8 +273,7 @@ final class BaselineLoader {
 
   private void dropTablesExcept(List<JobPlan.LoadedTable> keptTables) throws IOException {
     Set<String> tables = new TreeSet<>(copy.getReplica().listTables());
-    keptTables.forEach(
-        table -> tables.removeAll(List.of(table.schema().name(), table.destination())));
+    keptTables.forEach(table -> tables.remove(table.schema().name()));
     for (String table : tables) {
       copy.getReplica().dropTable(table);
     }

@@ -199,7 +199,7 @@ class StaleTableIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"loadCells", "replaceTable"})
+  @ValueSource(strings = {"loadCells", "replaceTable", "applySettings"})
   void rebaselineKeepsTheCopyAndItsProgress(String failingCall) throws Exception {
     ScriptedTenant tenant = startRebaseline(failingCall);
     assertThat(tenant.scanStandby()).singleElement().asString().startsWith("r1/d:old");
