@@ -97,6 +97,20 @@ public final class NamespaceSettingsConverter {
     }
   }
 
+  /**
+   * Takes from {@code original} the kinds of setting that the cluster of {@code copy} cannot hold.
+   */
+  public static NamespaceSettings addUnsupported(
+      Connection connection, NamespaceSettings copy, NamespaceSettings original)
+      throws IOException {
+    try (Admin admin = connection.getAdmin()) {
+      return new NamespaceSettings(
+          copy.properties(),
+          (hasQuotas(admin) ? copy : original).quotas(),
+          (hasAuthorization(admin) ? copy : original).permissions());
+    }
+  }
+
   /** Removes the throttles and space limits of {@code namespace} and of its tables. */
   public static void removeQuotas(Admin admin, String namespace) throws IOException {
     InputStream input =

@@ -235,18 +235,24 @@ public final class HBaseRestoreTarget implements RestoreTarget {
           TableName trial = getTrialName(spec, index);
           loader.dropTable(trial);
           admin.cloneSnapshot(getSnapshotName(spec, index), trial);
+          if (!canCloneFiles(spec, index)) {
+            loader.loadKeptFiles(getStagingName(spec, index), trial);
+          }
           loader.dropTable(trial);
         });
   }
 
-  /** Drops each target table through {@code dropper}, and clones its replacement. */
-  void replaceTables(RestoreSpec spec, TableLoader dropper) throws IOException {
+  /** Drops each target table and clones its replacement; {@code guarded} may change them. */
+  void replaceTables(RestoreSpec spec, TableLoader guarded) throws IOException {
     forEachTable(
         spec,
         (admin, index) -> {
           if (!isPublished(admin, spec, index)) {
-            dropper.dropTable(getTargetName(spec, index));
+            guarded.dropTable(getTargetName(spec, index));
             admin.cloneSnapshot(getSnapshotName(spec, index), getTargetName(spec, index));
+          }
+          if (!canCloneFiles(spec, index)) {
+            guarded.loadKeptFiles(getStagingName(spec, index), getTargetName(spec, index));
           }
         });
   }
@@ -261,6 +267,11 @@ public final class HBaseRestoreTarget implements RestoreTarget {
         (admin, index) -> {
           TableName target = getTargetName(spec, index);
           if (!admin.tableExists(target)) {
+            if (!canCloneFiles(spec, index)) {
+              throw new RefusedException(
+                  "table %s was dropped after its replacement; run 'tallow standby promote %s', and fail back again"
+                      .formatted(target, spec.tenant().name()));
+            }
             admin.cloneSnapshot(getSnapshotName(spec, index), target);
           }
           // A region's id is its creation time, and a daughter's exceeds its parent's.

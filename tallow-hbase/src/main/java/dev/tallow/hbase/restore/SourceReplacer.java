@@ -13,6 +13,8 @@ import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.adapt.NamespaceAdapter;
 import dev.tallow.hbase.wal.SourceFences;
 import dev.tallow.plugin.source.ClusterFlags;
+import dev.tallow.plugin.source.SampleService;
+import dev.tallow.plugin.source.ServerSample;
 import dev.tallow.remote.image.TenantImage;
 import dev.tallow.remote.restore.RestoreRequest;
 import dev.tallow.remote.restore.RestoreSpec;
@@ -20,6 +22,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
+import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.util.Bytes;
@@ -72,18 +75,28 @@ public final class SourceReplacer {
 
   public void createStaging() throws IOException {
     for (int index = 0; index < tables.size(); index++) {
-      // The fence would refuse its bulk load, after the source's table was dropped.
       if (!HBaseRestoreTarget.canCloneFiles(spec, index)) {
-        throw new RefusedException(
-            "HBase cannot clone table %s:%s, whose name exceeds %d bytes; run 'tallow standby promote %1$s', and move its data to a shorter name"
-                .formatted(
-                    namespace,
-                    spec.tables().get(index).target(),
-                    HBaseRestoreTarget.MAX_CLONE_NAME_BYTES));
+        requireLoadingPlugin(spec.tables().get(index).target());
       }
     }
     target.prepare(
         spec, tables, plan.tables().stream().map(FailbackRemote.Table::splitKeys).toList());
+  }
+
+  /** An earlier plugin's fence would refuse the bulk load, after the source's table was dropped. */
+  private void requireLoadingPlugin(String table) throws IOException {
+    try (Admin admin = site.getConnection().getAdmin()) {
+      for (ServerName server : admin.getRegionServers()) {
+        if (SampleService.requestSample(
+                    admin.coprocessorService(server), SampleService.Purpose.COVERAGE)
+                .presenceCount()
+            == ServerSample.UNCOUNTED) {
+          throw new RefusedException(
+              "table %s:%s, whose name exceeds %d bytes, needs this release's plugin; upgrade it on %s"
+                  .formatted(namespace, table, HBaseRestoreTarget.MAX_CLONE_NAME_BYTES, server));
+        }
+      }
+    }
   }
 
   public void loadCells(int tableIndex, List<Cell> cells) throws IOException {

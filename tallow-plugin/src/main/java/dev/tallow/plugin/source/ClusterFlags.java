@@ -8,13 +8,14 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.ipc.RpcServer;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Markers under HBase's root directory, which stay usable while the spool is not. */
 public final class ClusterFlags {
-  /** A connection with this attribute may drop only the tables of replaceable namespaces. */
+  /** A connection with this attribute may drop only replaceable tables, and may load them. */
   public static final String REPLACER_ATTRIBUTE = "tallow.failback";
 
   private static final String DISABLED = "disabled";
@@ -58,6 +59,13 @@ public final class ClusterFlags {
 
   public boolean isReplaceable(String namespace) throws IOException {
     return records.exists(REPLACEABLE + namespace);
+  }
+
+  /** Whether the current RPC has {@link #REPLACER_ATTRIBUTE}. */
+  static boolean isReplacerCall() {
+    return RpcServer.getCurrentCall()
+        .map(call -> call.getConnectionAttributes().get(REPLACER_ATTRIBUTE))
+        .isPresent();
   }
 
   /** Allows or forbids a failback to drop the namespace's tables. */

@@ -21,7 +21,6 @@ import org.apache.hadoop.hbase.client.TableState;
 import org.apache.hadoop.hbase.coprocessor.MasterCoprocessorEnvironment;
 import org.apache.hadoop.hbase.coprocessor.MasterObserver;
 import org.apache.hadoop.hbase.coprocessor.ObserverContext;
-import org.apache.hadoop.hbase.ipc.RpcServer;
 import org.apache.hadoop.hbase.master.MasterServices;
 import org.apache.hadoop.hbase.master.procedure.AbstractStateMachineTableProcedure;
 import org.apache.hadoop.hbase.master.procedure.CloneSnapshotProcedure;
@@ -204,9 +203,7 @@ final class MasterHooks implements MasterObserver {
     boolean refused;
     try {
       refused =
-          RpcServer.getCurrentCall()
-                  .map(call -> call.getConnectionAttributes().get(ClusterFlags.REPLACER_ATTRIBUTE))
-                  .isPresent()
+          ClusterFlags.isReplacerCall()
               && !new ClusterFlags(master.getConfiguration())
                   .isReplaceable(table.getNamespaceAsString());
     } catch (RuntimeException | Error e) {

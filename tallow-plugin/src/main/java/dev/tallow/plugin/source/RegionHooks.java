@@ -3,6 +3,7 @@ package dev.tallow.plugin.source;
 import dev.tallow.plugin.CompactionOptions;
 import dev.tallow.plugin.FlushProbe;
 import dev.tallow.plugin.VersionLimitObserver;
+import java.io.IOException;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -286,8 +287,21 @@ final class RegionHooks extends VersionLimitObserver {
   public void preBulkLoadHFile(
       ObserverContext<RegionCoprocessorEnvironment> context, List<Pair<byte[], String>> files)
       throws DoNotRetryIOException {
-    checkFence();
+    if (!isFailbackLoad()) {
+      checkFence();
+    }
     runIfEnabled(fileChanges::beginLoad);
+  }
+
+  /** A failback loads the tables whose names are too long for a clone. */
+  private boolean isFailbackLoad() throws DoNotRetryIOException {
+    try {
+      return ClusterFlags.isReplacerCall()
+          && new ClusterFlags(services.getConfiguration()).isReplaceable(namespace);
+    } catch (IOException | RuntimeException | Error e) {
+      throw new DoNotRetryIOException(
+          "cannot tell whether a failback is replacing namespace " + namespace, e);
+    }
   }
 
   private void checkFence() throws DoNotRetryIOException {

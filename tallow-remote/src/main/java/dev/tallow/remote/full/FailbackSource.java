@@ -9,7 +9,9 @@ import dev.tallow.common.full.Rows;
 import dev.tallow.common.link.ReturnBudget;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.Failover;
+import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.RunFormat;
 import dev.tallow.common.store.Storage;
 import dev.tallow.remote.catalog.Branches;
@@ -58,6 +60,19 @@ public final class FailbackSource implements FailbackRemote {
                 table.divide(rangeBytes)));
       }
       return new Plan(plan.cut(), image.getSettings(), tables);
+    }
+  }
+
+  /** Returns the newest backed-up settings of the source that {@code branch} was promoted from. */
+  public NamespaceSettings readOriginSettings(TenantId branch) throws IOException {
+    TenantId origin = Branches.requireFailover(branch, catalog.open(branch).getState()).origin();
+    CatalogState state = catalog.open(origin).refresh();
+    if (Chains.findNewestWindow(state).isEmpty()) {
+      return NamespaceSettings.DEFAULT;
+    }
+    try (TenantImage image =
+        TenantImages.open(storage, catalog.open(origin), Chains.planLatest(origin, state))) {
+      return image.getSettings();
     }
   }
 

@@ -2,6 +2,7 @@ package dev.tallow.server.recovery;
 
 import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.full.FailbackRemote;
+import dev.tallow.common.full.FullRemote;
 import dev.tallow.common.link.ReturnBudget;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Failover;
@@ -9,6 +10,7 @@ import dev.tallow.common.model.Failover.Phase;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.work.Ownership;
+import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.snapshot.HBaseCutSource;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.remote.catalog.Backup;
@@ -70,10 +72,7 @@ public final class BranchService {
     FailbackSource source = new FailbackSource(context.storage(), repository, budget);
     handlers.register(FailoverMethods.POLL, (poll, payload) -> service.listTasks(poll));
     handlers.register(FailoverMethods.REPORT, (report, payload) -> service.handleReport(report));
-    handlers.register(
-        FailoverMethods.READ_PLAN,
-        (full, payload) ->
-            source.readPlan(full, context.settings().get().get(FullSettings.CHUNK_SIZE)));
+    handlers.register(FailoverMethods.READ_PLAN, (full, payload) -> service.readPlan(source, full));
     handlers.register(
         FailoverMethods.DESCRIBE_RANGE,
         (range, payload) -> {
@@ -92,6 +91,20 @@ public final class BranchService {
     context.repeatForOwnedTenants("branch", () -> INTERVAL, THREAD_COUNT, service::advancePhase);
     context.repeatForOwnedTenants(
         "branch-full", () -> INTERVAL, FULL_THREAD_COUNT, service::writeFull);
+  }
+
+  /** The source must not lose its quotas or grants because the remote cluster has none. */
+  private FailbackRemote.Plan readPlan(FailbackSource source, FullRemote.FullId full)
+      throws IOException {
+    FailbackRemote.Plan plan =
+        source.readPlan(full, context.settings().get().get(FullSettings.CHUNK_SIZE));
+    return new FailbackRemote.Plan(
+        plan.cut(),
+        NamespaceSettingsConverter.addUnsupported(
+            context.site().getConnection(),
+            plan.settings(),
+            source.readOriginSettings(full.tenant())),
+        plan.tables());
   }
 
   /** A step that has failed starts again, so its requests are no progress. */

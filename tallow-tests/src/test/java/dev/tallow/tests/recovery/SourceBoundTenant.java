@@ -4,6 +4,7 @@ import static org.apache.hadoop.hbase.util.Bytes.toBytes;
 
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
+import dev.tallow.plugin.PluginSettings;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,6 +33,9 @@ import org.apache.hadoop.hbase.quotas.QuotaSettingsFactory;
 import org.apache.hadoop.hbase.quotas.SpaceViolationPolicy;
 import org.apache.hadoop.hbase.quotas.ThrottleType;
 import org.apache.hadoop.hbase.security.EncryptionUtil;
+import org.apache.hadoop.hbase.security.access.AccessController;
+import org.apache.hadoop.hbase.security.access.Permission;
+import org.apache.hadoop.hbase.security.access.UserPermission;
 
 /** A tenant whose attributes and limits only its own source cluster accepts. */
 final class SourceBoundTenant {
@@ -44,6 +48,9 @@ final class SourceBoundTenant {
           "1",
           "hbase.rsgroup.name",
           "gold");
+  static final UserPermission GRANT =
+      new UserPermission(
+          "reader", Permission.newBuilder(NAME).withActions(Permission.Action.READ).build());
   private static final String TRACKER_KEY = "hbase.store.file-tracker.";
 
   private final ClusterFixture fixture;
@@ -54,7 +61,7 @@ final class SourceBoundTenant {
     this.localJar = fixture.getCluster().getDirectory().resolve("observer.jar");
   }
 
-  /** Gives the sites quotas and different master keys, and relaxes the source's checks. */
+  /** Gives the sites quotas and different master keys, and the source grants and no checks. */
   static ClusterSpec configureSites(ClusterSpec spec) {
     for (Site site : Site.values()) {
       spec.withSiteProperty(site, "hbase.quota.enabled", "true")
@@ -65,6 +72,19 @@ final class SourceBoundTenant {
               "jceks://" + createKeyStore(site) + "?password=test");
     }
     return spec.withSiteProperty(Site.SOURCE, "hbase.table.sanity.checks", "false")
+        .withSiteProperty(Site.SOURCE, "hbase.security.authorization", "true")
+        .withSiteProperty(
+            Site.SOURCE,
+            "hbase.coprocessor.master.classes",
+            AccessController.class.getName()
+                + ","
+                + PluginSettings.getSourceProperties("").get("hbase.coprocessor.master.classes"))
+        .withSiteProperty(
+            Site.SOURCE,
+            "hbase.coprocessor.region.classes",
+            AccessController.class.getName()
+                + ","
+                + PluginSettings.getSourceProperties("").get("hbase.coprocessor.region.classes"))
         .withSiteProperty(Site.SOURCE, "hbase.hstore.blockingStoreFiles", "1000")
         .withSiteProperty(Site.SOURCE, SourceBoundObserver.REQUIRED_KEY, "present");
   }
@@ -122,6 +142,7 @@ final class SourceBoundTenant {
                       .setConfiguration("hbase.hstore.engine.class", "com.example.Engine")
                       .build())
               .build());
+      admin.grant(GRANT, false);
       admin.modifyNamespace(NamespaceDescriptor.create(NAME).addConfiguration(PROPERTIES).build());
       admin.setQuota(
           QuotaSettingsFactory.throttleNamespace(
@@ -146,6 +167,7 @@ final class SourceBoundTenant {
         newTable("hdfs_jar").setValue("coprocessor$1", hdfsJar + observer),
         newTable("local_jar").setValue("coprocessor$1", localJar.toUri() + observer),
         newTable("migrating"),
+        newTable("n".repeat(230)),
         newTable("tuned")
             .setMaxFileSize(1 << 20)
             .setRegionReplication(2)

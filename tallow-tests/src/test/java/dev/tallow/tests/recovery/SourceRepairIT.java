@@ -27,6 +27,7 @@ import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.quotas.QuotaFilter;
 import org.apache.hadoop.hbase.quotas.QuotaSettings;
+import org.apache.hadoop.hbase.security.access.GetUserPermissionsRequest;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -199,6 +200,11 @@ class SourceRepairIT {
         .isEqualTo(tunedTable);
     assertThat(getAdmin(Site.SOURCE).getNamespaceDescriptor(TENANT).getConfiguration())
         .isEqualTo(SourceBoundTenant.PROPERTIES);
+
+    assertThat(
+            getAdmin(Site.SOURCE)
+                .getUserPermissions(GetUserPermissionsRequest.newBuilder(TENANT).build()))
+        .contains(SourceBoundTenant.GRANT);
 
     newcomer.get();
     for (TableName table : List.of(NEW_TABLE, TableName.valueOf(TENANT, "local_jar"))) {
