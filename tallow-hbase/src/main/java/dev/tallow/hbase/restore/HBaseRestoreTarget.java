@@ -172,6 +172,7 @@ public final class HBaseRestoreTarget implements RestoreTarget {
               RegionRepair.recoverUnknownServers(admin, staging);
               admin.disableTable(staging);
             }
+            LayerOrder.requireAscendingLoads(site.getConfiguration(), admin.getDescriptor(staging));
             admin.modifyTable(
                 new TableAdapter(site.getConnection())
                     .adaptExistingTable(

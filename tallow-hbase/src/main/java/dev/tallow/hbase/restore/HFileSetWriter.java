@@ -47,6 +47,7 @@ final class HFileSetWriter implements Closeable {
   private final FileSystem fileSystem;
   private final Path directory;
   private final TableDescriptor table;
+  private final byte[] layerLabel;
   private final TreeSet<byte[]> regionStartKeys = new TreeSet<>(Bytes.BYTES_COMPARATOR);
   private final Map<byte[], StoreFileWriter> writers = new TreeMap<>(Bytes.BYTES_COMPARATOR);
   private final Map<byte[], List<Path>> files = new TreeMap<>(Bytes.BYTES_COMPARATOR);
@@ -60,6 +61,7 @@ final class HFileSetWriter implements Closeable {
       Path directory,
       TableDescriptor table,
       byte[][] regionStartKeys,
+      byte[] layerLabel,
       @Nullable ReturnBudget budget)
       throws IOException {
     this.configuration = configuration;
@@ -74,6 +76,7 @@ final class HFileSetWriter implements Closeable {
     this.fileSystem = budget == null ? client : new PacedFileSystem(client, budget);
     this.directory = directory;
     this.table = table;
+    this.layerLabel = layerLabel;
     Collections.addAll(this.regionStartKeys, regionStartKeys);
   }
 
@@ -153,10 +156,11 @@ final class HFileSetWriter implements Closeable {
     }
   }
 
-  private static void finishFile(StoreFileWriter writer) throws IOException {
+  private void finishFile(StoreFileWriter writer) throws IOException {
     try {
       writer.appendFileInfo(
           HStoreFile.BULKLOAD_TIME_KEY, Bytes.toBytes(EnvironmentEdgeManager.currentTime()));
+      writer.appendFileInfo(LayerOrder.LABEL_KEY, layerLabel);
       writer.appendTrackedTimestampsToMetadata();
     } finally {
       writer.close();

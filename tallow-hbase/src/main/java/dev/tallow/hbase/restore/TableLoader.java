@@ -217,7 +217,11 @@ public final class TableLoader {
       try (Closer writers = Closer.create()) {
         HFileSetWriter writer = null;
         long layer = 0;
+        byte[] firstRow = null;
         for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
+          if (firstRow == null) {
+            firstRow = cell.row();
+          }
           if (writer == null || LayeredHistory.getLayer(cell) != layer) {
             layer = LayeredHistory.getLayer(cell);
             writer = layers.get(layer);
@@ -230,6 +234,7 @@ public final class TableLoader {
                         new Path(directory, Long.toString(layer)),
                         descriptor,
                         startKeys,
+                        LayerOrder.encodeLabel(layer, firstRow),
                         budget));
             layers.put(layer, writer);
           }

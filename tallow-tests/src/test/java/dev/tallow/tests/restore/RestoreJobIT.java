@@ -141,7 +141,12 @@ class RestoreJobIT {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void failedLoadRecoversAnOfflineStagingRegion(boolean onUnknownServer) throws IOException {
-    OfflineStagingCase.checkRecovery(client.getSite(), onUnknownServer);
+    StagingCases.checkRecovery(client.getSite(), onUnknownServer);
+  }
+
+  @Test
+  void interruptedSecondLoadOfLayersIsNotPublished() throws IOException {
+    StagingCases.checkInterruptedSecondLoad(client.getSite());
   }
 
   /** HBase bulk-loads none of these names by itself, and clones files only up to 222 bytes. */

@@ -7,7 +7,9 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.tallow.common.config.SelectionSettings;
+import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.model.TenantId;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.KeepDeletedCells;
 import org.apache.hadoop.hbase.MetaTableAccessor;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
@@ -34,28 +37,69 @@ import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.master.RegionState;
 
-/** A case of {@link RestoreJobIT}: a staging region that HBase does not assign by itself. */
-final class OfflineStagingCase {
+/** Cases of {@link RestoreJobIT} that disturb a staging table. */
+final class StagingCases {
   private record Definition(TableSchema getSchema, boolean isEnabled)
       implements TenantImage.TableDefinition {}
 
-  private OfflineStagingCase() {}
+  private StagingCases() {}
 
-  static void checkRecovery(HBaseSite remote, boolean onUnknownServer) throws IOException {
-    String id = "offline" + onUnknownServer;
+  private static RestoreSpec createSpec(String id) {
     RestoreRequest request =
         new RestoreRequest(
             id, null, null, id, null, null, KeyRange.ALL, false, RestoreRequest.Site.REMOTE);
-    RestoreSpec spec =
-        new RestoreSpec(
-            id,
-            request,
-            new TenantId(id, 1),
-            1,
-            1,
-            true,
-            List.of(new RestoreSpec.Table("t", "t")),
-            List.of());
+    return new RestoreSpec(
+        id,
+        request,
+        new TenantId(id, 1),
+        1,
+        1,
+        true,
+        List.of(new RestoreSpec.Table("t", "t")),
+        List.of());
+  }
+
+  /** A second server has loaded only the earlier layer of a key range when the table is sealed. */
+  static void checkInterruptedSecondLoad(HBaseSite remote) throws IOException {
+    RestoreSpec spec = createSpec("layered");
+    List<Definition> tables =
+        List.of(
+            new Definition(
+                SchemaConverter.fromHBase(
+                    TableDescriptorBuilder.newBuilder(TableName.valueOf("t"))
+                        .setColumnFamily(
+                            RandomHistory.createFamily("f", 1)
+                                .setNewVersionBehavior(true)
+                                .setKeepDeletedCells(KeepDeletedCells.TRUE)
+                                .build())
+                        .build()),
+                true));
+    Cell put = ChainBuilder.createPut("r", "f", "q", 1, toBytes("v"));
+    Cell tombstone =
+        new Cell(
+            put.row(),
+            put.family(),
+            put.qualifier(),
+            2,
+            CellType.DELETE_COLUMN,
+            Cell.EMPTY,
+            Cell.EMPTY,
+            0,
+            -1);
+    HBaseRestoreTarget target =
+        new HBaseRestoreTarget(remote, MoreExecutors.newDirectExecutorService());
+    target.prepare(spec, tables, List.of(List.of()));
+    target.load(spec, 0, CellCursor.of(List.of(tombstone, put)));
+    target.load(spec, 0, CellCursor.of(List.of(tombstone)));
+
+    assertThatThrownBy(() -> target.seal(spec, tables)).hasMessageContaining("was interrupted");
+    target.deleteStaging(spec);
+  }
+
+  /** HBase does not assign the staging region by itself. */
+  static void checkRecovery(HBaseSite remote, boolean onUnknownServer) throws IOException {
+    String id = "offline" + onUnknownServer;
+    RestoreSpec spec = createSpec(id);
     TableSchema schema =
         SchemaConverter.fromHBase(
             TableDescriptorBuilder.newBuilder(TableName.valueOf("t"))
