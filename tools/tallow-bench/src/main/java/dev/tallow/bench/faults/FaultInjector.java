@@ -9,9 +9,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.RegionInfo;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.util.Bytes;
 
 /**
  * Injects overlapping faults. Each thread owns one group of targets and has one fault active at a
@@ -149,7 +153,35 @@ final class FaultInjector {
         loops.sleep(random.nextInt(5_000, 20_000));
         fault.markHealed();
       } finally {
-        admin.assign(region.getRegionName());
+        healFault(() -> assignRegion(admin, region));
+      }
+    }
+  }
+
+  /** HBase refuses the request if the region is open, or was split or merged meanwhile. */
+  private void assignRegion(Admin admin, RegionInfo region) throws IOException {
+    try {
+      admin.assign(region.getRegionName());
+    } catch (DoNotRetryIOException e) {
+      rig.log().print("region " + region.getEncodedName() + " was not assigned: " + e.getClass());
+      try (Table table = rig.source().getTable(region.getTable())) {
+        table.exists(new Get(Bytes.add(region.getStartKey(), new byte[1])));
+      }
+    }
+  }
+
+  /** Repeats {@code request}, which the other faults of the round can make fail. */
+  private static void healFault(Loops.Step request) throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + Duration.ofMinutes(5).toNanos();
+    while (true) {
+      try {
+        request.run();
+        return;
+      } catch (IOException e) {
+        if (System.nanoTime() > deadline) {
+          throw e;
+        }
+        Thread.sleep(1000);
       }
     }
   }
@@ -173,7 +205,7 @@ final class FaultInjector {
       loops.sleep(random.nextInt(30_000));
       fault.markHealed();
     } finally {
-      rig.cli().runJson("release", tenant);
+      healFault(() -> rig.cli().runJson("release", tenant));
     }
   }
 
