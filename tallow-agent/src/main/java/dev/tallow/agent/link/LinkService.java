@@ -1,5 +1,7 @@
 package dev.tallow.agent.link;
 
+import dev.tallow.common.link.CapacityMonitor;
+import dev.tallow.common.link.LinkStatus;
 import com.google.common.collect.Comparators;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.agent.capture.CaptureService;
@@ -33,7 +35,8 @@ public final class LinkService implements Closeable {
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration MAX_REMOTE_REPORT_INTERVAL = Duration.ofSeconds(30);
   private static final Duration PLACEMENT_INTERVAL = Duration.ofSeconds(15);
-  private static final Duration REPORT_SLACK = Duration.ofSeconds(8);
+  private static final Duration CAPACITY_INTERVAL = Duration.ofSeconds(5);
+private static final Duration REPORT_SLACK = Duration.ofSeconds(8);
   private static final int SPOOL_THREAD_COUNT = 32;
 
   /** Each kind of periodic request may take one byte in this many, over all agents. */
@@ -43,10 +46,12 @@ public final class LinkService implements Closeable {
   private final LinkSender sender;
   private final AgentLink link;
   private final Shipper shipper;
+private final CapacityMonitor capacity;
   private volatile int reportBytes;
 
   private LinkService(AgentContext context, BufferedSpool spool) {
     this.context = context;
+capacity = new CapacityMonitor(context.stalls(), context.clock());
     Priorities priorities = new Priorities(context.settings(), context.clock());
     sender = new LinkSender(context.settings(), context.clock(), priorities);
     link = new AgentLink(sender, context.storage().documents(), context.ownership().getSelf());
@@ -86,7 +91,8 @@ public final class LinkService implements Closeable {
                 .ifPresent(service.sender::setPlacement));
     tasks.repeat("link-status", () -> REPORT_INTERVAL, service::storeReport);
     tasks.repeat("link-remote-status", service::getRemoteReportInterval, service::sendReport);
-    return service;
+    tasks.repeat("link-capacity", () -> CAPACITY_INTERVAL, service::updateCapacity);
+return service;
   }
 
   public LinkClient getClient() {
@@ -115,6 +121,10 @@ public final class LinkService implements Closeable {
         requestBytes * context.ownership().getMembers().size() * PERIODIC_SHARE_DIVISOR;
     long millis = Math.max(REPORT_INTERVAL.toMillis(), budgetBytes * 1000 / bandwidth);
     return Duration.ofMillis(Math.min(millis, maximum.toMillis()));
+  }
+
+  private void updateCapacity() throws IOException {
+    capacity.updateCapacity(sender.getTotals().busyMillis(), () -> LinkStatus.read(context.storage(), context.clock().millis()));
   }
 
   private void storeReport() throws IOException {
@@ -146,8 +156,7 @@ public final class LinkService implements Closeable {
         getBandwidth(),
         totals.sendRate(),
         totals.sentBytes(),
-        liveWriteRate,
-        backlogs);
+        liveWriteRate, backlogs, capacity.getCapacity());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tallow.common.link;
 
+import org.jspecify.annotations.Nullable;
 import dev.tallow.common.store.Storage;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -14,6 +15,7 @@ import java.util.Map;
  * @param sentBytes since the agent started
  * @param liveWriteRate the rate at which caught-up tenants add log
  * @param backlogs the other tenants, by namespace
+ * @param capacity null unless this agent waited for the link in the last day
  */
 public record AgentLinkReport(
     long expiresAt,
@@ -22,14 +24,20 @@ public record AgentLinkReport(
     long sendRate,
     Map<TrafficClass, Long> sentBytes,
     long liveWriteRate,
-    Map<String, TenantLoad> backlogs) {
+    Map<String, TenantLoad> backlogs, @Nullable LinkCapacity capacity) {
   static final String DIRECTORY = "status/link";
 
-  /** A tenant's unsent log, which is zero if it is caught up, and the rate at which it grows. */
-  public record TenantLoad(long backlogBytes, long writeRate) {}
+  /**
+   * A tenant's unsent log, which is zero if it is caught up, and the rate at which it grows.
+   *
+   * @param overdueBytes what must cross before the tenant is inside its target
+   * @param dueBytes the same with the margin that {@link Priorities} keeps
+   * @param slackSeconds until any of the log is due
+   */
+  public record TenantLoad(long backlogBytes, long writeRate, int priority, long overdueBytes, long dueBytes, long slackSeconds) {}
 
   public AgentLinkReport withExpiry(long time) {
-    return new AgentLinkReport(time, up, bandwidth, sendRate, sentBytes, liveWriteRate, backlogs);
+    return new AgentLinkReport(time, up, bandwidth, sendRate, sentBytes, liveWriteRate, backlogs, capacity);
   }
 
   public void store(Storage storage, String agent) throws IOException {

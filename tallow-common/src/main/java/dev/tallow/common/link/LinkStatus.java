@@ -1,5 +1,6 @@
 package dev.tallow.common.link;
 
+import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.ObjectStore;
@@ -23,13 +24,14 @@ import org.slf4j.LoggerFactory;
  *
  * @param sentBytes since each running agent started
  * @param backlogs the tenants that are not caught up, by namespace
+ * @param capacity the newest measurement; null if there is none, or the agents now send more
  */
 public record LinkStatus(
     boolean up,
     long bandwidth,
     long sendRate,
     Map<TrafficClass, Long> sentBytes,
-    Map<String, Backlog> backlogs) {
+    Map<String, Backlog> backlogs, @Nullable LinkCapacity capacity) {
   private static final Logger LOG = LoggerFactory.getLogger(LinkStatus.class);
   private static final double SATURATED_FRACTION = 0.8;
 
@@ -37,8 +39,9 @@ public record LinkStatus(
    * A tenant's unsent log.
    *
    * @param etaSeconds null if the link is down or cannot drain it at the current rates
+   * @param inTargetSeconds until the tenant is inside its target; null in the same cases
    */
-  public record Backlog(long bytes, @Nullable Long etaSeconds) {}
+  public record Backlog(long bytes, @Nullable Long etaSeconds, @Nullable Long inTargetSeconds) {}
 
   /** Whether the agents send at nearly {@code link.bandwidth}. */
   @JsonIgnore
@@ -86,21 +89,15 @@ public record LinkStatus(
     long sendRate = reports.stream().mapToLong(AgentLinkReport::sendRate).sum();
     long spareRate = sendRate - reports.stream().mapToLong(AgentLinkReport::liveWriteRate).sum();
     Map<TrafficClass, Long> sentBytes = new EnumMap<>(TrafficClass.class);
-    List<Map.Entry<String, AgentLinkReport.TenantLoad>> loads = new ArrayList<>();
+    Map<String, AgentLinkReport.TenantLoad> loads = new TreeMap<>();
     for (AgentLinkReport report : reports) {
       report.sentBytes().forEach((type, bytes) -> sentBytes.merge(type, bytes, Long::sum));
-      loads.addAll(report.backlogs().entrySet());
+      loads.putAll(report.backlogs());
     }
-    // A tenant is caught up once it and every smaller backlog are sent, with their new writes.
-    loads.sort(Comparator.comparingLong(entry -> entry.getValue().backlogBytes()));
-    Map<String, Backlog> backlogs = new TreeMap<>();
-    long bytesAhead = 0;
-    for (Map.Entry<String, AgentLinkReport.TenantLoad> entry : loads) {
-      bytesAhead += entry.getValue().backlogBytes();
-      spareRate -= entry.getValue().writeRate();
-      Long etaSeconds = up && spareRate > 0 ? Long.valueOf(bytesAhead / spareRate) : null;
-      backlogs.put(entry.getKey(), new Backlog(entry.getValue().backlogBytes(), etaSeconds));
-    }
-    return new LinkStatus(up, bandwidth, sendRate, sentBytes, backlogs);
+    LinkCapacity capacity = reports.stream().map(AgentLinkReport::capacity).filter(Objects::nonNull)
+        .max(Comparator.comparingLong(LinkCapacity::measuredAt))
+        .filter(measured -> measured.current() || measured.rate() >= sendRate * SATURATED_FRACTION)
+        .orElse(null);
+    return new LinkStatus(up, bandwidth, sendRate, sentBytes, CatchUpForecast.predictBacklogs(loads, up ? spareRate : 0), capacity);
   }
 }

@@ -39,6 +39,8 @@ public final class SendQueue {
 
   private final Map<TrafficClass, Long> sentBytes = new EnumMap<>(TrafficClass.class);
   private final RateMeter sendRate = new RateMeter(RATE_DECAY);
+private long busySince;
+private long linkDownTime;
 
   /** A server, as far as its connections limit the data that it takes. */
   public interface Destination {
@@ -76,7 +78,8 @@ public final class SendQueue {
   }
 
   public void add(Transfer transfer) {
-    transfers.add(transfer);
+    busySince = transfers.isEmpty() ? clock.millis() : busySince;
+transfers.add(transfer);
   }
 
   /** Sends up to {@code creditBytes}, and returns the rest, which is given up. */
@@ -114,7 +117,7 @@ public final class SendQueue {
       if (!demands.isEmpty()) {
         SenderReport.Demand last = demands.get(demands.size() - 1);
         if (demands.size() == MAX_DEMAND_COUNT
-            || rank - last.rank() <= Priorities.getRankInClass(rank) / RANK_RESOLUTION) {
+            || rank - last.rank() <= Priorities.getRankInTier(rank) / RANK_RESOLUTION) {
           demands.remove(demands.size() - 1);
           rank = last.rank();
           byteCount += last.byteCount();
@@ -135,8 +138,19 @@ public final class SendQueue {
     return new EnumMap<>(sentBytes);
   }
 
+  /** Returns for how long some transfer has been waiting without a break. */
+  public long getBusyMillis() {
+    return transfers.isEmpty() ? 0 : clock.millis() - busySince;
+  }
+
+  /** Restarts the measurement of the send rate, so that an outage does not lower it afterward. */
+  public void recordLinkDown() {
+    sendRate.reset();
+    linkDownTime = clock.millis();
+  }
+
   public long getSendRate() {
-    return sendRate.getBytesPerSecond(clock.millis());
+    return sendRate.getBytesPerSecond(clock.millis(), linkDownTime);
   }
 
   /** Lists, in order of rank, the bytes of each transfer that its destination can take. */

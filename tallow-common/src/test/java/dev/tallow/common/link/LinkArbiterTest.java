@@ -82,7 +82,7 @@ class LinkArbiterTest {
       this.tenant = tenant;
       this.trafficClass = trafficClass;
       this.unsentBytes = byteCount;
-      agent.priorities.setBacklog(tenant, byteCount);
+      agent.priorities.setBacklog(tenant, createQueue(byteCount));
       agent.queue.add(this);
     }
 
@@ -121,6 +121,10 @@ class LinkArbiterTest {
     public boolean isFinished() {
       return unsentBytes == 0;
     }
+  }
+
+  private QueuedLog createQueue(long byteCount) {
+    return new QueuedLog(List.of(new QueuedLog.Range(now, now, byteCount)), 0);
   }
 
   private void transmit(int byteCount, int returnMillis, Runnable action) {
@@ -179,7 +183,7 @@ class LinkArbiterTest {
   @Test
   void tenantThatUsesLessOvertakesOneWhoseQueueIsShorter() {
     Flow heavy = new Flow(0, "heavy", TrafficClass.LIVE_LOG, UNLIMITED);
-    agents.get(0).priorities.setBacklog("heavy", MEGABYTE);
+    agents.get(0).priorities.setBacklog("heavy", createQueue(MEGABYTE));
     measureRate(20, heavy);
     Flow light = new Flow(1, "light", TrafficClass.LIVE_LOG, 20 * MEGABYTE);
     measureRate(3);

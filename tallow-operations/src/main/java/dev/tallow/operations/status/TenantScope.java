@@ -94,9 +94,9 @@ public record TenantScope(TenantId tenant) {
     Map<String, LinkStatus.Backlog> backlogs =
         new HashMap<>(Maps.filterKeys(link.backlogs(), tenant.name()::equals));
     if (backlogs.size() < link.backlogs().size()) {
-      backlogs.put("other tenants", new LinkStatus.Backlog(0, null));
+      backlogs.put("other tenants", new LinkStatus.Backlog(0, null, null));
     }
-    return new LinkStatus(link.up(), 0, 0, Map.of(), backlogs);
+    return new LinkStatus(link.up(), 0, 0, Map.of(), backlogs, null);
   }
 
   private static SourceTenant hideServer(SourceTenant queue) {

@@ -17,7 +17,7 @@ final class FakeRemoteSite implements SiteReader<RemoteReport> {
   RemoteReport report = new RemoteReport(newLink(true), 0, List.of(), List.of(), List.of());
 
   static LinkStatus newLink(boolean up) {
-    return new LinkStatus(up, 0, 0, Map.of(), Map.of());
+    return new LinkStatus(up, 0, 0, Map.of(), Map.of(), null);
   }
 
   void setTenant(long recoveryPoint, boolean dropped) {

@@ -30,7 +30,7 @@ class LinkUsageTest {
               100_000_000,
               1_000_000,
               Map.of(TrafficClass.LIVE_LOG, logBytes, TrafficClass.CONTROL, controlBytes),
-              Map.of()));
+              Map.of(), null));
     }
 
     assertThat(usage.listSamples().get(3).rates().get("live_log")).isGreaterThan(990_000);

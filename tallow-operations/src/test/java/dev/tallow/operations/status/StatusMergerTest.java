@@ -72,9 +72,9 @@ class StatusMergerTest {
             Map.of(),
             Map.of(
                 "small",
-                new LinkStatus.Backlog(1, null),
+                new LinkStatus.Backlog(1, null, null),
                 "large",
-                new LinkStatus.Backlog(2, null)));
+                new LinkStatus.Backlog(2, null, null)), null);
     List<RemoteTenant> catalogs =
         List.of(newCatalog("small", OLD, OLD, null), newCatalog("large", OLD, OLD, null));
     Status receiving =
@@ -109,7 +109,7 @@ class StatusMergerTest {
   private static String diagnoseStall(long sendRate) {
     LinkStatus link =
         new LinkStatus(
-            true, 1000, sendRate, Map.of(), Map.of("acme", new LinkStatus.Backlog(1, null)));
+            true, 1000, sendRate, Map.of(), Map.of("acme", new LinkStatus.Backlog(1, null, null)), null);
     RemoteReport report =
         new RemoteReport(
             link, RECENT, List.of(), List.of(), List.of(newCatalog("acme", OLD, OLD, null)));
@@ -303,7 +303,7 @@ class StatusMergerTest {
   }
 
   private static LinkStatus newLink(boolean up) {
-    return new LinkStatus(up, 0, 0, Map.of(), Map.of());
+    return new LinkStatus(up, 0, 0, Map.of(), Map.of(), null);
   }
 
   private static SourceTenant newQueue(String name, Gap loss) {

@@ -69,12 +69,13 @@ public final class LinkSender implements Closeable {
    *
    * @param sendRate bytes per second over the last few seconds
    * @param acknowledgedBytes of scheduled requests, without framing and repeats
+   * @param busyMillis for how long requests have waited for the link without a break
    */
   public record Totals(
       Map<TrafficClass, Long> sentBytes,
       long sendRate,
       long acknowledgedBytes,
-      int connectionCount) {}
+      int connectionCount, long busyMillis) {}
 
   /** Starts connecting, or throws {@link ConfigException}. */
   public LinkSender(Supplier<Settings> settings, InstantSource clock, Priorities priorities) {
@@ -143,7 +144,7 @@ public final class LinkSender implements Closeable {
                     queue.getSentBytes(),
                     queue.getSendRate(),
                     counters.totalSliceBytes,
-                    servers.getConnectionCount()),
+                    servers.getConnectionCount(), queue.getBusyMillis()),
             loop)
         .join();
   }
@@ -175,7 +176,10 @@ public final class LinkSender implements Closeable {
     try {
       servers.maintainSessions();
       up = !servers.listUp().isEmpty();
-      reportIfDue();
+      if (!up) {
+queue.recordLinkDown();
+}
+reportIfDue();
 
     } catch (RuntimeException e) {
       LOG.error("link maintenance failed and will run again", e);

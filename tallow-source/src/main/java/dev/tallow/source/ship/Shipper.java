@@ -111,7 +111,9 @@ public final class Shipper {
     if (transport.isUp()) {
       active.sort(Comparator.comparingLong(Ranked::rank));
       startShipments(active, totalBytes);
-    }
+} else {
+priorities.recordLinkDown();
+}
   }
 
   /** Only tenants of a better rank count against a tenant's lookahead, so it overtakes the rest. */
@@ -123,17 +125,19 @@ public final class Shipper {
     int shipmentsAhead = 0;
     for (Ranked ranked : active) {
       TenantShipper tenant = ranked.tenant();
-      // Backlog leaves a quarter of the buffer to caught-up tenants.
       boolean live = priorities.classifyLog(tenant.getName()) == TrafficClass.LIVE_LOG;
-      long limitBytes = live ? bufferBytes : bufferBytes / 4 * 3;
+      long rankedBytes = priorities.getRankedBytes(tenant.getName());
       totalBytes -= tenant.getHeldBytes();
       boolean started = true;
       while (started) {
         long heldBytes = tenant.getHeldBytes();
-        boolean linkHasRoom =
+        // Backlog leaves an eighth of the buffer to caught-up tenants, and another to the first
+        // backlog, which must not wait for the parts of those that it has overtaken.
+        long limitBytes = bufferBytes / 8 * (live ? 8 : bytesAhead + heldBytes < bufferBytes / 8 ? 7 : 6);
+        boolean withinLookahead =
             bytesAhead + heldBytes < lookaheadBytes
                 || shipmentsAhead + tenant.getShipmentCount() < MIN_SHIPMENT_COUNT;
-        started = tenant.startShipment(linkHasRoom && totalBytes + heldBytes < limitBytes);
+        started = tenant.startShipment(withinLookahead && heldBytes < Math.max(1, rankedBytes) && totalBytes + heldBytes < limitBytes);
       }
       totalBytes += tenant.getHeldBytes();
       bytesAhead += tenant.getHeldBytes();

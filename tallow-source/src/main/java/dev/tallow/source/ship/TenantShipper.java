@@ -1,5 +1,7 @@
 package dev.tallow.source.ship;
 
+import com.google.common.collect.Lists;
+import dev.tallow.common.link.QueuedLog;
 import com.google.common.primitives.Bytes;
 import dev.tallow.common.link.AgentLinkReport;
 import dev.tallow.common.link.LinkDownException;
@@ -64,8 +66,9 @@ final class TenantShipper {
   private boolean loaded;
   private boolean refreshing;
   private long refreshTime;
-  private long backlogBytes;
-  private long heldBytes;
+  private final long startTime;
+  private long idleTo;
+private long heldBytes;
   private int shipmentCount;
   private int failureCount;
   private long retryTime;
@@ -92,6 +95,7 @@ final class TenantShipper {
     this.transport = transport;
     this.priorities = priorities;
     this.clock = clock;
+this.startTime = clock.millis();
     this.executor = executor;
   }
 
@@ -142,8 +146,7 @@ final class TenantShipper {
   }
 
   private void updateBacklog() {
-    backlogBytes = Math.max(0, state.getQueuedBytes() - planner.getStoredBytes());
-    priorities.setBacklog(name, backlogBytes);
+    priorities.setBacklog(name, QueuedLog.of(Lists.transform(state.queue(), SpoolState.Queued::segment), planner.getStoredBytes(), idleTo));
   }
 
   synchronized boolean hasWork() {
@@ -318,7 +321,10 @@ final class TenantShipper {
       spool
           .findIdleRange()
           .filter(idle -> idle.from() == state.releasedTo())
-          .ifPresent(idle -> ranges.put(tenant, idle));
+          .ifPresent(idle -> {
+idleTo = idle.to();
+ranges.put(tenant, idle);
+});
     }
   }
 
@@ -328,10 +334,6 @@ final class TenantShipper {
       return Optional.empty();
     }
     return Optional.of(
-        new AgentLinkReport.TenantLoad(
-            state.queue().size() > 1 || priorities.classifyLog(name) == TrafficClass.BACKLOG
-                ? backlogBytes
-                : 0,
-            writeRate.getBytesPerSecond(clock.millis())));
+        priorities.describeLoad(name, writeRate.getBytesPerSecond(clock.millis(), startTime)));
   }
 }

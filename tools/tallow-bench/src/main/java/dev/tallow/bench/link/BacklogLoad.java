@@ -1,5 +1,8 @@
 package dev.tallow.bench.link;
 
+import java.time.Duration;
+import java.util.List;
+import dev.tallow.common.link.QueuedLog;
 import com.google.common.primitives.Ints;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.link.Priorities;
@@ -26,7 +29,8 @@ import java.util.stream.IntStream;
 final class BacklogLoad {
   private static final int PART_BYTES = 8 << 20;
 
-  private static final double BACKLOG_MARGIN = 1.2;
+  private static final Duration OUTAGE = Duration.ofHours(36);
+private static final double BACKLOG_MARGIN = 1.2;
   private static final long PROBE_INTERVAL_MILLIS = 100;
 
   private final LinkSender sender;
@@ -87,11 +91,13 @@ final class BacklogLoad {
   }
 
   private void sendBacklog(String tenant, long backlogBytes) throws InterruptedException {
+    long now = System.currentTimeMillis();
+    priorities.setBacklog(tenant, new QueuedLog(List.of(new QueuedLog.Range(now - OUTAGE.toMillis(), now, backlogBytes)), 0));
     for (long unsentBytes = backlogBytes; unsentBytes > 0; unsentBytes -= content.length) {
       byte[] part =
           unsentBytes < content.length ? Arrays.copyOf(content, (int) unsentBytes) : content;
       bufferBytes.acquire(part.length);
-      priorities.setBacklog(tenant, backlogBytes);
+      
       sendRequest(tenant, trafficClass, part)
           .whenComplete((ignored, failure) -> bufferBytes.release(part.length));
     }
