@@ -7,9 +7,9 @@ import com.google.common.primitives.Longs;
  * CUBIC connection, to about 8 Mbps at 0.1% and 60 ms, so the number grows while credited data
  * waits for a connection.
  *
- * <p>A raised round trip may mean that the network is full, but jitter and busy hosts raise it too.
- * It therefore only makes growth conditional on a higher rate, and lowers the number as long as the
- * rate holds. See journal/link-packet-loss.md. Not thread-safe.
+ * <p>Each growth is a probe, which is kept only as far as it raises the rate. A standing queue in the
+ * network lowers the number only while the rate holds, because busy hosts and other traffic raise the
+ * round trip too. See journal/link-packet-loss.md. Not thread-safe.
  */
 final class StripeLimit {
   private static final int MIN_COUNT = 2;
@@ -31,10 +31,18 @@ final class StripeLimit {
   private static final double GROWTH_FACTOR = 2;
   private static final double SHRINK_FACTOR = 0.9;
 
-  /** A probe is kept if it raises the rate by this factor. */
-  private static final double MIN_PROBE_GAIN = 1.25;
+  /** A probe that raises the rate by this factor is kept whole. */
+  private static final double MIN_PROBE_GAIN = 1.35;
 
-  /** After a failed probe, shrinking stops below this fraction of the rate before it. */
+  /** A pool that carries this much of {@code link.bandwidth} fills the link, given TCP's headers. */
+  private static final double FULL_RATE_FRACTION = 0.95;
+
+  /** A rate below this fraction of the reference rate ends the hold. */
+  private static final double LOST_RATE_FRACTION = 0.75;
+
+  private static final long UNQUEUED_HOLD_MILLIS = 3000;
+
+  /** After a failed probe, shrinking stops below this fraction of the reference rate. */
   private static final double HELD_RATE_FRACTION = 0.9;
 
   private static final long HOLD_MILLIS = 20_000;
@@ -42,13 +50,17 @@ final class StripeLimit {
   private Phase phase = Phase.READY;
   private double count;
   private double countBeforeProbe;
-  private double rateBeforeProbe;
-  private long holdStart;
+  
+/** The rate before the running probe, or at the start of the hold. */
+private double referenceRate;
+  private double previousRate;
+private long holdStart;
   private Interval interval = new Interval(0);
 
   /**
-   * Growth behind a queue is a probe: READY becomes SETTLING, then MEASURING, then READY if the
-   * rate rose and otherwise HOLDING. HOLDING becomes READY after a time, or when the rate falls.
+   * READY becomes SETTLING when a probe starts. SETTLING becomes MEASURING and then HOLDING, unless
+   * the rate rises, after which the next probe may start. HOLDING becomes READY after a time, or when
+   * the rate falls.
    */
   private enum Phase {
     READY,
@@ -97,7 +109,9 @@ final class StripeLimit {
     interval.queuedCount += roundTrip.hasQueue() ? 1 : 0;
     long elapsedMillis = Math.abs(now - interval.start);
     if (elapsedMillis >= INTERVAL_MILLIS + GROWTH_ROUND_TRIP_COUNT * roundTrip.getRecentMillis()) {
-      phase = endInterval((double) interval.deliveredBytes / elapsedMillis, roundTrip, now);
+      double rate = interval.deliveredBytes * 1000.0 / elapsedMillis;
+phase = endInterval(rate, bandwidth, roundTrip, now);
+previousRate = rate;
       interval = new Interval(now);
     }
     long minimum =
@@ -111,38 +125,41 @@ final class StripeLimit {
     count = Math.min(count, connectionCount);
   }
 
-  private Phase endInterval(double rate, RoundTripEstimator roundTrip, long now) {
+  private Phase endInterval(double rate, long bandwidth, RoundTripEstimator roundTrip, long now) {
     return switch (phase) {
       case READY -> {
-        if (!interval.isSaturated()) {
-          count *= rate > 0 && roundTrip.hasStandingQueue() ? SHRINK_FACTOR : 1;
-          yield Phase.READY;
-        }
-        countBeforeProbe = count;
-        rateBeforeProbe = rate;
-        count *= GROWTH_FACTOR;
-        yield interval.isQueued() ? Phase.SETTLING : Phase.READY;
+        count *= !interval.isSaturated() && rate > 0 && roundTrip.hasStandingQueue() ? SHRINK_FACTOR : 1;
+        // A rate that still rises by itself, as in TCP's slow start, would make any probe succeed.
+        yield rate > previousRate * MIN_PROBE_GAIN ? Phase.READY : maybeStartProbe(rate, bandwidth);
       }
-      case SETTLING -> Phase.MEASURING;
-      case MEASURING -> {
-        if (rate >= rateBeforeProbe * MIN_PROBE_GAIN || !interval.isQueued()) {
-          yield Phase.READY;
+      case SETTLING, MEASURING -> {
+        if (rate >= referenceRate * MIN_PROBE_GAIN) {
+          yield maybeStartProbe(rate, bandwidth);
         }
-        count = Math.min(count, countBeforeProbe);
+        if (phase == Phase.SETTLING) {
+          yield Phase.MEASURING;
+        }
+        // The square leaves a margin above the connections that the gain needed.
+        count = Math.min(count, countBeforeProbe * Math.pow(Math.max(1, rate / referenceRate), 2));
+        referenceRate = rate;
         holdStart = now;
         yield Phase.HOLDING;
       }
       case HOLDING -> {
-        count *=
-            rate >= rateBeforeProbe * HELD_RATE_FRACTION && roundTrip.hasStandingQueue()
-                ? SHRINK_FACTOR
-                : 1;
-        boolean ended =
-            Math.abs(now - holdStart) > HOLD_MILLIS
-                || rate * MIN_PROBE_GAIN < rateBeforeProbe
-                || !interval.isQueued();
-        yield ended ? Phase.READY : Phase.HOLDING;
+        count *= rate >= referenceRate * HELD_RATE_FRACTION && roundTrip.hasStandingQueue() ? SHRINK_FACTOR : 1;
+        long holdMillis = interval.isQueued() ? HOLD_MILLIS : UNQUEUED_HOLD_MILLIS;
+        yield Math.abs(now - holdStart) > holdMillis || rate < referenceRate * LOST_RATE_FRACTION ? Phase.READY : Phase.HOLDING;
       }
     };
+  }
+
+  private Phase maybeStartProbe(double rate, long bandwidth) {
+    if (!interval.isSaturated() || rate == 0 || rate >= bandwidth * FULL_RATE_FRACTION) {
+      return Phase.READY;
+    }
+    countBeforeProbe = count;
+    referenceRate = rate;
+    count *= GROWTH_FACTOR;
+    return Phase.SETTLING;
   }
 }

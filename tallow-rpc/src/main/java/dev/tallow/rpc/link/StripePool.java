@@ -24,12 +24,15 @@ final class StripePool {
   /** TCP's retransmissions get this many times {@code link.timeout} on one connection. */
   private static final int RETRANSMISSION_TIMEOUT_COUNT = 12;
 
-  private static final long IDLE_MILLIS = 60_000;
+  private static final long IDLE_MILLIS = 30_000;
 
   /** The idle time when the agent is near its limit of connections to all servers. */
   private static final long SCARCE_IDLE_MILLIS = 1000;
 
-  private static final int SCARCE_SPARE_COUNT = 256;
+  /** The idle time of a connection above the limit, which the next probe may use. */
+private static final long SURPLUS_IDLE_MILLIS = 6000;
+
+private static final int SCARCE_SPARE_COUNT = 256;
   private static final int MAX_CONNECTING_COUNT = 64;
   private static final int MAX_OPENS_PER_PASS = 16;
   private static final long REOPEN_MILLIS = 1000;
@@ -197,8 +200,10 @@ final class StripePool {
     long now = clock.millis();
     limit.recordSample(
         stripes.size() >= limit.getCount() * 3 / 4 ? pending.size() : 0, roundTrip, bandwidth, now);
-    if (stripes.isEmpty()) {
-      openStripes(1);
+    stripes.stream().skip(limit.getCount())
+        .filter(stripe -> stripe.isIdle() && stripe.getSendTime() < Math.min(oldestCallTime, now - SURPLUS_IDLE_MILLIS))
+        .toList().forEach(this::removeStripe);
+    if (stripes.isEmpty()) { openStripes(1);
     } else if (pending.isEmpty()) {
       long idleTime =
           Math.min(
