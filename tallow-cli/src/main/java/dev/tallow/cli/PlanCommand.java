@@ -1,9 +1,14 @@
 package dev.tallow.cli;
 
+import dev.tallow.common.config.LinkSettings;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.tallow.operations.plan.TenantUsage;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.Units;
 import dev.tallow.common.model.RefusedException;
-import dev.tallow.operations.status.CapacityPlan;
+import dev.tallow.operations.plan.CapacityPlan;
 import dev.tallow.operations.status.RemoteReport;
 import dev.tallow.rpc.api.HttpSiteReader;
 import java.io.IOException;
@@ -15,14 +20,14 @@ import picocli.CommandLine.Option;
 /** {@code tallow plan}. */
 @Command(
     description =
-        "Size the cap, the disks and the catch-up for an outage, from the last hour of log.")
+        "Size enrolment, disks, machines and an outage, from the source cluster's sizes and write rates.")
 final class PlanCommand extends Subcommand {
   @Option(
       names = "--outage",
-      required = true,
+      
       paramLabel = "DURATION",
-      description = "Such as 36h.")
-  Duration outage;
+      description = "The outage to plan for (default 36h).")
+Duration outage = Duration.ofHours(36);
 
   @Option(
       names = "--replication",
@@ -30,50 +35,53 @@ final class PlanCommand extends Subcommand {
       description = "HDFS replication of the spool (default 3).")
   int replication = 3;
 
+  @Option(names = "--sample", paramLabel = "DURATION",
+      description = "Measure the source's writes for this long. By default, use the last hour of received log, or 1m before enrolment.")
+  @Nullable Duration sample;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (replication < 1) {
       throw new ConfigException(
           "--replication is " + replication + "; expected a positive whole number");
     }
-    RemoteReport report = HttpSiteReader.ofRemote(getSettings()).readReport(null);
-    report.problems().forEach(problem -> System.err.println("tallow: warning: " + problem));
-    CapacityPlan plan = CapacityPlan.compute(report.tenants(), getSettings(), outage, replication);
-    Double ratio = plan.compressionRatio();
-    if (ratio == null) {
-      throw new RefusedException(
-          "the last hour of received log holds no write, so there is no rate to plan for; run this under normal load");
+    UsageSurvey survey = new UsageSurvey(getSettings());
+    getSettings().get(LinkSettings.BANDWIDTH);
+    List<TenantUsage> tenants = survey.measureTenants(sample);
+    CapacityPlan plan = CapacityPlan.compute(tenants, getSettings(),
+        new CapacityPlan.Conditions(outage, replication, survey.getCapacity(), System.currentTimeMillis()));
+    if (plan.compressionRatio() == null) {
+      System.err.println("tallow: warning: no tenant wrote, so the plan holds no log; run this under normal load");
     }
-    TextTable table =
-        new TextTable()
-            .addRow("Write rate", Units.formatSize(plan.rawBytesPerSecond()) + "/s")
-            .addRow(
-                "Encoded",
-                String.format(
-                    Locale.ROOT,
-                    "%s/s (ratio %.2f, %.0f%% of link.bandwidth)",
-                    Units.formatSize(plan.storedBytesPerSecond()),
-                    ratio,
-                    100 * plan.linkUtilization()))
-            .addRow(
-                "Backlog after " + TextTable.formatSeconds(plan.outageSeconds()),
-                Units.formatSize(plan.backlogBytes()))
-            .addRow("Required log.cap", Units.formatSize(plan.requiredCapBytes()))
-            .addRow(
-                "Source disk",
-                Units.formatSize(plan.sourceDiskBytes()) + " at replication " + replication)
-            .addRow("Repository", Units.formatSize(plan.repositoryBytes()) + " before replication")
-            .addRow(
-                "Catch-up",
-                plan.catchUpSeconds() == null
-                    ? "never: the writes exceed link.bandwidth"
-                    : TextTable.formatSeconds(plan.catchUpSeconds()))
-            .addRow(
-                "Current log.cap",
-                Units.formatSize(plan.currentCapBytes())
-                    + ", enough for "
-                    + TextTable.formatSeconds(plan.survivableSeconds()));
-    print(plan, table::toString);
+    print(plan, () -> formatPlan(plan));
     return 0;
+  }
+
+  private String formatPlan(CapacityPlan plan) {
+    return new TextTable()
+        .addRow("Tenants", Integer.toString(plan.tenantCount()))
+        .addRow("Write rate", Units.formatSize(plan.rawBytesPerSecond()) + "/s")
+        .addRow("Encoded", String.format(Locale.ROOT, "%s/s (ratio %.2f, %.0f%% of the link)", Units.formatSize(plan.storedBytesPerSecond()),
+            Objects.requireNonNullElse(plan.compressionRatio(), 1.0), 100 * plan.linkUtilization()))
+        .addRow("Link", Units.formatSize(plan.linkBytesPerSecond())
+            + (plan.linkLimited() ? "/s as measured: the link carries less than link.bandwidth" : "/s by link.bandwidth"))
+        .addRow("First fulls", Units.formatSize(plan.baselineBytes()))
+        .addRow("All tenants protected in", formatLinkTime(plan.firstProtectionSeconds()))
+        .addRow("Backlog after " + TextTable.formatSeconds(plan.outageSeconds()), Units.formatSize(plan.backlogBytes()) + " in " + plan.spoolFileCount() + " files")
+        .addRow("Catch-up", formatLinkTime(plan.catchUpSeconds()))
+        .addRow("Required log.cap", Units.formatSize(plan.requiredCapBytes()))
+        .addRow("Current log.cap", TextTable.formatSize(plan.currentCapBytes())
+            + (plan.survivableSeconds() == null ? "" : ", enough for " + TextTable.formatSeconds(plan.survivableSeconds())))
+        .addRow("Source disk", Units.formatSize(plan.sourceDiskBytes()) + " at replication " + replication)
+        .addRow("Repository", "%s to %s before replication, in up to %d files".formatted(
+            Units.formatSize(plan.minRepositoryBytes()), Units.formatSize(plan.repositoryBytes()), plan.repositoryFileCount()))
+        .addRow("Standby", TextTable.formatSize(plan.standbyBytes()) + " before replication")
+        .addRow("Largest drill", TextTable.formatSize(plan.drillBytes()) + " before replication")
+        .addRow("Machines of 4 cores", plan.agentMachineCount() + " agents, " + plan.serverMachineCount() + " servers")
+        .toString();
+  }
+
+  private static String formatLinkTime(@Nullable Long seconds) {
+    return seconds == null ? "never: the writes exceed the link's rate" : TextTable.formatSeconds(seconds);
   }
 }

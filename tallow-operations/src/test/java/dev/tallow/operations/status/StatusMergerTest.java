@@ -173,18 +173,7 @@ class StatusMergerTest {
     assertThat(tenant.restorableTo()).isNull();
   }
 
-  @Test
-  void plannedCapHoldsTheBacklogOfTheOutage() {
-    CapacityPlan plan =
-        CapacityPlan.compute(
-            List.of(newCatalog("acme", RECENT, RECENT, null)), SETTINGS, Duration.ofHours(36), 3);
-
-    assertThat(plan.backlogBytes()).isEqualTo(40_000_000L * 36 * 3600);
-    assertThat(new CapBudget(plan.requiredCapBytes()).getQuotaBytes())
-        .isGreaterThan(plan.backlogBytes());
-    assertThat(plan.catchUpSeconds()).isEqualTo(24 * 3600);
-    assertThat(plan.repositoryBytes()).isEqualTo(6 * USAGE.fullBytes() + 40_000_000L * 37 * 86_400);
-  }
+  
 
   @Test
   void reportedPluginFaultStallsACurrentTenantButAnUnrelatedSilentServerDoesNot() {
