@@ -38,7 +38,10 @@ final class StatusCommand extends Subcommand {
                     ? "up, sending " + Units.formatSize(status.link().sentBytesPerSecond()) + "/s"
                     : "down")
                 + ".");
-    if (status.retainedBytes() != null) {
+    if (status.link().limited()) {
+text.append(" The link is the limit: it carries less than link.bandwidth.");
+}
+if (status.retainedBytes() != null) {
       text.append(
           " Retained log: %s of %s."
               .formatted(
@@ -55,6 +58,10 @@ final class StatusCommand extends Subcommand {
     }
     status.problems().forEach(problem -> text.append("\nProblem: ").append(problem));
     return text + "\n";
+  }
+
+  private static String formatTargetEta(Status.Tenant tenant) {
+    return tenant.inTargetSeconds() == null ? "" : ", back in " + TextTable.formatSeconds(tenant.inTargetSeconds());
   }
 
   private static String formatTenants(Status status) {
@@ -75,7 +82,7 @@ final class StatusCommand extends Subcommand {
           tenant.state() + (tenant.held() ? " HELD" : "") + (tenant.promoted() ? " PROMOTED" : ""),
           TextTable.formatSeconds(tenant.recoveryPointAgeSeconds()),
           TextTable.formatSeconds(tenant.targetSeconds())
-              + (tenant.missesTarget() ? " MISSED" : ""),
+              + (tenant.missesTarget() ? " MISSED" + formatTargetEta(tenant) : ""),
           tenant.restorableTo(),
           syncPoint == null
               ? null

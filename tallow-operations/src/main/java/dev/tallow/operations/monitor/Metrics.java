@@ -1,5 +1,7 @@
 package dev.tallow.operations.monitor;
 
+import dev.tallow.common.link.LinkCapacity;
+import java.util.Optional;
 import com.google.common.base.Ascii;
 import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Settings;
@@ -53,6 +55,8 @@ public final class Metrics {
         "link_bandwidth_bytes_per_second",
         "The value of link.bandwidth.",
         report.link().bandwidth());
+    metrics.addGauge("link_capacity_bytes_per_second", "What the link carried when requests last waited for it.",
+        Optional.ofNullable(report.link().capacity()).map(LinkCapacity::rate).orElse(null));
     metrics.addHeader(
         "link_sent_bytes_total", "counter", "Bytes that an agent sent since it started.");
     agents.forEach(

@@ -1,5 +1,7 @@
 package dev.tallow.operations.status;
 
+import dev.tallow.common.link.LinkCapacity;
+import dev.tallow.common.link.LinkStatus;
 import dev.tallow.remote.catalog.PendingBackfill;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -71,8 +73,19 @@ public record Status(
     }
   }
 
-  /** The link between the sites. */
-  public record Link(boolean up, long sentBytesPerSecond) {}
+  /**
+   * The link between the sites.
+   *
+   * @param capacityBytesPerSecond what it carried when requests last waited for it
+   * @param limited whether requests wait now, and it carries less than {@code link.bandwidth}
+   */
+  public record Link(boolean up, long sentBytesPerSecond, @Nullable Long capacityBytesPerSecond, boolean limited) {
+    static Link of(LinkStatus link) {
+      LinkCapacity capacity = link.capacity();
+      return new Link(link.up(), link.sendRate(), capacity == null ? null : capacity.rate(),
+          link.up() && capacity != null && capacity.current() && capacity.isBelowBandwidth());
+    }
+  }
 
   /**
    * One tenant.
@@ -80,6 +93,7 @@ public record Status(
    * @param cause why the state is not healthy
    * @param nextStep what the operator can do about it
    * @param catchUpSeconds until the backlog is shipped, at the current rates
+   * @param inTargetSeconds until enough of it is shipped for the tenant to be inside its target
    * @param backfill null unless cuts await backfill
    * @param departed whether its namespace was dropped, or it was removed from protection
    */
@@ -97,6 +111,7 @@ public record Status(
       @Nullable String cause,
       @Nullable String nextStep,
       @Nullable Long catchUpSeconds,
+@Nullable Long inTargetSeconds,
       boolean departed,
       boolean held,
       boolean promoted,

@@ -103,7 +103,7 @@ public final class StatusMerger {
         source == null ? settings.find(SpoolSettings.CAP).orElse(null) : (Long) source.capBytes(),
         source != null && isBacklogged ? source.estimateSecondsUntilCap() : null,
         source == null ? null : source.snapshotBytes(),
-        new Status.Link(link.up(), link.sendRate()),
+        Status.Link.of(link),
         source != null,
         remote != null,
         problems,

@@ -110,7 +110,9 @@ record TenantView(
               "tallow release " + name);
     }
     TenantId id = getId();
-    return new Status.Tenant(
+    Optional<LinkStatus.Backlog> forecast = Optional.ofNullable(link.backlogs().get(name))
+.filter(queued -> backup.state() != State.STALLED && stall == null);
+return new Status.Tenant(
         name,
         overall.state(),
         window == null ? null : Instant.ofEpochMilli(window.from()),
@@ -123,10 +125,9 @@ record TenantView(
         id == null ? null : id.toString(),
         overall.cause(),
         overall.nextStep(),
-        Optional.ofNullable(link.backlogs().get(name))
-            .filter(backlog -> backup.state() != State.STALLED && stall == null)
-            .map(LinkStatus.Backlog::etaSeconds)
-            .orElse(null),
+        forecast.map(LinkStatus.Backlog::etaSeconds).orElse(null),
+        // A tenant that awaits a baseline is not brought into its target by log.
+        forecast.filter(queued -> backup.state() != State.NEEDS_REBASELINE && backup.state() != State.BASELINING).map(LinkStatus.Backlog::inTargetSeconds).orElse(null),
         isDropped() || isRemoved(),
         getControls().hold() != null,
         getControls().isActiveBranch(),

@@ -1,5 +1,6 @@
 package dev.tallow.tests.link;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -111,6 +112,8 @@ class CatchUpIT {
     assertThat(cli.getStatus().get(LARGE_TENANT).restorableTo()).isLessThan(outageEnd);
     assertThat(isLinkReportedUp()).isTrue();
 
+    assertSlowLinkIsReported();
+
     cluster.updateLink(link -> link.withMbps(24));
     for (int flap = 0; flap < 3; flap++) {
       long targetBytes = cluster.getLinkStatus().bytesToRemote() + 5_000_000;
@@ -125,6 +128,31 @@ class CatchUpIT {
     long time = waitUntilAllCurrent();
     assertRestoresWithoutRebaseline(large, LARGE_TENANT, time);
     assertRestoresWithoutRebaseline(small, SMALL_TENANTS.get(0), outageEnd);
+  }
+
+  private static void assertSlowLinkIsReported() throws Exception {
+    large.setRate(600_000);
+    await().atMost(TIMEOUT).untilAsserted(() -> {
+      JsonNode status = cli.runJson("status");
+      assertThat(status.path("problems").toString()).contains("the link is the limit");
+      assertThat(status.path("link").path("limited").asBoolean()).isTrue();
+      assertThat(status.path("link").path("capacity_bytes_per_second").asLong()).isBetween(1L, 300_000L);
+    });
+    await().atMost(TIMEOUT).until(() -> FIXTURE.runJson("plan").path("link_limited").asBoolean());
+    large.setRate(20_000);
+  }
+
+  @Test
+  void planSamplesTheBytesThatClientsWrite() throws Exception {
+    large.setRate(1_000_000);
+    long startBytes = large.getWalBytes() + small.getWalBytes();
+    JsonNode plan = FIXTURE.runJson("plan", "--sample", "8s");
+    long writtenBytes = large.getWalBytes() + small.getWalBytes();
+
+    assertThat(plan.path("tenant_count").asInt()).isGreaterThanOrEqualTo(1 + SMALL_TENANTS.size());
+    assertThat(8 * plan.path("raw_bytes_per_second").asLong()).isBetween((writtenBytes - startBytes) / 10, writtenBytes - startBytes);
+    assertThat(plan.path("compression_ratio").asDouble()).isBetween(0.9, 1.05);
+    assertThat(plan.path("baseline_bytes").asLong()).isBetween(startBytes / 2 + 1, writtenBytes * 3 / 2);
   }
 
   @Test
