@@ -31,7 +31,8 @@ final class ExplainCommand extends Subcommand {
             .addRow("State", found.state())
             .addRow("Cause", found.cause())
             .addRow("Next step", found.nextStep())
-            .addRow("Back in target in", TextTable.formatSeconds(found.inTargetSeconds())).addRow("Caught up in", TextTable.formatSeconds(found.catchUpSeconds()))
+            .addRow("Back in target in", TextTable.formatSeconds(found.inTargetSeconds()))
+            .addRow("Caught up in", TextTable.formatSeconds(found.catchUpSeconds()))
             .addRow("Restorable from", found.restorableFrom())
             .addRow("Restorable to", found.restorableTo());
     for (Status.Consumer consumer : found.consumers()) {

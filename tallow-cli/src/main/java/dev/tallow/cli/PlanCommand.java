@@ -1,19 +1,16 @@
 package dev.tallow.cli;
 
-import dev.tallow.common.config.LinkSettings;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.tallow.operations.plan.TenantUsage;
 import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.config.LinkSettings;
 import dev.tallow.common.config.Units;
-import dev.tallow.common.model.RefusedException;
 import dev.tallow.operations.plan.CapacityPlan;
-import dev.tallow.operations.status.RemoteReport;
-import dev.tallow.rpc.api.HttpSiteReader;
+import dev.tallow.operations.plan.TenantUsage;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -24,10 +21,9 @@ import picocli.CommandLine.Option;
 final class PlanCommand extends Subcommand {
   @Option(
       names = "--outage",
-      
       paramLabel = "DURATION",
       description = "The outage to plan for (default 36h).")
-Duration outage = Duration.ofHours(36);
+  Duration outage = Duration.ofHours(36);
 
   @Option(
       names = "--replication",
@@ -35,8 +31,11 @@ Duration outage = Duration.ofHours(36);
       description = "HDFS replication of the spool (default 3).")
   int replication = 3;
 
-  @Option(names = "--sample", paramLabel = "DURATION",
-      description = "Measure the source's writes for this long. By default, use the last hour of received log, or 1m before enrolment.")
+  @Option(
+      names = "--sample",
+      paramLabel = "DURATION",
+      description =
+          "Measure the source's writes for this long. By default, use the last hour of received log, or 1m before enrolment.")
   @Nullable Duration sample;
 
   @Override
@@ -48,10 +47,15 @@ Duration outage = Duration.ofHours(36);
     UsageSurvey survey = new UsageSurvey(getSettings());
     getSettings().get(LinkSettings.BANDWIDTH);
     List<TenantUsage> tenants = survey.measureTenants(sample);
-    CapacityPlan plan = CapacityPlan.compute(tenants, getSettings(),
-        new CapacityPlan.Conditions(outage, replication, survey.getCapacity(), System.currentTimeMillis()));
+    CapacityPlan plan =
+        CapacityPlan.compute(
+            tenants,
+            getSettings(),
+            new CapacityPlan.Conditions(
+                outage, replication, survey.getCapacity(), System.currentTimeMillis()));
     if (plan.compressionRatio() == null) {
-      System.err.println("tallow: warning: no tenant wrote, so the plan holds no log; run this under normal load");
+      System.err.println(
+          "tallow: warning: no tenant wrote, so the plan holds no log; run this under normal load");
     }
     print(plan, () -> formatPlan(plan));
     return 0;
@@ -61,27 +65,54 @@ Duration outage = Duration.ofHours(36);
     return new TextTable()
         .addRow("Tenants", Integer.toString(plan.tenantCount()))
         .addRow("Write rate", Units.formatSize(plan.rawBytesPerSecond()) + "/s")
-        .addRow("Encoded", String.format(Locale.ROOT, "%s/s (ratio %.2f, %.0f%% of the link)", Units.formatSize(plan.storedBytesPerSecond()),
-            Objects.requireNonNullElse(plan.compressionRatio(), 1.0), 100 * plan.linkUtilization()))
-        .addRow("Link", Units.formatSize(plan.linkBytesPerSecond())
-            + (plan.linkLimited() ? "/s as measured: the link carries less than link.bandwidth" : "/s by link.bandwidth"))
+        .addRow(
+            "Encoded",
+            String.format(
+                Locale.ROOT,
+                "%s/s (ratio %.2f, %.0f%% of the link)",
+                Units.formatSize(plan.storedBytesPerSecond()),
+                Objects.requireNonNullElse(plan.compressionRatio(), 1.0),
+                100 * plan.linkUtilization()))
+        .addRow(
+            "Link",
+            Units.formatSize(plan.linkBytesPerSecond())
+                + (plan.linkLimited()
+                    ? "/s as measured: the link carries less than link.bandwidth"
+                    : "/s by link.bandwidth"))
         .addRow("First fulls", Units.formatSize(plan.baselineBytes()))
         .addRow("All tenants protected in", formatLinkTime(plan.firstProtectionSeconds()))
-        .addRow("Backlog after " + TextTable.formatSeconds(plan.outageSeconds()), Units.formatSize(plan.backlogBytes()) + " in " + plan.spoolFileCount() + " files")
+        .addRow(
+            "Backlog after " + TextTable.formatSeconds(plan.outageSeconds()),
+            Units.formatSize(plan.backlogBytes()) + " in " + plan.spoolFileCount() + " files")
         .addRow("Catch-up", formatLinkTime(plan.catchUpSeconds()))
         .addRow("Required log.cap", Units.formatSize(plan.requiredCapBytes()))
-        .addRow("Current log.cap", TextTable.formatSize(plan.currentCapBytes())
-            + (plan.survivableSeconds() == null ? "" : ", enough for " + TextTable.formatSeconds(plan.survivableSeconds())))
-        .addRow("Source disk", Units.formatSize(plan.sourceDiskBytes()) + " at replication " + replication)
-        .addRow("Repository", "%s to %s before replication, in up to %d files".formatted(
-            Units.formatSize(plan.minRepositoryBytes()), Units.formatSize(plan.repositoryBytes()), plan.repositoryFileCount()))
+        .addRow(
+            "Current log.cap",
+            TextTable.formatSize(plan.currentCapBytes())
+                + (plan.survivableSeconds() == null
+                    ? ""
+                    : ", enough for " + TextTable.formatSeconds(plan.survivableSeconds())))
+        .addRow(
+            "Source disk",
+            Units.formatSize(plan.sourceDiskBytes()) + " at replication " + replication)
+        .addRow(
+            "Repository",
+            "%s to %s before replication, in up to %d files"
+                .formatted(
+                    Units.formatSize(plan.minRepositoryBytes()),
+                    Units.formatSize(plan.repositoryBytes()),
+                    plan.repositoryFileCount()))
         .addRow("Standby", TextTable.formatSize(plan.standbyBytes()) + " before replication")
         .addRow("Largest drill", TextTable.formatSize(plan.drillBytes()) + " before replication")
-        .addRow("Machines of 4 cores", plan.agentMachineCount() + " agents, " + plan.serverMachineCount() + " servers")
+        .addRow(
+            "Machines of 4 cores",
+            plan.agentMachineCount() + " agents, " + plan.serverMachineCount() + " servers")
         .toString();
   }
 
   private static String formatLinkTime(@Nullable Long seconds) {
-    return seconds == null ? "never: the writes exceed the link's rate" : TextTable.formatSeconds(seconds);
+    return seconds == null
+        ? "never: the writes exceed the link's rate"
+        : TextTable.formatSeconds(seconds);
   }
 }

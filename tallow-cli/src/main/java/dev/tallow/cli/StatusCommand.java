@@ -39,9 +39,9 @@ final class StatusCommand extends Subcommand {
                     : "down")
                 + ".");
     if (status.link().limited()) {
-text.append(" The link is the limit: it carries less than link.bandwidth.");
-}
-if (status.retainedBytes() != null) {
+      text.append(" The link is the limit: it carries less than link.bandwidth.");
+    }
+    if (status.retainedBytes() != null) {
       text.append(
           " Retained log: %s of %s."
               .formatted(
@@ -61,7 +61,9 @@ if (status.retainedBytes() != null) {
   }
 
   private static String formatTargetEta(Status.Tenant tenant) {
-    return tenant.inTargetSeconds() == null ? "" : ", back in " + TextTable.formatSeconds(tenant.inTargetSeconds());
+    return tenant.inTargetSeconds() == null
+        ? ""
+        : ", back in " + TextTable.formatSeconds(tenant.inTargetSeconds());
   }
 
   private static String formatTenants(Status status) {

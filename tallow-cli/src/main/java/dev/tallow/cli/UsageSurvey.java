@@ -1,28 +1,29 @@
 package dev.tallow.cli;
 
 import dev.tallow.common.config.ConfigException;
-import java.time.Duration;
-import java.util.concurrent.Executor;
-import dev.tallow.hbase.HBaseSite;
-import java.util.HashMap;
-import java.util.HashSet;
-import dev.tallow.rpc.api.HttpSiteReader;
-import java.io.IOException;
-import dev.tallow.common.link.LinkCapacity;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.tallow.operations.status.RemoteReport;
-import dev.tallow.operations.status.RemoteTenant;
-import java.util.Set;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SiteSettings;
-import dev.tallow.hbase.plan.TableSampler;
+import dev.tallow.common.link.LinkCapacity;
 import dev.tallow.common.work.TaskRunner;
-import dev.tallow.operations.plan.TenantUsage;
-import java.util.TreeMap;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.plan.TableSampler;
 import dev.tallow.hbase.plan.WriteSampler;
+import dev.tallow.operations.plan.TenantUsage;
+import dev.tallow.operations.status.RemoteReport;
+import dev.tallow.operations.status.RemoteTenant;
+import dev.tallow.rpc.api.HttpSiteReader;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
 /** Collects the input of a plan, from the source cluster and from the repository if Tallow runs. */
 final class UsageSurvey {
   private static final Duration DEFAULT_SAMPLE = Duration.ofMinutes(1);
@@ -42,29 +43,45 @@ final class UsageSurvey {
     return capacity;
   }
 
-  /** Samples the source's WALs if {@code sample} is given, or the repository has no recent write. */
-  List<TenantUsage> measureTenants(@Nullable Duration sample) throws IOException, InterruptedException {
+  /**
+   * Samples the source's WALs if {@code sample} is given, or the repository has no recent write.
+   */
+  List<TenantUsage> measureTenants(@Nullable Duration sample)
+      throws IOException, InterruptedException {
     readRepository();
-    boolean sampling = sample != null || rates.values().stream().allMatch(log -> log.rawRate() == 0);
+    boolean sampling =
+        sample != null || rates.values().stream().allMatch(log -> log.rawRate() == 0);
     try (TaskRunner tasks = new TaskRunner();
         HBaseSite site = HBaseSite.loadInteractive(settings, SiteSettings.SOURCE_HBASE_CONFIG)) {
       Executor executor = tasks.newExecutor("plan", SAMPLED_SERVER_COUNT);
       if (sampling) {
         Duration duration = Objects.requireNonNullElse(sample, DEFAULT_SAMPLE);
-        System.err.println("Sampling the source cluster's writes for " + TextTable.formatSeconds(duration.toSeconds()));
+        System.err.println(
+            "Sampling the source cluster's writes for "
+                + TextTable.formatSeconds(duration.toSeconds()));
         rates.clear();
-        rates.putAll(new WriteSampler(site, settings, SAMPLED_SERVER_COUNT).measureRates(duration, executor));
+        rates.putAll(
+            new WriteSampler(site, settings, SAMPLED_SERVER_COUNT)
+                .measureRates(duration, executor));
       }
       sizes.putAll(new TableSampler(site).measureNamespaces(settings, executor));
     } catch (IOException | ConfigException e) {
       if (sampling) {
         throw e;
       }
-      System.err.println("tallow: warning: cannot read the source cluster, so sizes are those of the newest fulls: " + e.getMessage());
+      System.err.println(
+          "tallow: warning: cannot read the source cluster, so sizes are those of the newest fulls: "
+              + e.getMessage());
     }
     sizes.keySet().removeAll(removedTenants);
     return sizes.entrySet().stream()
-        .map(entry -> new TenantUsage(entry.getKey(), rates.getOrDefault(entry.getKey(), TenantUsage.LogRates.IDLE), entry.getValue())).toList();
+        .map(
+            entry ->
+                new TenantUsage(
+                    entry.getKey(),
+                    rates.getOrDefault(entry.getKey(), TenantUsage.LogRates.IDLE),
+                    entry.getValue()))
+        .toList();
   }
 
   private void readRepository() throws InterruptedException {
@@ -77,14 +94,20 @@ final class UsageSurvey {
     }
     report.problems().forEach(problem -> System.err.println("tallow: warning: " + problem));
     capacity = report.link().capacity();
-    report.selectCurrentTenants().forEach((name, tenant) -> {
-      RemoteTenant.Usage usage = tenant.usage();
-      if (tenant.removed()) {
-        removedTenants.add(name);
-      } else if (!tenant.dropped()) {
-        rates.put(name, new TenantUsage.LogRates(usage.rawBytesPerSecond(), usage.storedBytesPerSecond()));
-        sizes.put(name, new TenantUsage.TableSizes(0, usage.fullBytes(), 0));
-      }
-    });
+    report
+        .selectCurrentTenants()
+        .forEach(
+            (name, tenant) -> {
+              RemoteTenant.Usage usage = tenant.usage();
+              if (tenant.removed()) {
+                removedTenants.add(name);
+              } else if (!tenant.dropped()) {
+                rates.put(
+                    name,
+                    new TenantUsage.LogRates(
+                        usage.rawBytesPerSecond(), usage.storedBytesPerSecond()));
+                sizes.put(name, new TenantUsage.TableSizes(0, usage.fullBytes(), 0));
+              }
+            });
   }
 }

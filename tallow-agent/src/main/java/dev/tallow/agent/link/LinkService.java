@@ -1,13 +1,13 @@
 package dev.tallow.agent.link;
 
-import dev.tallow.common.link.CapacityMonitor;
-import dev.tallow.common.link.LinkStatus;
 import com.google.common.collect.Comparators;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.agent.capture.CaptureService;
 import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.config.LinkSettings;
 import dev.tallow.common.link.AgentLinkReport;
+import dev.tallow.common.link.CapacityMonitor;
+import dev.tallow.common.link.LinkStatus;
 import dev.tallow.common.link.Priorities;
 import dev.tallow.common.link.SealRequests;
 import dev.tallow.common.work.Job;
@@ -36,7 +36,7 @@ public final class LinkService implements Closeable {
   private static final Duration MAX_REMOTE_REPORT_INTERVAL = Duration.ofSeconds(30);
   private static final Duration PLACEMENT_INTERVAL = Duration.ofSeconds(15);
   private static final Duration CAPACITY_INTERVAL = Duration.ofSeconds(5);
-private static final Duration REPORT_SLACK = Duration.ofSeconds(8);
+  private static final Duration REPORT_SLACK = Duration.ofSeconds(8);
   private static final int SPOOL_THREAD_COUNT = 32;
 
   /** Each kind of periodic request may take one byte in this many, over all agents. */
@@ -46,12 +46,12 @@ private static final Duration REPORT_SLACK = Duration.ofSeconds(8);
   private final LinkSender sender;
   private final AgentLink link;
   private final Shipper shipper;
-private final CapacityMonitor capacity;
+  private final CapacityMonitor capacity;
   private volatile int reportBytes;
 
   private LinkService(AgentContext context, BufferedSpool spool) {
     this.context = context;
-capacity = new CapacityMonitor(context.stalls(), context.clock());
+    capacity = new CapacityMonitor(context.stalls(), context.clock());
     Priorities priorities = new Priorities(context.settings(), context.clock());
     sender = new LinkSender(context.settings(), context.clock(), priorities);
     link = new AgentLink(sender, context.storage().documents(), context.ownership().getSelf());
@@ -92,7 +92,7 @@ capacity = new CapacityMonitor(context.stalls(), context.clock());
     tasks.repeat("link-status", () -> REPORT_INTERVAL, service::storeReport);
     tasks.repeat("link-remote-status", service::getRemoteReportInterval, service::sendReport);
     tasks.repeat("link-capacity", () -> CAPACITY_INTERVAL, service::updateCapacity);
-return service;
+    return service;
   }
 
   public LinkClient getClient() {
@@ -124,7 +124,9 @@ return service;
   }
 
   private void updateCapacity() throws IOException {
-    capacity.updateCapacity(sender.getTotals().busyMillis(), () -> LinkStatus.read(context.storage(), context.clock().millis()));
+    capacity.updateCapacity(
+        sender.getTotals().busyMillis(),
+        () -> LinkStatus.read(context.storage(), context.clock().millis()));
   }
 
   private void storeReport() throws IOException {
@@ -156,7 +158,9 @@ return service;
         getBandwidth(),
         totals.sendRate(),
         totals.sentBytes(),
-        liveWriteRate, backlogs, capacity.getCapacity());
+        liveWriteRate,
+        backlogs,
+        capacity.getCapacity());
   }
 
   @Override

@@ -1,11 +1,11 @@
 package dev.tallow.common.link;
 
-import org.jspecify.annotations.Nullable;
 import dev.tallow.common.store.Storage;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One agent's view of the link, stored at both sites for {@link LinkStatus}. Rates are in bytes per
@@ -24,7 +24,8 @@ public record AgentLinkReport(
     long sendRate,
     Map<TrafficClass, Long> sentBytes,
     long liveWriteRate,
-    Map<String, TenantLoad> backlogs, @Nullable LinkCapacity capacity) {
+    Map<String, TenantLoad> backlogs,
+    @Nullable LinkCapacity capacity) {
   static final String DIRECTORY = "status/link";
 
   /**
@@ -34,10 +35,17 @@ public record AgentLinkReport(
    * @param dueBytes the same with the margin that {@link Priorities} keeps
    * @param slackSeconds until any of the log is due
    */
-  public record TenantLoad(long backlogBytes, long writeRate, int priority, long overdueBytes, long dueBytes, long slackSeconds) {}
+  public record TenantLoad(
+      long backlogBytes,
+      long writeRate,
+      int priority,
+      long overdueBytes,
+      long dueBytes,
+      long slackSeconds) {}
 
   public AgentLinkReport withExpiry(long time) {
-    return new AgentLinkReport(time, up, bandwidth, sendRate, sentBytes, liveWriteRate, backlogs, capacity);
+    return new AgentLinkReport(
+        time, up, bandwidth, sendRate, sentBytes, liveWriteRate, backlogs, capacity);
   }
 
   public void store(Storage storage, String agent) throws IOException {

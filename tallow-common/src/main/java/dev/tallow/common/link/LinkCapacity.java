@@ -1,6 +1,7 @@
 package dev.tallow.common.link;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+
 /**
  * What all agents together sent while requests waited for the link. Rates are in bytes per second.
  *

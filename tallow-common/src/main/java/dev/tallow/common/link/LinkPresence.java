@@ -29,6 +29,7 @@ public record LinkPresence(long expiresAt, boolean connected) {
             .anyMatch(presence -> presence.connected() && presence.expiresAt() >= now);
     return isConnected
         ? reported
-        : new LinkStatus(false, reported.bandwidth(), 0, reported.sentBytes(), Map.of(), reported.capacity());
+        : new LinkStatus(
+            false, reported.bandwidth(), 0, reported.sentBytes(), Map.of(), reported.capacity());
   }
 }

@@ -1,6 +1,5 @@
 package dev.tallow.common.link;
 
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.ObjectStore;
@@ -8,12 +7,12 @@ import dev.tallow.common.store.Storage;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,7 +30,8 @@ public record LinkStatus(
     long bandwidth,
     long sendRate,
     Map<TrafficClass, Long> sentBytes,
-    Map<String, Backlog> backlogs, @Nullable LinkCapacity capacity) {
+    Map<String, Backlog> backlogs,
+    @Nullable LinkCapacity capacity) {
   private static final Logger LOG = LoggerFactory.getLogger(LinkStatus.class);
   private static final double SATURATED_FRACTION = 0.8;
 
@@ -94,10 +94,20 @@ public record LinkStatus(
       report.sentBytes().forEach((type, bytes) -> sentBytes.merge(type, bytes, Long::sum));
       loads.putAll(report.backlogs());
     }
-    LinkCapacity capacity = reports.stream().map(AgentLinkReport::capacity).filter(Objects::nonNull)
-        .max(Comparator.comparingLong(LinkCapacity::measuredAt))
-        .filter(measured -> measured.current() || measured.rate() >= sendRate * SATURATED_FRACTION)
-        .orElse(null);
-    return new LinkStatus(up, bandwidth, sendRate, sentBytes, CatchUpForecast.predictBacklogs(loads, up ? spareRate : 0), capacity);
+    LinkCapacity capacity =
+        reports.stream()
+            .map(AgentLinkReport::capacity)
+            .filter(Objects::nonNull)
+            .max(Comparator.comparingLong(LinkCapacity::measuredAt))
+            .filter(
+                measured -> measured.current() || measured.rate() >= sendRate * SATURATED_FRACTION)
+            .orElse(null);
+    return new LinkStatus(
+        up,
+        bandwidth,
+        sendRate,
+        sentBytes,
+        CatchUpForecast.predictBacklogs(loads, up ? spareRate : 0),
+        capacity);
   }
 }

@@ -1,14 +1,15 @@
 package dev.tallow.common.link;
 
 import dev.tallow.common.config.CaptureSettings;
-import java.time.Duration;
-import java.util.HashMap;
-import java.time.InstantSource;
 import dev.tallow.common.config.LinkSettings;
-import java.util.Map;
 import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Settings;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Supplier;
+
 /**
  * Ranks one agent's transfers. A lower rank goes first, and ranks of different agents are
  * comparable. A rank of log is a tier, then a number of bytes. The tiers are:
@@ -77,7 +78,10 @@ public final class Priorities {
 
   public synchronized void setBacklog(String tenant, QueuedLog queue) {
     Usage usage = getUsage(tenant);
-    if (!queue.findOldest().map(QueuedLog.Range::from).equals(usage.queue.findOldest().map(QueuedLog.Range::from))) {
+    if (!queue
+        .findOldest()
+        .map(QueuedLog.Range::from)
+        .equals(usage.queue.findOldest().map(QueuedLog.Range::from))) {
       usage.progressTime = clock.millis();
     }
     usage.queue = queue;
@@ -95,7 +99,8 @@ public final class Priorities {
 
   public synchronized TrafficClass classifyLog(String tenant) {
     Urgency urgency = getUrgency(tenant);
-    return (urgency == Urgency.CAUGHT_UP || urgency == Urgency.DUE) && getWeightedBacklog(tenant, urgency) <= getLiveLimitBytes()
+    return (urgency == Urgency.CAUGHT_UP || urgency == Urgency.DUE)
+            && getWeightedBacklog(tenant, urgency) <= getLiveLimitBytes()
         ? TrafficClass.LIVE_LOG
         : TrafficClass.BACKLOG;
   }
@@ -103,7 +108,8 @@ public final class Priorities {
   public synchronized long getLogRank(String tenant) {
     Usage usage = getUsage(tenant);
     long now = clock.millis();
-    long byteCount = getWeightedBacklog(tenant, getUrgency(tenant)) + (long) usage.log.getWeightedBytes(now);
+    long byteCount =
+        getWeightedBacklog(tenant, getUrgency(tenant)) + (long) usage.log.getWeightedBytes(now);
     if (byteCount <= getLiveLimitBytes() && classifyLog(tenant) == TrafficClass.LIVE_LOG) {
       return byteCount;
     }
@@ -117,9 +123,15 @@ public final class Priorities {
     Usage usage = getUsage(tenant);
     Urgency urgency = getUrgency(tenant);
     if (isStarved(usage, clock.millis()) && classifyLog(tenant) == TrafficClass.BACKLOG) {
-      return usage.queue.findOldest().map(range -> usage.queue.getBytesUntil(range.from() + 1)).orElse(0L);
+      return usage
+          .queue
+          .findOldest()
+          .map(range -> usage.queue.getBytesUntil(range.from() + 1))
+          .orElse(0L);
     }
-    return urgency == Urgency.DUE || urgency == Urgency.OUTSIDE_TARGET ? getWeightedBacklog(tenant, urgency) : Long.MAX_VALUE;
+    return urgency == Urgency.DUE || urgency == Urgency.OUTSIDE_TARGET
+        ? getWeightedBacklog(tenant, urgency)
+        : Long.MAX_VALUE;
   }
 
   static long computeBacklogRank(int priority, long byteCount) {
@@ -157,11 +169,16 @@ public final class Priorities {
 
   private boolean isStarved(Usage usage, long now) {
     long spanMillis = usage.queue.findOldest().map(range -> range.to() - range.from()).orElse(0L);
-    return now - Math.max(usage.progressTime, linkDownTime) > Math.max(MIN_STARVATION_MILLIS, MIN_PROGRESS_DIVISOR * spanMillis);
+    return now - Math.max(usage.progressTime, linkDownTime)
+        > Math.max(MIN_STARVATION_MILLIS, MIN_PROGRESS_DIVISOR * spanMillis);
   }
 
   private long getSealMillis() {
-    return settings.get().get(CaptureSettings.SEAL_INTERVAL).plus(settings.get().get(CaptureSettings.INTERVAL)).toMillis();
+    return settings
+        .get()
+        .get(CaptureSettings.SEAL_INTERVAL)
+        .plus(settings.get().get(CaptureSettings.INTERVAL))
+        .toMillis();
   }
 
   private long getTargetMillis(String tenant) {
@@ -173,13 +190,16 @@ public final class Priorities {
   }
 
   private long getLiveLimitBytes() {
-    return settings.get().get(LinkSettings.BANDWIDTH).getRate(clock.millis()) * LIVE_BACKLOG_SECONDS;
+    return settings.get().get(LinkSettings.BANDWIDTH).getRate(clock.millis())
+        * LIVE_BACKLOG_SECONDS;
   }
 
   /** Describes a tenant's queue for {@link CatchUpForecast}; a caught-up tenant has no backlog. */
   public synchronized AgentLinkReport.TenantLoad describeLoad(String tenant, long writeRate) {
     QueuedLog queue = getUsage(tenant).queue;
-    if (queue.ranges().size() <= 1 && getUrgency(tenant) == Urgency.CAUGHT_UP && classifyLog(tenant) == TrafficClass.LIVE_LOG) {
+    if (queue.ranges().size() <= 1
+        && getUrgency(tenant) == Urgency.CAUGHT_UP
+        && classifyLog(tenant) == TrafficClass.LIVE_LOG) {
       return new AgentLinkReport.TenantLoad(0, writeRate, 0, 0, 0, 0);
     }
     long now = clock.millis();
@@ -189,7 +209,10 @@ public final class Priorities {
         settings.get().get(PolicySettings.PRIORITY, tenant),
         queue.getBytesUntil(now - getTargetMillis(tenant)),
         // Under a short target, a tenant that has sent its due log is caught up.
-getDueAgeMillis(tenant) <= (LIVE_INTERVAL_COUNT + 1) * getSealMillis() && queue.getAgeMillis(now) > getDueAgeMillis(tenant) ? queue.getBytes() : queue.getBytesUntil(now - getDueAgeMillis(tenant)),
+        getDueAgeMillis(tenant) <= (LIVE_INTERVAL_COUNT + 1) * getSealMillis()
+                && queue.getAgeMillis(now) > getDueAgeMillis(tenant)
+            ? queue.getBytes()
+            : queue.getBytesUntil(now - getDueAgeMillis(tenant)),
         Math.max(0, getDueAgeMillis(tenant) - queue.getAgeMillis(now)) / 1000);
   }
 

@@ -1,12 +1,13 @@
 package dev.tallow.common.link;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import dev.tallow.common.model.Segment;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import com.google.common.collect.Lists;
-import com.google.common.primitives.Longs;
 import java.util.Optional;
-import dev.tallow.common.model.Segment;
+
 /**
  * A tenant's unsent log, as far as its rank on the link depends on it.
  *
@@ -19,20 +20,24 @@ public record QueuedLog(List<Range> ranges, long deliveredBytes) {
   /** The log in {@code (from, to]}; {@code cumulativeBytes} includes all older ranges. */
   public record Range(long from, long to, long cumulativeBytes) {}
 
-  /** {@code idleTo} ends the idle range that the remote site knows, which the next segment includes. */
-public static QueuedLog of(List<Segment> segments, long deliveredBytes, long idleTo) {
+  /**
+   * {@code idleTo} ends the idle range that the remote site knows, which the next segment includes.
+   */
+  public static QueuedLog of(List<Segment> segments, long deliveredBytes, long idleTo) {
     List<Range> ranges = new ArrayList<>();
     long cumulativeBytes = 0;
     for (Segment segment : segments) {
       if (!segment.parts().isEmpty()) {
         cumulativeBytes += segment.getStoredBytes();
-        ranges.add(new Range(Longs.constrainToRange(idleTo, segment.from(), segment.to()), segment.to(), cumulativeBytes));
+        ranges.add(
+            new Range(
+                Longs.constrainToRange(idleTo, segment.from(), segment.to()),
+                segment.to(),
+                cumulativeBytes));
       }
     }
     return new QueuedLog(ranges, deliveredBytes);
   }
-
-  
 
   public long getBytes() {
     return getBytesUntil(Long.MAX_VALUE);

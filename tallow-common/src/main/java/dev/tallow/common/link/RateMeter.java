@@ -5,9 +5,9 @@ import java.time.Duration;
 /** A sum of bytes in which each byte's weight decays exponentially. Not thread-safe. */
 public final class RateMeter {
   /** The shortest measurement, as a fraction of the decay time. */
-private static final double MIN_WARM_UP = 0.2;
+  private static final double MIN_WARM_UP = 0.2;
 
-private final double decayMillis;
+  private final double decayMillis;
   private double byteCount;
   private long time;
 
@@ -26,7 +26,8 @@ private final double decayMillis;
 
   /** Returns the rate of a meter that received nothing before {@code start}. */
   public long getBytesPerSecond(long now, long start) {
-    return (long) (getBytesPerSecond(now) / -Math.expm1(-Math.max(MIN_WARM_UP, (now - start) / decayMillis)));
+    return (long)
+        (getBytesPerSecond(now) / -Math.expm1(-Math.max(MIN_WARM_UP, (now - start) / decayMillis)));
   }
 
   public void reset() {

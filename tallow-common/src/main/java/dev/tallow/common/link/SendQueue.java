@@ -39,8 +39,8 @@ public final class SendQueue {
 
   private final Map<TrafficClass, Long> sentBytes = new EnumMap<>(TrafficClass.class);
   private final RateMeter sendRate = new RateMeter(RATE_DECAY);
-private long busySince;
-private long linkDownTime;
+  private long busySince;
+  private long linkDownTime;
 
   /** A server, as far as its connections limit the data that it takes. */
   public interface Destination {
@@ -79,7 +79,7 @@ private long linkDownTime;
 
   public void add(Transfer transfer) {
     busySince = transfers.isEmpty() ? clock.millis() : busySince;
-transfers.add(transfer);
+    transfers.add(transfer);
   }
 
   /** Sends up to {@code creditBytes}, and returns the rest, which is given up. */

@@ -1,17 +1,17 @@
 package dev.tallow.common.link;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.time.Instant;
-import java.util.List;
-import java.util.Map;
-import com.google.common.collect.Maps;
-import dev.tallow.common.config.Settings;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+
+import dev.tallow.common.config.Settings;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 
 /** The ranks and the forecast in simulated time, for tenants that write at constant rates. */
 class CatchUpOrderTest {
@@ -22,7 +22,8 @@ class CatchUpOrderTest {
   private final List<Tenant> tenants = new ArrayList<>();
   private Settings settings;
   private long seconds;
-  private final Priorities priorities = new Priorities(() -> settings, () -> Instant.ofEpochSecond(seconds));
+  private final Priorities priorities =
+      new Priorities(() -> settings, () -> Instant.ofEpochSecond(seconds));
 
   private final class Tenant {
     final String name = "t" + tenants.size();
@@ -47,13 +48,16 @@ class CatchUpOrderTest {
     }
 
     long sendBytes(long creditBytes) {
-      long byteCount = Math.min(creditBytes, seconds / SEAL_SECONDS * SEAL_SECONDS * writeRate - sentBytes);
+      long byteCount =
+          Math.min(creditBytes, seconds / SEAL_SECONDS * SEAL_SECONDS * writeRate - sentBytes);
       sentBytes += byteCount;
       ranges.removeIf(range -> range.cumulativeBytes() <= sentBytes);
       priorities.recordSent(name, Lane.LOG, byteCount);
       priorities.setBacklog(name, new QueuedLog(List.copyOf(ranges), sentBytes));
-      lastOutsideTarget = seconds - getRecoveryPoint() > targetSeconds ? seconds : lastOutsideTarget;
-      firstCaughtUp = firstCaughtUp == 0 && byteCount > 0 && ranges.isEmpty() ? seconds : firstCaughtUp;
+      lastOutsideTarget =
+          seconds - getRecoveryPoint() > targetSeconds ? seconds : lastOutsideTarget;
+      firstCaughtUp =
+          firstCaughtUp == 0 && byteCount > 0 && ranges.isEmpty() ? seconds : firstCaughtUp;
       return byteCount;
     }
   }
@@ -62,7 +66,9 @@ class CatchUpOrderTest {
     for (long step = 0; step < durationSeconds; step++) {
       if (++seconds % SEAL_SECONDS == 0) {
         for (Tenant tenant : tenants) {
-          tenant.ranges.add(new QueuedLog.Range((seconds - SEAL_SECONDS) * 1000, seconds * 1000, seconds * tenant.writeRate));
+          tenant.ranges.add(
+              new QueuedLog.Range(
+                  (seconds - SEAL_SECONDS) * 1000, seconds * 1000, seconds * tenant.writeRate));
           tenant.sendBytes(0);
         }
       }
@@ -72,9 +78,13 @@ class CatchUpOrderTest {
       }
       long creditBytes = rate;
       while (creditBytes > 0 && tenants.stream().anyMatch(tenant -> !tenant.ranges.isEmpty())) {
-        Tenant first = tenants.stream().filter(tenant -> !tenant.ranges.isEmpty())
-            .min(Comparator.comparingLong(tenant -> priorities.getLogRank(tenant.name))).orElseThrow();
-        creditBytes -= first.sendBytes(Math.min(creditBytes, priorities.getRankedBytes(first.name)));
+        Tenant first =
+            tenants.stream()
+                .filter(tenant -> !tenant.ranges.isEmpty())
+                .min(Comparator.comparingLong(tenant -> priorities.getLogRank(tenant.name)))
+                .orElseThrow();
+        creditBytes -=
+            first.sendBytes(Math.min(creditBytes, priorities.getRankedBytes(first.name)));
       }
       tenants.forEach(tenant -> tenant.sendBytes(0));
     }
@@ -113,18 +123,31 @@ class CatchUpOrderTest {
   @Test
   void theForecastMatchesTheCatchUpOfMixedTargetsAndPriorities() {
     for (int index = 0; index < 40; index++) {
-      new Tenant(9_000_000 / (index + 1), new long[] {3600, 60, 900, 9000}[index % 4], index % 7 == 1 ? 1 : 0);
+      new Tenant(
+          9_000_000 / (index + 1),
+          new long[] {3600, 60, 900, 9000}[index % 4],
+          index % 7 == 1 ? 1 : 0);
     }
     long outageSeconds = 6000;
     runLink(0, outageSeconds);
-    Map<String, LinkStatus.Backlog> forecast = CatchUpForecast.predictBacklogs(
-        tenants.stream().collect(Collectors.toMap(tenant -> tenant.name, tenant -> priorities.describeLoad(tenant.name, tenant.writeRate))), LINK_RATE);
+    Map<String, LinkStatus.Backlog> forecast =
+        CatchUpForecast.predictBacklogs(
+            tenants.stream()
+                .collect(
+                    Collectors.toMap(
+                        tenant -> tenant.name,
+                        tenant -> priorities.describeLoad(tenant.name, tenant.writeRate))),
+            LINK_RATE);
     runLink(LINK_RATE, 4500);
     for (Tenant tenant : tenants) {
       long inTargetSeconds = Math.max(0, tenant.lastOutsideTarget - outageSeconds);
       long caughtUpSeconds = tenant.firstCaughtUp - outageSeconds;
-      assertThat(forecast.get(tenant.name).inTargetSeconds()).as(tenant.name).isCloseTo(inTargetSeconds, within(15 + inTargetSeconds / 10));
-      assertThat(forecast.get(tenant.name).etaSeconds()).as(tenant.name).isCloseTo(caughtUpSeconds, within(15 + caughtUpSeconds / 10));
+      assertThat(forecast.get(tenant.name).inTargetSeconds())
+          .as(tenant.name)
+          .isCloseTo(inTargetSeconds, within(15 + inTargetSeconds / 10));
+      assertThat(forecast.get(tenant.name).etaSeconds())
+          .as(tenant.name)
+          .isCloseTo(caughtUpSeconds, within(15 + caughtUpSeconds / 10));
     }
   }
 }

@@ -75,7 +75,8 @@ class SendQueueTest {
 
   @Test
   void creditThatOneServerCannotTakeGoesToTheNextRank() {
-    priorities.setBacklog("large", new QueuedLog(List.of(new QueuedLog.Range(0, 0, 1000 * MIB)), 0));
+    priorities.setBacklog(
+        "large", new QueuedLog(List.of(new QueuedLog.Range(0, 0, 1000 * MIB)), 0));
     SlowServer shared = new SlowServer();
     List<Part> parts =
         List.of(

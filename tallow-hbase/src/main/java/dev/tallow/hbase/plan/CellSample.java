@@ -1,12 +1,13 @@
 package dev.tallow.hbase.plan;
 
-import dev.tallow.common.model.Cell;
 import dev.tallow.common.format.ColumnarRunFormat;
-import java.util.Map;
+import dev.tallow.common.model.Cell;
 import dev.tallow.common.store.RunFormat;
+import java.util.Map;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.SortedSet;
+
 /** Cells that are encoded as the link would carry them, to measure the ratio. Thread-safe. */
 final class CellSample {
   private final Map<String, SortedSet<Cell>> tables = new TreeMap<>();

@@ -1,49 +1,51 @@
 package dev.tallow.hbase.plan;
 
-import org.apache.hadoop.hbase.client.Admin;
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
+import dev.tallow.common.config.SelectionSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.hbase.CellConverter;
-import java.util.stream.Collectors;
-import org.apache.hadoop.hbase.util.CommonFSUtils;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.operations.plan.TenantUsage;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.FSDataInputStream;
-import java.io.FileNotFoundException;
 import org.apache.hadoop.fs.FileStatus;
-import dev.tallow.hbase.HBaseSite;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.HRegionLocation;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import dev.tallow.common.store.IoFutures;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.apache.hadoop.hbase.mob.MobUtils;
-import java.util.Objects;
+import org.apache.hadoop.hbase.RegionMetrics;
+import org.apache.hadoop.hbase.ServerName;
+import org.apache.hadoop.hbase.Size;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.RegionLocator;
-import org.apache.hadoop.hbase.RegionMetrics;
+import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
 import org.apache.hadoop.hbase.client.Scan;
-import dev.tallow.common.config.SelectionSettings;
-import org.apache.hadoop.hbase.ServerName;
-import dev.tallow.common.config.Settings;
-import java.util.stream.Stream;
-import org.apache.hadoop.hbase.TableName;
-import dev.tallow.operations.plan.TenantUsage;
-import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.fs.FileSystem;
-import org.apache.hadoop.hbase.Size;
-import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.io.hfile.FixedFileTrailer;
+import org.apache.hadoop.hbase.mob.MobUtils;
 import org.apache.hadoop.hbase.regionserver.StoreFileInfo;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
- * Estimates a table's size as a full. Store files state their cell counts, whatever their compression
- * and block encoding, and a scan of some regions gives the size of a cell. Needs no plugin.
+ * Estimates a table's size as a full. Store files state their cell counts, whatever their
+ * compression and block encoding, and a scan of some regions gives the size of a cell. Needs no
+ * plugin.
  */
 public final class TableSampler {
   private static final Logger LOG = LoggerFactory.getLogger(TableSampler.class);
@@ -57,15 +59,22 @@ public final class TableSampler {
   }
 
   /** Returns the sizes of the namespaces that {@code settings} protects. */
-  public Map<String, TenantUsage.TableSizes> measureNamespaces(Settings settings, Executor executor) throws IOException {
+  public Map<String, TenantUsage.TableSizes> measureNamespaces(Settings settings, Executor executor)
+      throws IOException {
     Map<String, TenantUsage.TableSizes> sizes = new ConcurrentHashMap<>();
     List<Callable<TenantUsage.TableSizes>> calls = new ArrayList<>();
     try (Admin admin = site.getConnection().getAdmin()) {
-      Stream.of(admin.listNamespaces()).filter(name -> SelectionSettings.isIncluded(settings, name))
+      Stream.of(admin.listNamespaces())
+          .filter(name -> SelectionSettings.isIncluded(settings, name))
           .forEach(name -> sizes.put(name, TenantUsage.TableSizes.EMPTY));
       for (TableName table : admin.listTableNames()) {
         if (sizes.containsKey(table.getNamespaceAsString())) {
-          calls.add(() -> sizes.merge(table.getNamespaceAsString(), measureTable(table), TenantUsage.TableSizes::plus));
+          calls.add(
+              () ->
+                  sizes.merge(
+                      table.getNamespaceAsString(),
+                      measureTable(table),
+                      TenantUsage.TableSizes::plus));
         }
       }
     }
@@ -87,15 +96,22 @@ public final class TableSampler {
         exhausted = regions.size() <= SAMPLED_REGION_COUNT;
         List<RegionInfo> sampled = selectEvenly(regions, SAMPLED_REGION_COUNT);
         for (RegionInfo region : sampled) {
-          exhausted &= scanRegion(region, sample, sample.getRawBytes() + SAMPLE_BYTES / sampled.size());
+          exhausted &=
+              scanRegion(region, sample, sample.getRawBytes() + SAMPLE_BYTES / sampled.size());
         }
         memStoreBytes = measureMemStores(admin, table);
       }
     }
     long fileBytes = sumLengths(storeFiles);
-    long diskBytes = fileBytes + sumLengths(listStoreFiles(files, CommonFSUtils.getTableDir(MobUtils.getMobHome(root), table)));
+    long diskBytes =
+        fileBytes
+            + sumLengths(
+                listStoreFiles(files, CommonFSUtils.getTableDir(MobUtils.getMobHome(root), table)));
     if (exhausted) {
-      return new TenantUsage.TableSizes(sample.getRawBytes(), sample.computeStoredBytes(), diskBytes > 0 ? diskBytes : sample.getRawBytes());
+      return new TenantUsage.TableSizes(
+          sample.getRawBytes(),
+          sample.computeStoredBytes(),
+          diskBytes > 0 ? diskBytes : sample.getRawBytes());
     }
     if (sample.getCellCount() == 0) {
       // A disabled table cannot be scanned, so its files stand for its full.
@@ -103,13 +119,26 @@ public final class TableSampler {
     }
     double cellCount = estimateCellCount(files, storeFiles);
     double rawBytes = cellCount * sample.getRawBytes() / sample.getCellCount() + memStoreBytes;
-    return new TenantUsage.TableSizes(Math.round(rawBytes), Math.round(rawBytes * sample.computeStoredBytes() / sample.getRawBytes()), diskBytes + Math.round(memStoreBytes));
+    return new TenantUsage.TableSizes(
+        Math.round(rawBytes),
+        Math.round(rawBytes * sample.computeStoredBytes() / sample.getRawBytes()),
+        diskBytes + Math.round(memStoreBytes));
   }
 
-  /** Adds cells until {@code sample} has {@code limitBytes}, and returns whether the region has no more. */
-  private boolean scanRegion(RegionInfo region, CellSample sample, long limitBytes) throws IOException {
-    Scan scan = new Scan().withStartRow(region.getStartKey()).withStopRow(region.getEndKey()).readAllVersions()
-        .setCacheBlocks(false).setAllowPartialResults(true).setMaxResultSize(SAMPLE_BYTES / SAMPLED_REGION_COUNT);
+  /**
+   * Adds cells until {@code sample} has {@code limitBytes}, and returns whether the region has no
+   * more.
+   */
+  private boolean scanRegion(RegionInfo region, CellSample sample, long limitBytes)
+      throws IOException {
+    Scan scan =
+        new Scan()
+            .withStartRow(region.getStartKey())
+            .withStopRow(region.getEndKey())
+            .readAllVersions()
+            .setCacheBlocks(false)
+            .setAllowPartialResults(true)
+            .setMaxResultSize(SAMPLE_BYTES / SAMPLED_REGION_COUNT);
     try (Table table = site.getConnection().getTable(region.getTable());
         ResultScanner scanner = table.getScanner(scan)) {
       while (sample.getRawBytes() < limitBytes) {
@@ -117,7 +146,12 @@ public final class TableSampler {
         if (row == null) {
           return true;
         }
-        Stream.of(row.rawCells()).forEach(cell -> sample.addCell(region.getTable().getQualifierAsString(), CellConverter.fromHBase(cell, 0)));
+        Stream.of(row.rawCells())
+            .forEach(
+                cell ->
+                    sample.addCell(
+                        region.getTable().getQualifierAsString(),
+                        CellConverter.fromHBase(cell, 0)));
       }
     }
     return false;
@@ -126,7 +160,12 @@ public final class TableSampler {
   private double measureMemStores(Admin admin, TableName table) throws IOException {
     double byteCount = 0;
     try (RegionLocator locator = site.getConnection().getRegionLocator(table)) {
-      for (ServerName server : locator.getAllRegionLocations().stream().map(HRegionLocation::getServerName).filter(Objects::nonNull).distinct().toList()) {
+      for (ServerName server :
+          locator.getAllRegionLocations().stream()
+              .map(HRegionLocation::getServerName)
+              .filter(Objects::nonNull)
+              .distinct()
+              .toList()) {
         for (RegionMetrics region : admin.getRegionMetrics(server, table)) {
           byteCount += region.getMemStoreSize().get(Size.Unit.BYTE);
         }
@@ -135,17 +174,33 @@ public final class TableSampler {
     return byteCount;
   }
 
-  private static List<FileStatus> listStoreFiles(FileSystem files, Path tableDirectory) throws IOException {
+  private static List<FileStatus> listStoreFiles(FileSystem files, Path tableDirectory)
+      throws IOException {
     FileStatus[] matches = files.globStatus(new Path(tableDirectory, "[^.]*/[^.]*/*"));
-    return matches == null ? List.of() : Stream.of(matches)
-        .filter(file -> file.isFile() && StoreFileInfo.isHFile(file.getPath())
-            && !file.getPath().getParent().getName().equals(HConstants.RECOVERED_EDITS_DIR)).toList();
+    return matches == null
+        ? List.of()
+        : Stream.of(matches)
+            .filter(
+                file ->
+                    file.isFile()
+                        && StoreFileInfo.isHFile(file.getPath())
+                        && !file.getPath()
+                            .getParent()
+                            .getName()
+                            .equals(HConstants.RECOVERED_EDITS_DIR))
+            .toList();
   }
 
-  /** Reads the trailers of a few files of each family, since families differ in their cells' sizes. */
-  private static double estimateCellCount(FileSystem files, List<FileStatus> storeFiles) throws IOException {
+  /**
+   * Reads the trailers of a few files of each family, since families differ in their cells' sizes.
+   */
+  private static double estimateCellCount(FileSystem files, List<FileStatus> storeFiles)
+      throws IOException {
     double cellCount = 0;
-    for (List<FileStatus> family : storeFiles.stream().collect(Collectors.groupingBy(file -> file.getPath().getParent().getName())).values()) {
+    for (List<FileStatus> family :
+        storeFiles.stream()
+            .collect(Collectors.groupingBy(file -> file.getPath().getParent().getName()))
+            .values()) {
       long sampledCells = 0;
       long sampledBytes = 0;
       for (FileStatus file : selectEvenly(family, SAMPLED_REGION_COUNT)) {
@@ -167,6 +222,8 @@ public final class TableSampler {
 
   static <T> List<T> selectEvenly(List<T> items, int maxCount) {
     int count = Math.min(items.size(), maxCount);
-    return IntStream.range(0, count).mapToObj(index -> items.get(index * items.size() / count)).toList();
+    return IntStream.range(0, count)
+        .mapToObj(index -> items.get(index * items.size() / count))
+        .toList();
   }
 }

@@ -1,47 +1,48 @@
 package dev.tallow.hbase.plan;
 
-import org.apache.hadoop.hbase.wal.AbstractFSWALProvider;
-import org.apache.hadoop.hbase.client.Admin;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.Callable;
+import com.google.common.collect.Maps;
 import dev.tallow.common.config.CaptureSettings;
+import dev.tallow.common.config.SelectionSettings;
+import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Cell;
-import dev.tallow.hbase.CellConverter;
-import org.apache.hadoop.hbase.util.CommonFSUtils;
-import java.util.concurrent.ConcurrentHashMap;
-import org.apache.hadoop.hdfs.DistributedFileSystem;
-import java.time.Duration;
-import java.io.EOFException;
-import java.util.concurrent.Executor;
-import java.io.FileNotFoundException;
-import org.apache.hadoop.fs.FileStatus;
-import dev.tallow.hbase.HBaseSite;
-import org.apache.hadoop.hbase.HConstants;
-import java.util.HashMap;
-import java.io.IOException;
 import dev.tallow.common.store.IoFutures;
+import dev.tallow.hbase.CellConverter;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.operations.plan.TenantUsage;
+import java.io.EOFException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.RegionMetrics;
+import org.apache.hadoop.hbase.ServerName;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.RegionInfo;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.apache.hadoop.hbase.wal.AbstractFSWALProvider;
+import org.apache.hadoop.hbase.wal.WAL;
+import org.apache.hadoop.hbase.wal.WALEdit;
+import org.apache.hadoop.hbase.wal.WALFactory;
+import org.apache.hadoop.hbase.wal.WALStreamReader;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import com.google.common.collect.Maps;
-import org.apache.hadoop.hbase.client.RegionInfo;
-import org.apache.hadoop.hbase.RegionMetrics;
-import dev.tallow.common.config.SelectionSettings;
-import org.apache.hadoop.hbase.ServerName;
-import java.util.Set;
-import dev.tallow.common.config.Settings;
-import java.nio.charset.StandardCharsets;
-import org.apache.hadoop.hbase.TableName;
-import dev.tallow.operations.plan.TenantUsage;
-import java.util.TreeSet;
-import org.apache.hadoop.hbase.wal.WALEdit;
-import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.fs.FileSystem;
-import org.apache.hadoop.hbase.wal.WALStreamReader;
-import org.apache.hadoop.hbase.wal.WAL;
-import org.apache.hadoop.hbase.wal.WALFactory;
-import java.net.URLEncoder;
+
 /**
  * Measures each namespace's write rate without the plugin. It reads the WALs of some RegionServers,
  * and scales each table's bytes by HBase's write counters of all RegionServers.
@@ -68,20 +69,34 @@ public final class WriteSampler {
   }
 
   /** Blocks for {@code duration}, and returns the rates of the protected namespaces that wrote. */
-  public Map<String, TenantUsage.LogRates> measureRates(Duration duration, Executor executor) throws IOException, InterruptedException {
+  public Map<String, TenantUsage.LogRates> measureRates(Duration duration, Executor executor)
+      throws IOException, InterruptedException {
     Map<RegionKey, Long> initialCounts = readWriteCounts();
     long from = System.currentTimeMillis();
     Thread.sleep(duration.toMillis());
     Map<RegionKey, Long> counts = readWriteCounts();
     long to = System.currentTimeMillis();
     // A region that was opened again counts from zero.
-    counts.replaceAll((region, count) -> count >= initialCounts.getOrDefault(region, 0L) ? count - initialCounts.getOrDefault(region, 0L) : count);
+    counts.replaceAll(
+        (region, count) ->
+            count >= initialCounts.getOrDefault(region, 0L)
+                ? count - initialCounts.getOrDefault(region, 0L)
+                : count);
     counts.values().removeIf(count -> count == 0);
-    List<ServerName> servers = TableSampler.selectEvenly(counts.keySet().stream().map(RegionKey::server).distinct().sorted().toList(), maxServerCount);
-    IoFutures.callAll(servers.stream().<Callable<ServerName>>map(server -> () -> {
-      readServer(server, from, to);
-      return server;
-    }).toList(), executor);
+    List<ServerName> servers =
+        TableSampler.selectEvenly(
+            counts.keySet().stream().map(RegionKey::server).distinct().sorted().toList(),
+            maxServerCount);
+    IoFutures.callAll(
+        servers.stream()
+            .<Callable<ServerName>>map(
+                server ->
+                    () -> {
+                      readServer(server, from, to);
+                      return server;
+                    })
+            .toList(),
+        executor);
     return computeRates(estimateRawBytes(counts, servers), (to - from) / 1000.0);
   }
 
@@ -92,7 +107,9 @@ public final class WriteSampler {
         for (RegionMetrics region : admin.getRegionMetrics(server)) {
           TableName table = RegionInfo.getTable(region.getRegionName());
           if (SelectionSettings.isIncluded(settings, table.getNamespaceAsString())) {
-            counts.put(new RegionKey(server, table, region.getNameAsString()), region.getWriteRequestCount());
+            counts.put(
+                new RegionKey(server, table, region.getNameAsString()),
+                region.getWriteRequestCount());
           }
         }
       }
@@ -101,29 +118,43 @@ public final class WriteSampler {
   }
 
   /** A table that wrote on no sampled server gets the mean size of a write. */
-  private Map<String, Double> estimateRawBytes(Map<RegionKey, Long> counts, List<ServerName> servers) {
+  private Map<String, Double> estimateRawBytes(
+      Map<RegionKey, Long> counts, List<ServerName> servers) {
     Map<TableName, Long> sampledCounts = new HashMap<>();
-    Maps.filterKeys(counts, region -> servers.contains(region.server())).forEach((region, count) -> sampledCounts.merge(region.table(), count, Long::sum));
+    Maps.filterKeys(counts, region -> servers.contains(region.server()))
+        .forEach((region, count) -> sampledCounts.merge(region.table(), count, Long::sum));
     double meanWriteBytes = (double) sumValues(walBytes) / Math.max(1, sumValues(sampledCounts));
     Map<String, Double> rawBytes = new HashMap<>();
-    counts.forEach((region, count) -> {
-      Long sampledCount = sampledCounts.get(region.table());
-      Long byteCount = walBytes.get(region.table());
-      double writeBytes = sampledCount == null || byteCount == null ? meanWriteBytes : (double) byteCount / sampledCount;
-      rawBytes.merge(region.table().getNamespaceAsString(), count * writeBytes, Double::sum);
-    });
+    counts.forEach(
+        (region, count) -> {
+          Long sampledCount = sampledCounts.get(region.table());
+          Long byteCount = walBytes.get(region.table());
+          double writeBytes =
+              sampledCount == null || byteCount == null
+                  ? meanWriteBytes
+                  : (double) byteCount / sampledCount;
+          rawBytes.merge(region.table().getNamespaceAsString(), count * writeBytes, Double::sum);
+        });
     return rawBytes;
   }
 
-  private Map<String, TenantUsage.LogRates> computeRates(Map<String, Double> rawBytes, double seconds) {
-    Map<String, Long> storedBytes = new HashMap<>(Maps.transformValues(samples, CellSample::computeStoredBytes));
-    double meanRatio = sampleBytes.get() == 0 ? 1 : (double) sumValues(storedBytes) / sampleBytes.get();
+  private Map<String, TenantUsage.LogRates> computeRates(
+      Map<String, Double> rawBytes, double seconds) {
+    Map<String, Long> storedBytes =
+        new HashMap<>(Maps.transformValues(samples, CellSample::computeStoredBytes));
+    double meanRatio =
+        sampleBytes.get() == 0 ? 1 : (double) sumValues(storedBytes) / sampleBytes.get();
     Map<String, TenantUsage.LogRates> rates = new HashMap<>();
-    rawBytes.forEach((tenant, byteCount) -> {
-      CellSample sample = samples.get(tenant);
-      double ratio = sample == null ? meanRatio : (double) storedBytes.getOrDefault(tenant, 0L) / sample.getRawBytes();
-      rates.put(tenant, new TenantUsage.LogRates(byteCount / seconds, byteCount * ratio / seconds));
-    });
+    rawBytes.forEach(
+        (tenant, byteCount) -> {
+          CellSample sample = samples.get(tenant);
+          double ratio =
+              sample == null
+                  ? meanRatio
+                  : (double) storedBytes.getOrDefault(tenant, 0L) / sample.getRawBytes();
+          rates.put(
+              tenant, new TenantUsage.LogRates(byteCount / seconds, byteCount * ratio / seconds));
+        });
     return rates;
   }
 
@@ -142,23 +173,29 @@ public final class WriteSampler {
     String prefix = URLEncoder.encode(server.toString(), StandardCharsets.UTF_8);
     Set<String> names = new TreeSet<>();
     for (Path directory : List.of(live, archive)) {
-      for (FileStatus file : files.globStatus(new Path(directory, "*"), path -> path.getName().startsWith(prefix))) {
+      for (FileStatus file :
+          files.globStatus(new Path(directory, "*"), path -> path.getName().startsWith(prefix))) {
         if (mayHoldEntries(files, file, from)) {
           names.add(file.getPath().getName());
         }
       }
     }
     for (String name : names) {
-      if (!readFile(files, new Path(live, name), from, to) && !readFile(files, new Path(archive, name), from, to)) {
-        throw new IOException("HBase deleted WAL %s before it was read; sample for a shorter time than hbase.master.logcleaner.ttl".formatted(name));
+      if (!readFile(files, new Path(live, name), from, to)
+          && !readFile(files, new Path(archive, name), from, to)) {
+        throw new IOException(
+            "HBase deleted WAL %s before it was read; sample for a shorter time than hbase.master.logcleaner.ttl"
+                .formatted(name));
       }
     }
   }
 
   /** An open file's modification time is that of its creation. */
-  private static boolean mayHoldEntries(FileSystem files, FileStatus file, long from) throws IOException {
+  private static boolean mayHoldEntries(FileSystem files, FileStatus file, long from)
+      throws IOException {
     try {
-      return !(files instanceof DistributedFileSystem hdfs) || !hdfs.isFileClosed(file.getPath())
+      return !(files instanceof DistributedFileSystem hdfs)
+          || !hdfs.isFileClosed(file.getPath())
           || files.getFileStatus(file.getPath()).getModificationTime() >= from;
     } catch (FileNotFoundException e) {
       LOG.debug("{} was archived or deleted", file.getPath(), e);
@@ -169,8 +206,11 @@ public final class WriteSampler {
   /** Returns false if the file does not exist. */
   private boolean readFile(FileSystem files, Path path, long from, long to) throws IOException {
     long sampleEnd = from + settings.get(CaptureSettings.SEAL_INTERVAL).toMillis();
-    try (WALStreamReader reader = WALFactory.createStreamReader(files, path, site.getConfiguration())) {
-      for (WAL.Entry entry = reader.next(); entry != null && entry.getKey().getWriteTime() <= to; entry = reader.next()) {
+    try (WALStreamReader reader =
+        WALFactory.createStreamReader(files, path, site.getConfiguration())) {
+      for (WAL.Entry entry = reader.next();
+          entry != null && entry.getKey().getWriteTime() <= to;
+          entry = reader.next()) {
         if (entry.getKey().getWriteTime() > from) {
           recordEntry(entry, sampleEnd);
         }
@@ -194,10 +234,13 @@ public final class WriteSampler {
       if (WALEdit.isMetaEditFamily(logged)) {
         continue;
       }
-      Cell cell = CellConverter.fromHBase(logged, 0).withPosition(writeTime, entry.getKey().getSequenceId());
+      Cell cell =
+          CellConverter.fromHBase(logged, 0)
+              .withPosition(writeTime, entry.getKey().getSequenceId());
       walBytes.merge(table, (long) cell.rawSize(), Long::sum);
       if (writeTime <= sampleEnd && sampleBytes.get() < MAX_SAMPLE_BYTES) {
-        CellSample sample = samples.computeIfAbsent(table.getNamespaceAsString(), name -> new CellSample());
+        CellSample sample =
+            samples.computeIfAbsent(table.getNamespaceAsString(), name -> new CellSample());
         if (sample.getRawBytes() < MAX_TENANT_SAMPLE_BYTES) {
           sample.addCell(table.getQualifierAsString(), cell);
           sampleBytes.addAndGet(cell.rawSize());

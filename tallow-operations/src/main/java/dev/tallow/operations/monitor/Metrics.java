@@ -1,11 +1,10 @@
 package dev.tallow.operations.monitor;
 
-import dev.tallow.common.link.LinkCapacity;
-import java.util.Optional;
 import com.google.common.base.Ascii;
 import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.link.AgentLinkReport;
+import dev.tallow.common.link.LinkCapacity;
 import dev.tallow.common.link.LinkStatus;
 import dev.tallow.common.work.Stall;
 import dev.tallow.operations.status.RemoteReport;
@@ -16,6 +15,7 @@ import dev.tallow.source.spool.SpoolState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +55,9 @@ public final class Metrics {
         "link_bandwidth_bytes_per_second",
         "The value of link.bandwidth.",
         report.link().bandwidth());
-    metrics.addGauge("link_capacity_bytes_per_second", "What the link carried when requests last waited for it.",
+    metrics.addGauge(
+        "link_capacity_bytes_per_second",
+        "What the link carried when requests last waited for it.",
         Optional.ofNullable(report.link().capacity()).map(LinkCapacity::rate).orElse(null));
     metrics.addHeader(
         "link_sent_bytes_total", "counter", "Bytes that an agent sent since it started.");

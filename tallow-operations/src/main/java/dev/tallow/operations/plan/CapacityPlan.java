@@ -1,32 +1,35 @@
 package dev.tallow.operations.plan;
 
 import dev.tallow.common.config.BandwidthSchedule;
-import dev.tallow.source.spool.CapBudget;
 import dev.tallow.common.config.CaptureSettings;
-import java.time.Duration;
 import dev.tallow.common.config.FullSettings;
-import dev.tallow.common.link.LinkCapacity;
 import dev.tallow.common.config.LinkSettings;
-import java.util.List;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Setting;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SpoolSettings;
+import dev.tallow.common.link.LinkCapacity;
+import dev.tallow.source.spool.CapBudget;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
 /**
- * What enrolment, retention and an outage need at the measured sizes and rates. Sizes are before HDFS
- * replication unless stated. A time is null if the link does not keep pace with the writes.
+ * What enrolment, retention and an outage need at the measured sizes and rates. Sizes are before
+ * HDFS replication unless stated. A time is null if the link does not keep pace with the writes.
  *
  * @param compressionRatio stored bytes per raw byte of cells
- * @param linkBytesPerSecond the daily mean of {@code link.bandwidth}, limited by the measured capacity
+ * @param linkBytesPerSecond the daily mean of {@code link.bandwidth}, limited by the measured
+ *     capacity
  * @param linkLimited whether the measured capacity lowers that rate
  * @param requiredCapBytes a {@code log.cap} that holds the backlog with a margin
  * @param sourceDiskBytes {@code requiredCapBytes} after HDFS replication
  * @param repositoryBytes fulls and log over the retention, if writes are scattered
  * @param minRepositoryBytes the same if writes are clustered, so that fulls share the most chunks
  * @param catchUpSeconds until all log of the outage is shipped
- * @param survivableSeconds the longest outage that the current cap holds; null without writes or cap
+ * @param survivableSeconds the longest outage that the current cap holds; null without writes or
+ *     cap
  * @param firstProtectionSeconds from enrolment until the last tenant has a full
  * @param drillBytes the largest tenant that has drills
  * @param agentMachineCount machines of four cores, at half load and with one spare
@@ -76,27 +79,42 @@ public record CapacityPlan(
    * @param replication of the spool in HDFS
    * @param capacity null if the link was not measured
    */
-  public record Conditions(Duration outage, int replication, @Nullable LinkCapacity capacity, long now) {}
+  public record Conditions(
+      Duration outage, int replication, @Nullable LinkCapacity capacity, long now) {}
 
-  public static CapacityPlan compute(List<TenantUsage> tenants, Settings settings, Conditions conditions) {
+  public static CapacityPlan compute(
+      List<TenantUsage> tenants, Settings settings, Conditions conditions) {
     double rawRate = tenants.stream().mapToDouble(tenant -> tenant.log().rawRate()).sum();
     double storedRate = tenants.stream().mapToDouble(tenant -> tenant.log().storedRate()).sum();
-    TenantUsage.TableSizes tables = tenants.stream().map(TenantUsage::tables).reduce(TenantUsage.TableSizes.EMPTY, TenantUsage.TableSizes::plus);
-    List<RepositoryEstimate> estimates = tenants.stream().map(tenant -> RepositoryEstimate.of(tenant, settings)).toList();
+    TenantUsage.TableSizes tables =
+        tenants.stream()
+            .map(TenantUsage::tables)
+            .reduce(TenantUsage.TableSizes.EMPTY, TenantUsage.TableSizes::plus);
+    List<RepositoryEstimate> estimates =
+        tenants.stream().map(tenant -> RepositoryEstimate.of(tenant, settings)).toList();
 
     BandwidthSchedule schedule = settings.get(LinkSettings.BANDWIDTH);
     LinkCapacity capacity = conditions.capacity();
-    long linkRate = schedule.computeMeanRate(conditions.now(),
-        capacity != null && capacity.isBelowBandwidth() ? Math.max(1, capacity.rate()) : Long.MAX_VALUE);
+    long linkRate =
+        schedule.computeMeanRate(
+            conditions.now(),
+            capacity != null && capacity.isBelowBandwidth()
+                ? Math.max(1, capacity.rate())
+                : Long.MAX_VALUE);
     double spareRate = linkRate - storedRate;
 
     double outageSeconds = toSeconds(conditions.outage());
     double backlog = storedRate * outageSeconds;
-    long requiredCap = Math.round(backlog * MARGIN * REFERENCE_BUDGET.capBytes() / REFERENCE_BUDGET.getQuotaBytes());
+    long requiredCap =
+        Math.round(
+            backlog * MARGIN * REFERENCE_BUDGET.capBytes() / REFERENCE_BUDGET.getQuotaBytes());
     Long currentCap = settings.find(SpoolSettings.CAP).orElse(null);
-    long partBytes = new CapBudget(Math.max(requiredCap, currentCap == null ? 0 : currentCap)).getMaxObjectBytes();
+    long partBytes =
+        new CapBudget(Math.max(requiredCap, currentCap == null ? 0 : currentCap))
+            .getMaxObjectBytes();
     int agentCount = computeMachineCount(rawRate / AGENT_BYTES_PER_CORE_SECOND);
-    double readSeconds = (double) tables.rawBytes() / agentCount / settings.get(FullSettings.READ_RATE);
+    double readSeconds =
+        (double) tables.rawBytes() / agentCount / settings.get(FullSettings.READ_RATE);
     // Without the source cluster, only the sizes of fulls are known.
     boolean diskKnown = tables.diskBytes() > 0 || tables.storedBytes() == 0;
     return new CapacityPlan(
@@ -111,23 +129,33 @@ public record CapacityPlan(
         Math.round(backlog),
         requiredCap,
         requiredCap * conditions.replication(),
-        Math.round(rawRate * outageSeconds / Math.max(1, partBytes)) + (long) SPOOL_FILES_PER_TENANT * tenants.size(),
+        Math.round(rawRate * outageSeconds / Math.max(1, partBytes))
+            + (long) SPOOL_FILES_PER_TENANT * tenants.size(),
         Math.round(estimates.stream().mapToDouble(RepositoryEstimate::maxBytes).sum()),
         Math.round(estimates.stream().mapToDouble(RepositoryEstimate::minBytes).sum()),
         Math.round(estimates.stream().mapToDouble(RepositoryEstimate::fileCount).sum()),
         spareRate > 0 ? Math.round(backlog / spareRate) : null,
         currentCap,
-        currentCap != null && storedRate > 0 ? Math.round(new CapBudget(currentCap).getQuotaBytes() / storedRate) : null,
+        currentCap != null && storedRate > 0
+            ? Math.round(new CapBudget(currentCap).getQuotaBytes() / storedRate)
+            : null,
         tables.storedBytes(),
-        spareRate > 0 ? Math.round(Math.max(readSeconds, tables.storedBytes() / spareRate) + toSeconds(settings.get(CaptureSettings.SEAL_INTERVAL))) : null,
+        spareRate > 0
+            ? Math.round(
+                Math.max(readSeconds, tables.storedBytes() / spareRate)
+                    + toSeconds(settings.get(CaptureSettings.SEAL_INTERVAL)))
+            : null,
         diskKnown ? streamDiskBytes(tenants, settings, PolicySettings.STANDBY).sum() : null,
         diskKnown ? streamDiskBytes(tenants, settings, PolicySettings.DRILL).max().orElse(0) : null,
         agentCount,
         computeMachineCount(rawRate / SERVER_BYTES_PER_CORE_SECOND));
   }
 
-  private static LongStream streamDiskBytes(List<TenantUsage> tenants, Settings settings, Setting<Boolean> policy) {
-    return tenants.stream().filter(tenant -> settings.get(policy, tenant.name())).mapToLong(tenant -> tenant.tables().diskBytes());
+  private static LongStream streamDiskBytes(
+      List<TenantUsage> tenants, Settings settings, Setting<Boolean> policy) {
+    return tenants.stream()
+        .filter(tenant -> settings.get(policy, tenant.name()))
+        .mapToLong(tenant -> tenant.tables().diskBytes());
   }
 
   private static int computeMachineCount(double coreCount) {

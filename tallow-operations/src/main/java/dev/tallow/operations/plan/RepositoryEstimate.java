@@ -1,11 +1,12 @@
 package dev.tallow.operations.plan;
 
-import java.time.Duration;
 import dev.tallow.common.config.FullSettings;
-import java.util.List;
-import java.util.Map;
 import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Settings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
 /**
  * One tenant's share of the repository once its retention is filled.
  *

@@ -18,7 +18,8 @@ public record TenantUsage(String name, LogRates log, TableSizes tables) {
     public static final TableSizes EMPTY = new TableSizes(0, 0, 0);
 
     public TableSizes plus(TableSizes other) {
-      return new TableSizes(rawBytes + other.rawBytes, storedBytes + other.storedBytes, diskBytes + other.diskBytes);
+      return new TableSizes(
+          rawBytes + other.rawBytes, storedBytes + other.storedBytes, diskBytes + other.diskBytes);
     }
   }
 }

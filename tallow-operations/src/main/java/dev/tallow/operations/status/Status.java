@@ -79,10 +79,14 @@ public record Status(
    * @param capacityBytesPerSecond what it carried when requests last waited for it
    * @param limited whether requests wait now, and it carries less than {@code link.bandwidth}
    */
-  public record Link(boolean up, long sentBytesPerSecond, @Nullable Long capacityBytesPerSecond, boolean limited) {
+  public record Link(
+      boolean up, long sentBytesPerSecond, @Nullable Long capacityBytesPerSecond, boolean limited) {
     static Link of(LinkStatus link) {
       LinkCapacity capacity = link.capacity();
-      return new Link(link.up(), link.sendRate(), capacity == null ? null : capacity.rate(),
+      return new Link(
+          link.up(),
+          link.sendRate(),
+          capacity == null ? null : capacity.rate(),
           link.up() && capacity != null && capacity.current() && capacity.isBelowBandwidth());
     }
   }
@@ -111,7 +115,7 @@ public record Status(
       @Nullable String cause,
       @Nullable String nextStep,
       @Nullable Long catchUpSeconds,
-@Nullable Long inTargetSeconds,
+      @Nullable Long inTargetSeconds,
       boolean departed,
       boolean held,
       boolean promoted,

@@ -110,9 +110,10 @@ record TenantView(
               "tallow release " + name);
     }
     TenantId id = getId();
-    Optional<LinkStatus.Backlog> forecast = Optional.ofNullable(link.backlogs().get(name))
-.filter(queued -> backup.state() != State.STALLED && stall == null);
-return new Status.Tenant(
+    Optional<LinkStatus.Backlog> forecast =
+        Optional.ofNullable(link.backlogs().get(name))
+            .filter(queued -> backup.state() != State.STALLED && stall == null);
+    return new Status.Tenant(
         name,
         overall.state(),
         window == null ? null : Instant.ofEpochMilli(window.from()),
@@ -127,7 +128,12 @@ return new Status.Tenant(
         overall.nextStep(),
         forecast.map(LinkStatus.Backlog::etaSeconds).orElse(null),
         // A tenant that awaits a baseline is not brought into its target by log.
-        forecast.filter(queued -> backup.state() != State.NEEDS_REBASELINE && backup.state() != State.BASELINING).map(LinkStatus.Backlog::inTargetSeconds).orElse(null),
+        forecast
+            .filter(
+                queued ->
+                    backup.state() != State.NEEDS_REBASELINE && backup.state() != State.BASELINING)
+            .map(LinkStatus.Backlog::inTargetSeconds)
+            .orElse(null),
         isDropped() || isRemoved(),
         getControls().hold() != null,
         getControls().isActiveBranch(),

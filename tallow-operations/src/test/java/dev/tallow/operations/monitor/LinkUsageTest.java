@@ -30,7 +30,8 @@ class LinkUsageTest {
               100_000_000,
               1_000_000,
               Map.of(TrafficClass.LIVE_LOG, logBytes, TrafficClass.CONTROL, controlBytes),
-              Map.of(), null));
+              Map.of(),
+              null));
     }
 
     assertThat(usage.listSamples().get(3).rates().get("live_log")).isGreaterThan(990_000);

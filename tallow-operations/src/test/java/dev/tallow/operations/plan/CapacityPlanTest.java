@@ -1,33 +1,45 @@
 package dev.tallow.operations.plan;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.link.LinkCapacity;
 import dev.tallow.source.spool.CapBudget;
 import java.time.Duration;
 import java.util.HashMap;
-import dev.tallow.common.link.LinkCapacity;
 import java.util.List;
 import java.util.Map;
-import dev.tallow.common.config.Settings;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class CapacityPlanTest {
   private static final long TB = 1_000_000_000_000L;
   private static final long LOG_BYTES = 40_000_000L * 37 * 86_400;
-  private static final List<TenantUsage> TENANTS = List.of(
-      new TenantUsage("busy", new TenantUsage.LogRates(80e6, 40e6), new TenantUsage.TableSizes(10 * TB, 4 * TB, 7 * TB)),
-      new TenantUsage("idle", TenantUsage.LogRates.IDLE, new TenantUsage.TableSizes(5 * TB, 2 * TB, 3 * TB)));
+  private static final List<TenantUsage> TENANTS =
+      List.of(
+          new TenantUsage(
+              "busy",
+              new TenantUsage.LogRates(80e6, 40e6),
+              new TenantUsage.TableSizes(10 * TB, 4 * TB, 7 * TB)),
+          new TenantUsage(
+              "idle",
+              TenantUsage.LogRates.IDLE,
+              new TenantUsage.TableSizes(5 * TB, 2 * TB, 3 * TB)));
 
   private static CapacityPlan computePlan(Map<String, String> overrides, LinkCapacity capacity) {
     Map<String, String> values = new HashMap<>(Map.of("link.bandwidth", "800Mbps"));
     values.putAll(overrides);
-    return CapacityPlan.compute(TENANTS, new Settings(values), new CapacityPlan.Conditions(Duration.ofHours(36), 3, capacity, 0));
+    return CapacityPlan.compute(
+        TENANTS,
+        new Settings(values),
+        new CapacityPlan.Conditions(Duration.ofHours(36), 3, capacity, 0));
   }
 
   @Test
   void plannedCapHoldsTheBacklogOfTheOutage() {
     CapacityPlan plan = computePlan(Map.of(), null);
     assertThat(plan.backlogBytes()).isEqualTo(40_000_000L * 36 * 3600);
-    assertThat(new CapBudget(plan.requiredCapBytes()).getQuotaBytes()).isGreaterThan(plan.backlogBytes());
+    assertThat(new CapBudget(plan.requiredCapBytes()).getQuotaBytes())
+        .isGreaterThan(plan.backlogBytes());
     assertThat(plan.catchUpSeconds()).isEqualTo(24 * 3600);
     assertThat(plan.firstProtectionSeconds()).isBetween(100_000L, 100_060L);
     assertThat(plan.currentCapBytes()).isNull();
@@ -35,8 +47,18 @@ class CapacityPlanTest {
 
   @Test
   void spaceFollowsEachTenantsPolicyAndIdleFullsShareTheirChunks() {
-    assertThat(computePlan(Map.of(), null).repositoryBytes()).isEqualTo(6 * 4 * TB + 2 * TB + LOG_BYTES);
-    CapacityPlan plan = computePlan(Map.of("policy.keep-monthly", "12", "tenants.idle.standby", "false", "tenants.busy.drill", "false"), null);
+    assertThat(computePlan(Map.of(), null).repositoryBytes())
+        .isEqualTo(6 * 4 * TB + 2 * TB + LOG_BYTES);
+    CapacityPlan plan =
+        computePlan(
+            Map.of(
+                "policy.keep-monthly",
+                "12",
+                "tenants.idle.standby",
+                "false",
+                "tenants.busy.drill",
+                "false"),
+            null);
     assertThat(plan.repositoryBytes()).isEqualTo(18 * 4 * TB + 2 * TB + LOG_BYTES);
     assertThat(plan.standbyBytes()).isEqualTo(7 * TB);
     assertThat(plan.drillBytes()).isEqualTo(3 * TB);
@@ -47,7 +69,13 @@ class CapacityPlanTest {
     CapacityPlan slow = computePlan(Map.of(), new LinkCapacity(50_000_000, 100_000_000, 0, true));
     assertThat(slow.linkLimited()).isTrue();
     assertThat(slow.catchUpSeconds()).isEqualTo(144 * 3600);
-    assertThat(computePlan(Map.of(), new LinkCapacity(10_000_000, 100_000_000, 0, true)).catchUpSeconds()).isNull();
-    assertThat(computePlan(Map.of(), new LinkCapacity(49_000_000, 50_000_000, 0, false)).catchUpSeconds()).isEqualTo(24 * 3600);
+    assertThat(
+            computePlan(Map.of(), new LinkCapacity(10_000_000, 100_000_000, 0, true))
+                .catchUpSeconds())
+        .isNull();
+    assertThat(
+            computePlan(Map.of(), new LinkCapacity(49_000_000, 50_000_000, 0, false))
+                .catchUpSeconds())
+        .isEqualTo(24 * 3600);
   }
 }

@@ -13,7 +13,6 @@ import dev.tallow.operations.status.Status.State;
 import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.Window;
-import dev.tallow.source.spool.CapBudget;
 import dev.tallow.source.spool.SpoolState;
 import java.time.Duration;
 import java.util.List;
@@ -74,7 +73,8 @@ class StatusMergerTest {
                 "small",
                 new LinkStatus.Backlog(1, null, null),
                 "large",
-                new LinkStatus.Backlog(2, null, null)), null);
+                new LinkStatus.Backlog(2, null, null)),
+            null);
     List<RemoteTenant> catalogs =
         List.of(newCatalog("small", OLD, OLD, null), newCatalog("large", OLD, OLD, null));
     Status receiving =
@@ -109,7 +109,12 @@ class StatusMergerTest {
   private static String diagnoseStall(long sendRate) {
     LinkStatus link =
         new LinkStatus(
-            true, 1000, sendRate, Map.of(), Map.of("acme", new LinkStatus.Backlog(1, null, null)), null);
+            true,
+            1000,
+            sendRate,
+            Map.of(),
+            Map.of("acme", new LinkStatus.Backlog(1, null, null)),
+            null);
     RemoteReport report =
         new RemoteReport(
             link, RECENT, List.of(), List.of(), List.of(newCatalog("acme", OLD, OLD, null)));
@@ -172,8 +177,6 @@ class StatusMergerTest {
     assertThat(tenant.state()).isEqualTo(State.BASELINING);
     assertThat(tenant.restorableTo()).isNull();
   }
-
-  
 
   @Test
   void reportedPluginFaultStallsACurrentTenantButAnUnrelatedSilentServerDoesNot() {

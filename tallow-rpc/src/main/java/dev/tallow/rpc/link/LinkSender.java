@@ -75,7 +75,8 @@ public final class LinkSender implements Closeable {
       Map<TrafficClass, Long> sentBytes,
       long sendRate,
       long acknowledgedBytes,
-      int connectionCount, long busyMillis) {}
+      int connectionCount,
+      long busyMillis) {}
 
   /** Starts connecting, or throws {@link ConfigException}. */
   public LinkSender(Supplier<Settings> settings, InstantSource clock, Priorities priorities) {
@@ -144,7 +145,8 @@ public final class LinkSender implements Closeable {
                     queue.getSentBytes(),
                     queue.getSendRate(),
                     counters.totalSliceBytes,
-                    servers.getConnectionCount(), queue.getBusyMillis()),
+                    servers.getConnectionCount(),
+                    queue.getBusyMillis()),
             loop)
         .join();
   }
@@ -177,9 +179,9 @@ public final class LinkSender implements Closeable {
       servers.maintainSessions();
       up = !servers.listUp().isEmpty();
       if (!up) {
-queue.recordLinkDown();
-}
-reportIfDue();
+        queue.recordLinkDown();
+      }
+      reportIfDue();
 
     } catch (RuntimeException e) {
       LOG.error("link maintenance failed and will run again", e);

@@ -16,9 +16,6 @@ final class RoundTripEstimator {
   /** About 1.5 s of samples. Jitter and retransmissions delay some, and a standing queue all. */
   private static final int RECENT_SAMPLE_COUNT = 24;
 
-  /** More samples than one retransmission delays. */
-  private static final int QUEUE_SAMPLE_COUNT = 4;
-
   private final Queue<Long> recentSamples = EvictingQueue.create(RECENT_SAMPLE_COUNT);
   private long periodStart;
   private long periodMinimumMillis = Long.MAX_VALUE;
@@ -52,10 +49,6 @@ final class RoundTripEstimator {
 
   long getRecentMillis() {
     return recentMillis;
-  }
-
-  boolean hasQueue() {
-    return delayedSampleCount >= QUEUE_SAMPLE_COUNT;
   }
 
   boolean hasStandingQueue() {

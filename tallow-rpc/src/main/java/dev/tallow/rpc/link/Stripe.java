@@ -108,7 +108,7 @@ final class Stripe implements FrameChannel.Listener {
   public void onFrame(Frame frame) throws IOException {
     if (frame instanceof Frame.Hello) {
       state = State.ACTIVE;
-      pool.fillStripes();
+      pool.recordHandshake();
     } else if (frame instanceof Frame.Ack && !unacknowledged.isEmpty()) {
       OutboundSlice slice = unacknowledged.removeFirst();
       progressTime = clock.millis();

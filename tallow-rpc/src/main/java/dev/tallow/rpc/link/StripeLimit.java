@@ -7,9 +7,9 @@ import com.google.common.primitives.Longs;
  * CUBIC connection, to about 8 Mbps at 0.1% and 60 ms, so the number grows while credited data
  * waits for a connection.
  *
- * <p>Each growth is a probe, which is kept only as far as it raises the rate. A standing queue in the
- * network lowers the number only while the rate holds, because busy hosts and other traffic raise the
- * round trip too. See journal/link-packet-loss.md. Not thread-safe.
+ * <p>Each growth is a probe, which is kept only as far as it raises the rate. A standing queue in
+ * the network lowers the number only while the rate holds, because busy hosts and other traffic
+ * raise the round trip too. See journal/link-packet-loss.md. Not thread-safe.
  */
 final class StripeLimit {
   private static final int MIN_COUNT = 2;
@@ -34,7 +34,9 @@ final class StripeLimit {
   /** A probe that raises the rate by this factor is kept whole. */
   private static final double MIN_PROBE_GAIN = 1.35;
 
-  /** A pool that carries this much of {@code link.bandwidth} fills the link, given TCP's headers. */
+  /**
+   * A pool that carries this much of {@code link.bandwidth} fills the link, given TCP's headers.
+   */
   private static final double FULL_RATE_FRACTION = 0.95;
 
   /** A rate below this fraction of the reference rate ends the hold. */
@@ -50,17 +52,18 @@ final class StripeLimit {
   private Phase phase = Phase.READY;
   private double count;
   private double countBeforeProbe;
-  
-/** The rate before the running probe, or at the start of the hold. */
-private double referenceRate;
+
+  /** The rate before the running probe, or at the start of the hold. */
+  private double referenceRate;
+
   private double previousRate;
-private long holdStart;
+  private long holdStart;
   private Interval interval = new Interval(0);
 
   /**
-   * READY becomes SETTLING when a probe starts. SETTLING becomes MEASURING and then HOLDING, unless
-   * the rate rises, after which the next probe may start. HOLDING becomes READY after a time, or when
-   * the rate falls.
+   * READY becomes SETTLING when a probe starts. SETTLING becomes MEASURING once the new connections
+   * are open, and then HOLDING, unless the rate rises, after which the next probe may start.
+   * HOLDING becomes READY after a time, or when the rate falls.
    */
   private enum Phase {
     READY,
@@ -74,7 +77,7 @@ private long holdStart;
     long deliveredBytes;
     int sampleCount;
     int saturatedCount;
-    int queuedCount;
+    int handshakeCount;
 
     Interval(long start) {
       this.start = start;
@@ -83,14 +86,14 @@ private long holdStart;
     boolean isSaturated() {
       return saturatedCount * 3 >= sampleCount * 2;
     }
-
-    boolean isQueued() {
-      return queuedCount * 3 >= sampleCount;
-    }
   }
 
   int getCount() {
     return (int) count;
+  }
+
+  void recordHandshake() {
+    interval.handshakeCount++;
   }
 
   void recordDelivery(int byteCount) {
@@ -106,12 +109,12 @@ private long holdStart;
   void recordSample(int pendingCount, RoundTripEstimator roundTrip, long bandwidth, long now) {
     interval.sampleCount++;
     interval.saturatedCount += pendingCount > 0 ? 1 : 0;
-    interval.queuedCount += roundTrip.hasQueue() ? 1 : 0;
+
     long elapsedMillis = Math.abs(now - interval.start);
     if (elapsedMillis >= INTERVAL_MILLIS + GROWTH_ROUND_TRIP_COUNT * roundTrip.getRecentMillis()) {
       double rate = interval.deliveredBytes * 1000.0 / elapsedMillis;
-phase = endInterval(rate, bandwidth, roundTrip, now);
-previousRate = rate;
+      phase = endInterval(rate, bandwidth, roundTrip, now);
+      previousRate = rate;
       interval = new Interval(now);
     }
     long minimum =
@@ -128,7 +131,8 @@ previousRate = rate;
   private Phase endInterval(double rate, long bandwidth, RoundTripEstimator roundTrip, long now) {
     return switch (phase) {
       case READY -> {
-        count *= !interval.isSaturated() && rate > 0 && roundTrip.hasStandingQueue() ? SHRINK_FACTOR : 1;
+        count *=
+            !interval.isSaturated() && rate > 0 && roundTrip.hasStandingQueue() ? SHRINK_FACTOR : 1;
         // A rate that still rises by itself, as in TCP's slow start, would make any probe succeed.
         yield rate > previousRate * MIN_PROBE_GAIN ? Phase.READY : maybeStartProbe(rate, bandwidth);
       }
@@ -137,7 +141,11 @@ previousRate = rate;
           yield maybeStartProbe(rate, bandwidth);
         }
         if (phase == Phase.SETTLING) {
-          yield Phase.MEASURING;
+          yield interval.handshakeCount > 0 ? Phase.SETTLING : Phase.MEASURING;
+        }
+        if (!interval.isSaturated() && !roundTrip.hasStandingQueue()) {
+          // The connections now carry all credit, so the rate had no reason to rise further.
+          yield Phase.READY;
         }
         // The square leaves a margin above the connections that the gain needed.
         count = Math.min(count, countBeforeProbe * Math.pow(Math.max(1, rate / referenceRate), 2));
@@ -146,9 +154,14 @@ previousRate = rate;
         yield Phase.HOLDING;
       }
       case HOLDING -> {
-        count *= rate >= referenceRate * HELD_RATE_FRACTION && roundTrip.hasStandingQueue() ? SHRINK_FACTOR : 1;
-        long holdMillis = interval.isQueued() ? HOLD_MILLIS : UNQUEUED_HOLD_MILLIS;
-        yield Math.abs(now - holdStart) > holdMillis || rate < referenceRate * LOST_RATE_FRACTION ? Phase.READY : Phase.HOLDING;
+        count *=
+            rate >= referenceRate * HELD_RATE_FRACTION && roundTrip.hasStandingQueue()
+                ? SHRINK_FACTOR
+                : 1;
+        long holdMillis = roundTrip.hasStandingQueue() ? HOLD_MILLIS : UNQUEUED_HOLD_MILLIS;
+        yield Math.abs(now - holdStart) > holdMillis || rate < referenceRate * LOST_RATE_FRACTION
+            ? Phase.READY
+            : Phase.HOLDING;
       }
     };
   }

@@ -30,9 +30,9 @@ final class StripePool {
   private static final long SCARCE_IDLE_MILLIS = 1000;
 
   /** The idle time of a connection above the limit, which the next probe may use. */
-private static final long SURPLUS_IDLE_MILLIS = 6000;
+  private static final long SURPLUS_IDLE_MILLIS = 6000;
 
-private static final int SCARCE_SPARE_COUNT = 256;
+  private static final int SCARCE_SPARE_COUNT = 256;
   private static final int MAX_CONNECTING_COUNT = 64;
   private static final int MAX_OPENS_PER_PASS = 16;
   private static final long REOPEN_MILLIS = 1000;
@@ -131,6 +131,11 @@ private static final int SCARCE_SPARE_COUNT = 256;
     }
   }
 
+  void recordHandshake() {
+    limit.recordHandshake();
+    fillStripes();
+  }
+
   void recordAck(Stripe stripe, OutboundSlice slice) {
     int byteCount = slice.settle();
     outstandingBytes -= byteCount;
@@ -200,10 +205,16 @@ private static final int SCARCE_SPARE_COUNT = 256;
     long now = clock.millis();
     limit.recordSample(
         stripes.size() >= limit.getCount() * 3 / 4 ? pending.size() : 0, roundTrip, bandwidth, now);
-    stripes.stream().skip(limit.getCount())
-        .filter(stripe -> stripe.isIdle() && stripe.getSendTime() < Math.min(oldestCallTime, now - SURPLUS_IDLE_MILLIS))
-        .toList().forEach(this::removeStripe);
-    if (stripes.isEmpty()) { openStripes(1);
+    stripes.stream()
+        .skip(limit.getCount())
+        .filter(
+            stripe ->
+                stripe.isIdle()
+                    && stripe.getSendTime() < Math.min(oldestCallTime, now - SURPLUS_IDLE_MILLIS))
+        .toList()
+        .forEach(this::removeStripe);
+    if (stripes.isEmpty()) {
+      openStripes(1);
     } else if (pending.isEmpty()) {
       long idleTime =
           Math.min(

@@ -111,9 +111,9 @@ public final class Shipper {
     if (transport.isUp()) {
       active.sort(Comparator.comparingLong(Ranked::rank));
       startShipments(active, totalBytes);
-} else {
-priorities.recordLinkDown();
-}
+    } else {
+      priorities.recordLinkDown();
+    }
   }
 
   /** Only tenants of a better rank count against a tenant's lookahead, so it overtakes the rest. */
@@ -133,11 +133,16 @@ priorities.recordLinkDown();
         long heldBytes = tenant.getHeldBytes();
         // Backlog leaves an eighth of the buffer to caught-up tenants, and another to the first
         // backlog, which must not wait for the parts of those that it has overtaken.
-        long limitBytes = bufferBytes / 8 * (live ? 8 : bytesAhead + heldBytes < bufferBytes / 8 ? 7 : 6);
+        long limitBytes =
+            bufferBytes / 8 * (live ? 8 : bytesAhead + heldBytes < bufferBytes / 8 ? 7 : 6);
         boolean withinLookahead =
             bytesAhead + heldBytes < lookaheadBytes
                 || shipmentsAhead + tenant.getShipmentCount() < MIN_SHIPMENT_COUNT;
-        started = tenant.startShipment(withinLookahead && heldBytes < Math.max(1, rankedBytes) && totalBytes + heldBytes < limitBytes);
+        started =
+            tenant.startShipment(
+                withinLookahead
+                    && heldBytes < Math.max(1, rankedBytes)
+                    && totalBytes + heldBytes < limitBytes);
       }
       totalBytes += tenant.getHeldBytes();
       bytesAhead += tenant.getHeldBytes();

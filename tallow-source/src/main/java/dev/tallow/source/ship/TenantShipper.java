@@ -1,15 +1,14 @@
 package dev.tallow.source.ship;
 
 import com.google.common.collect.Lists;
-import dev.tallow.common.link.QueuedLog;
 import com.google.common.primitives.Bytes;
 import dev.tallow.common.link.AgentLinkReport;
 import dev.tallow.common.link.LinkDownException;
 import dev.tallow.common.link.LogTransport;
 import dev.tallow.common.link.Priorities;
+import dev.tallow.common.link.QueuedLog;
 import dev.tallow.common.link.RateMeter;
 import dev.tallow.common.link.Shipment;
-import dev.tallow.common.link.TrafficClass;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Segment;
@@ -68,7 +67,7 @@ final class TenantShipper {
   private long refreshTime;
   private final long startTime;
   private long idleTo;
-private long heldBytes;
+  private long heldBytes;
   private int shipmentCount;
   private int failureCount;
   private long retryTime;
@@ -95,7 +94,7 @@ private long heldBytes;
     this.transport = transport;
     this.priorities = priorities;
     this.clock = clock;
-this.startTime = clock.millis();
+    this.startTime = clock.millis();
     this.executor = executor;
   }
 
@@ -146,7 +145,12 @@ this.startTime = clock.millis();
   }
 
   private void updateBacklog() {
-    priorities.setBacklog(name, QueuedLog.of(Lists.transform(state.queue(), SpoolState.Queued::segment), planner.getStoredBytes(), idleTo));
+    priorities.setBacklog(
+        name,
+        QueuedLog.of(
+            Lists.transform(state.queue(), SpoolState.Queued::segment),
+            planner.getStoredBytes(),
+            idleTo));
   }
 
   synchronized boolean hasWork() {
@@ -321,10 +325,11 @@ this.startTime = clock.millis();
       spool
           .findIdleRange()
           .filter(idle -> idle.from() == state.releasedTo())
-          .ifPresent(idle -> {
-idleTo = idle.to();
-ranges.put(tenant, idle);
-});
+          .ifPresent(
+              idle -> {
+                idleTo = idle.to();
+                ranges.put(tenant, idle);
+              });
     }
   }
 

@@ -1,9 +1,9 @@
 package dev.tallow.tests.link;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallow.common.link.LinkStatus;
 import dev.tallow.common.link.TrafficClass;
 import dev.tallow.common.storage.Storages;
@@ -132,12 +132,16 @@ class CatchUpIT {
 
   private static void assertSlowLinkIsReported() throws Exception {
     large.setRate(600_000);
-    await().atMost(TIMEOUT).untilAsserted(() -> {
-      JsonNode status = cli.runJson("status");
-      assertThat(status.path("problems").toString()).contains("the link is the limit");
-      assertThat(status.path("link").path("limited").asBoolean()).isTrue();
-      assertThat(status.path("link").path("capacity_bytes_per_second").asLong()).isBetween(1L, 300_000L);
-    });
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> {
+              JsonNode status = cli.runJson("status");
+              assertThat(status.path("problems").toString()).contains("the link is the limit");
+              assertThat(status.path("link").path("limited").asBoolean()).isTrue();
+              assertThat(status.path("link").path("capacity_bytes_per_second").asLong())
+                  .isBetween(1L, 300_000L);
+            });
     await().atMost(TIMEOUT).until(() -> FIXTURE.runJson("plan").path("link_limited").asBoolean());
     large.setRate(20_000);
   }
@@ -150,9 +154,11 @@ class CatchUpIT {
     long writtenBytes = large.getWalBytes() + small.getWalBytes();
 
     assertThat(plan.path("tenant_count").asInt()).isGreaterThanOrEqualTo(1 + SMALL_TENANTS.size());
-    assertThat(8 * plan.path("raw_bytes_per_second").asLong()).isBetween((writtenBytes - startBytes) / 10, writtenBytes - startBytes);
+    assertThat(8 * plan.path("raw_bytes_per_second").asLong())
+        .isBetween((writtenBytes - startBytes) / 10, writtenBytes - startBytes);
     assertThat(plan.path("compression_ratio").asDouble()).isBetween(0.9, 1.05);
-    assertThat(plan.path("baseline_bytes").asLong()).isBetween(startBytes / 2 + 1, writtenBytes * 3 / 2);
+    assertThat(plan.path("baseline_bytes").asLong())
+        .isBetween(startBytes / 2 + 1, writtenBytes * 3 / 2);
   }
 
   @Test

@@ -1,11 +1,9 @@
 package dev.tallow.bench.link;
 
-import java.time.Duration;
-import java.util.List;
-import dev.tallow.common.link.QueuedLog;
 import com.google.common.primitives.Ints;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.link.Priorities;
+import dev.tallow.common.link.QueuedLog;
 import dev.tallow.common.link.TrafficClass;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.store.Checksums;
@@ -13,8 +11,10 @@ import dev.tallow.rpc.link.LinkSender;
 import dev.tallow.rpc.link.Request;
 import dev.tallow.source.ship.Shipper;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
@@ -30,7 +30,7 @@ final class BacklogLoad {
   private static final int PART_BYTES = 8 << 20;
 
   private static final Duration OUTAGE = Duration.ofHours(36);
-private static final double BACKLOG_MARGIN = 1.2;
+  private static final double BACKLOG_MARGIN = 1.2;
   private static final long PROBE_INTERVAL_MILLIS = 100;
 
   private final LinkSender sender;
@@ -92,12 +92,14 @@ private static final double BACKLOG_MARGIN = 1.2;
 
   private void sendBacklog(String tenant, long backlogBytes) throws InterruptedException {
     long now = System.currentTimeMillis();
-    priorities.setBacklog(tenant, new QueuedLog(List.of(new QueuedLog.Range(now - OUTAGE.toMillis(), now, backlogBytes)), 0));
+    priorities.setBacklog(
+        tenant,
+        new QueuedLog(List.of(new QueuedLog.Range(now - OUTAGE.toMillis(), now, backlogBytes)), 0));
     for (long unsentBytes = backlogBytes; unsentBytes > 0; unsentBytes -= content.length) {
       byte[] part =
           unsentBytes < content.length ? Arrays.copyOf(content, (int) unsentBytes) : content;
       bufferBytes.acquire(part.length);
-      
+
       sendRequest(tenant, trafficClass, part)
           .whenComplete((ignored, failure) -> bufferBytes.release(part.length));
     }
