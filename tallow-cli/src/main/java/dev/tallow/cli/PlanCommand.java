@@ -5,6 +5,7 @@ import dev.tallow.common.config.LinkSettings;
 import dev.tallow.common.config.Units;
 import dev.tallow.operations.plan.CapacityPlan;
 import dev.tallow.operations.plan.TenantUsage;
+import dev.tallow.operations.status.Times;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -113,6 +114,6 @@ final class PlanCommand extends Subcommand {
   private static String formatLinkTime(@Nullable Long seconds) {
     return seconds == null
         ? "never: the writes exceed the link's rate"
-        : TextTable.formatSeconds(seconds);
+        : Times.formatDuration(seconds.doubleValue());
   }
 }

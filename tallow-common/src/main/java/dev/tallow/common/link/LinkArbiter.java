@@ -148,6 +148,11 @@ public final class LinkArbiter {
   private @Nullable Bid selectBid() {
     Bid log = findBestBid(Lane.LOG);
     Bid full = findBestBid(Lane.FULL);
+    // Fulls on other connections would compete for the link with log that waits for its own.
+    if (log == null
+        && senders.stream().anyMatch(sender -> sender.report.getLane(Lane.LOG).isBlocked())) {
+      return fullDeficit > 0 ? full : null;
+    }
     // The share is owed only for time in which both lanes wait.
     if (log == null) {
       fullDeficit = Math.max(fullDeficit, 0);

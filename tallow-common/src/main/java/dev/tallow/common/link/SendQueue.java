@@ -26,6 +26,9 @@ public final class SendQueue {
 
   public static final Duration RATE_DECAY = Duration.ofSeconds(10);
 
+  /** Longer than connections need to speed up for a burst of live log. */
+  private static final long MAX_LOG_BLOCKED_MILLIS = 1000;
+
   private final Priorities priorities;
   private final InstantSource clock;
   private final List<Transfer> transfers = new ArrayList<>();
@@ -40,6 +43,7 @@ public final class SendQueue {
   private final Map<TrafficClass, Long> sentBytes = new EnumMap<>(TrafficClass.class);
   private final RateMeter sendRate = new RateMeter(RATE_DECAY);
   private long busySince;
+  private long logUnblockedTime;
   private long linkDownTime;
 
   /** A server, as far as its connections limit the data that it takes. */
@@ -125,7 +129,25 @@ public final class SendQueue {
       }
       demands.add(new SenderReport.Demand(rank, byteCount));
     }
+    if (lane == Lane.LOG && updateLogBlocked(demands)) {
+      demands.add(
+          new SenderReport.Demand(
+              demands.isEmpty() ? 0 : demands.get(demands.size() - 1).rank(), 0));
+    }
     return demands;
+  }
+
+  /** Returns whether log beyond {@code demands} has waited for its destinations for too long. */
+  private boolean updateLogBlocked(List<SenderReport.Demand> demands) {
+    long waitingBytes =
+        transfers.stream()
+            .filter(transfer -> transfer.getTrafficClass().getLane() == Lane.LOG)
+            .mapToLong(Transfer::getSendableBytes)
+            .sum();
+    if (waitingBytes <= demands.stream().mapToLong(SenderReport.Demand::byteCount).sum()) {
+      logUnblockedTime = clock.millis();
+    }
+    return clock.millis() - logUnblockedTime > MAX_LOG_BLOCKED_MILLIS;
   }
 
   /** Counts bytes for status. {@link #spendCredit} counts its own. */

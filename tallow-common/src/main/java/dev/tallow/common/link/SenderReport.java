@@ -37,9 +37,14 @@ public record SenderReport(
    * One lane of the agent.
    *
    * @param consumedBytes credit that was spent or given up, since the connection's start
-   * @param demands unsent bytes in ascending order of rank
+   * @param demands unsent bytes in ascending order of rank; a last demand of zero bytes says that
+   *     more bytes have long been waiting for connections
    */
-  public record LaneReport(long consumedBytes, List<Demand> demands) {}
+  public record LaneReport(long consumedBytes, List<Demand> demands) {
+    boolean isBlocked() {
+      return !demands.isEmpty() && demands.get(demands.size() - 1).byteCount() == 0;
+    }
+  }
 
   /** Bytes that wait at a rank of {@link Priorities}. */
   public record Demand(long rank, long byteCount) {}

@@ -74,6 +74,7 @@ class LinkArbiterTest {
     final Agent agent;
     final String tenant;
     final TrafficClass trafficClass;
+    long windowBytes = UNLIMITED;
     long unsentBytes;
     long deliveredBytes;
 
@@ -99,6 +100,11 @@ class LinkArbiterTest {
     @Override
     public long getSendableBytes() {
       return unsentBytes;
+    }
+
+    @Override
+    public SendQueue.Destination getDestination() {
+      return () -> Math.max(0, windowBytes - agent.inFlightBytes);
     }
 
     @Override
@@ -178,6 +184,19 @@ class LinkArbiterTest {
     assertThat(measureRate(25, full)).isBetween(0.015 * bandwidth, 0.025 * bandwidth);
     assertThat(small.deliveredBytes).isGreaterThan(220 * MEGABYTE);
     assertThat(large.deliveredBytes).isZero();
+  }
+
+  @Test
+  void fullsKeepToTheirShareWhileLogWaitsForItsConnections() {
+    Flow log = new Flow(0, "log", TrafficClass.BACKLOG, UNLIMITED);
+    log.windowBytes = MEGABYTE / 2;
+    Flow full = new Flow(1, "full", TrafficClass.FULL, UNLIMITED);
+    measureRate(5);
+    assertThat(measureRate(20, full) / measureRate(20, log)).isBetween(0.015, 0.025);
+
+    log.unsentBytes = 0;
+    measureRate(5);
+    assertThat(measureRate(5, full)).isGreaterThan(0.98 * bandwidth);
   }
 
   @Test

@@ -202,7 +202,9 @@ public final class LinkSender implements Closeable {
       long consumedBytes = arbiter.map(server -> server.getGrantedBytes(lane)).orElse(0L);
       lanes.put(lane, new SenderReport.LaneReport(consumedBytes, demands));
     }
-    if (arbiter.isEmpty() || (demandBytes == 0 && reportedOutstandingBytes < MIN_REPORTED_BYTES)) {
+    if (arbiter.isEmpty()
+        || (lanes.values().stream().allMatch(lane -> lane.demands().isEmpty())
+            && reportedOutstandingBytes < MIN_REPORTED_BYTES)) {
       return;
     }
     // Bytes that a stalled server has not acknowledged must not block the other servers.
