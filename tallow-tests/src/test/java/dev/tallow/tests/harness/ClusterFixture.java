@@ -1,5 +1,12 @@
 package dev.tallow.tests.harness;
 
+import dev.tallow.source.spool.CappedSpool;
+import java.time.InstantSource;
+import dev.tallow.hbase.store.ObjectStores;
+import dev.tallow.common.config.Settings;
+import dev.tallow.source.spool.Spool;
+import dev.tallow.common.store.Storage;
+import dev.tallow.common.storage.Storages;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -99,7 +106,14 @@ public final class ClusterFixture
     connections.remove(site).close();
   }
 
-  /** Runs {@code bin/tallow ARGUMENTS --json} against this cluster. */
+  
+  /** Opens the source's queues. They have no cap, so callers must not store parts. */
+public Spool openSpool() throws IOException {
+ Storage storage = Storages.open(ObjectStores.open(cluster.getSpoolUri(), cluster.loadConfiguration(Site.SOURCE)));
+ return new CappedSpool(storage, () -> new Settings(Map.of()), InstantSource.system());
+}
+
+/** Runs {@code bin/tallow ARGUMENTS --json} against this cluster. */
   public CommandResult runCommand(String... arguments) throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of(arguments));
     command.addAll(List.of("--json", "--config", cluster.getConfigFile().toString()));

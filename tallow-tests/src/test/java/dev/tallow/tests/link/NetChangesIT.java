@@ -1,5 +1,6 @@
 package dev.tallow.tests.link;
 
+import dev.tallow.source.spool.Spool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -115,11 +116,7 @@ class NetChangesIT {
   }
 
   private static void waitForQueues(Predicate<SpoolState> condition) throws IOException {
-    Storage storage =
-        Storages.open(
-            ObjectStores.open(cluster.getSpoolUri(), cluster.loadConfiguration(Site.SOURCE)));
-    CappedSpool spool =
-        new CappedSpool(storage, () -> new Settings(Map.of()), InstantSource.system());
+    Spool spool = FIXTURE.openSpool();
     for (String tenant : TENANTS) {
       await().atMost(TIMEOUT).until(spool.open(tenant)::refresh, condition);
     }
