@@ -42,9 +42,13 @@ public final class Restores {
 
   /** Records a job and returns without waiting for it; refuses a request that cannot succeed. */
   public RestoreStatus submit(RestoreRequest request) throws IOException {
+ return submit(request, JobDirectory.createId(context.clock().millis()));
+}
+
+/** As {@link #submit(RestoreRequest)}, under an {@code id} that no job has had. */
+public RestoreStatus submit(RestoreRequest request, String id) throws IOException {
     TenantCatalog catalog = context.catalog().open(selectTenant(request));
     long started = context.clock().millis();
-    String id = JobDirectory.createId(started);
     CatalogState state = catalog.pin(id, PIN_LEASE);
     RestorePlan plan;
     RestoreSpec spec;

@@ -46,9 +46,12 @@ final class BoundedRetention extends Invariant {
       if (gap != null) {
         scheduler.count("gap " + gap.cause());
         boolean justified =
-            gap.cause() == Gap.Cause.CAP_BREACH
-                ? scheduler.scenario.tightCap()
-                : gap.cause() == Gap.Cause.CAPTURE_LOSS && scheduler.scenario.losesWals();
+            switch (gap.cause()) {
+ case CAP_BREACH -> scheduler.scenario.tightCap();
+ case CAPTURE_LOSS -> scheduler.scenario.losesWals() || simulation.spoolSwap.isDone();
+ case CORRUPTION, REPOSITORY_LOSS -> simulation.spoolSwap.isDone() || simulation.repositorySwap.isDone();
+ default -> false;
+};
         require(
             justified || simulation.onceExcluded.contains(tenant.name()),
             "%s lost %s without cause",

@@ -37,6 +37,12 @@ final class ExactRestore extends Invariant {
   }
 
   @Override
+void forgetRepository() {
+contentByCut.clear();
+netRanges.clear();
+}
+
+@Override
   void check(TenantId tenant, CatalogState state) throws IOException {
     List<Backup> complete =
         state.backups().stream().filter(backup -> backup.state() == Backup.State.COMPLETE).toList();
@@ -92,15 +98,7 @@ final class ExactRestore extends Invariant {
   private void checkCut(TenantId tenant, CatalogState state, long cut) throws IOException {
     RestorePlan plan =
         scheduler.scenario.bug().wrapPlan(Chains.planRestore(tenant, state, cut), state);
-    List<Cell> cells = new ArrayList<>();
-    try (TenantImage image =
-        TenantImages.open(simulation.repositoryStorage, simulation.repository.open(tenant), plan)) {
-
-      for (TenantImage.TableImage table : image.getTables()) {
-        readCells(table.read(KeyRange.ALL, 0)).forEach(cell -> cells.add(cell.withPosition(0, 0)));
-      }
-      requireCut(tenant, cut, image.getSettings(), cells);
-    }
+List<Cell> cells = requireExactRestore(plan);
     List<Cell> lastWrites =
         NamespaceHistory.listVisible(cells).stream()
             .filter(cell -> !NamespaceHistory.isOwnColumn(cell))

@@ -21,8 +21,6 @@ import java.time.InstantSource;
  * restorable point is within its target.
  */
 final class FreshRecoveryPoint extends Invariant {
-  /** The longest injected fault, the shipper's longest backoff, and a new baseline. */
-  private static final int RECOVERY_TICKS = 50;
 
   FreshRecoveryPoint(Simulation simulation) {
     super("P5", simulation);
@@ -32,10 +30,7 @@ final class FreshRecoveryPoint extends Invariant {
   void checkSite() throws IOException {
     Scenario scenario = scheduler.scenario;
     long now = scheduler.getTime();
-    int outageEnd = scenario.outageStartTick() + scenario.outageTicks();
-    if (now < scheduler.getTimeOfTick(scenario.faultTicks() + RECOVERY_TICKS)
-        || (now >= scheduler.getTimeOfTick(scenario.outageStartTick())
-            && now < scheduler.getTimeOfTick(outageEnd + RECOVERY_TICKS))) {
+if (!simulation.hasRecovered()) {
       return;
     }
     long target = simulation.settings.get(PolicySettings.TARGET).toMillis();
@@ -50,11 +45,11 @@ final class FreshRecoveryPoint extends Invariant {
       if (age > target + scenario.getUncertaintyMillis()) {
         require(
             false,
-            "the recovery point of %s is %d ms old, and its log ends at %d; source: %s; events: %s",
+            "the recovery point of %s is %d ms old, and its log ends at %d; source: %s; running full: %s; events: %s",
             tenant,
             age,
             state.logEnd(),
-            describeSource(name),
+            describeSource(name), state.findRunningFull(),
             state.events());
       }
       // The standby's lag counts from the first cut that it can be baselined at.

@@ -1,5 +1,6 @@
 package dev.tallow.tests.simulation;
 
+import dev.tallow.remote.catalog.Controls;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.Backup;
@@ -21,11 +22,20 @@ import java.util.Set;
 final class IntactChains extends Invariant {
   private final Set<String> seenComplete = new HashSet<>();
 
+/** The hold under which each backup was last seen complete. */
+private final Map<String, Controls.Hold> heldBackups = new HashMap<>();
+
   IntactChains(Simulation simulation) {
     super("P2", simulation);
   }
 
   @Override
+void forgetRepository() {
+seenComplete.clear();
+heldBackups.clear();
+}
+
+@Override
   void check(TenantId tenant, CatalogState state) throws IOException {
     Map<String, Backup> backups = new HashMap<>();
     state.backups().forEach(backup -> backups.put(backup.id(), backup));
@@ -36,7 +46,8 @@ final class IntactChains extends Invariant {
     }
     for (Backup backup : state.backups()) {
       if (backup.state() == Backup.State.COMPLETE) {
-        Window window = windows.get(backup.anchor());
+        heldBackups.put(backup.id(), state.controls().hold());
+Window window = windows.get(backup.anchor());
         require(
             window != null && backup.requireCut() <= window.to(), "%s is not restorable", backup);
         checkAncestor(backup, backups.get(backup.anchor()));
@@ -45,7 +56,9 @@ final class IntactChains extends Invariant {
           countOverlaps(backup, state);
         }
       } else if (backup.state() == Backup.State.EXPIRED) {
-        scheduler.count("expired backup");
+        Controls.Hold hold = state.controls().hold();
+require(hold == null || !hold.equals(heldBackups.get(backup.id())), "%s expired under a hold", backup);
+scheduler.count("expired backup");
       } else {
         require(!seenComplete.contains(backup.id()), "%s was complete", backup);
       }

@@ -1,5 +1,9 @@
 package dev.tallow.tests.simulation;
 
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.remote.catalog.RestorePlan;
+import dev.tallow.remote.image.TenantImage;
+import dev.tallow.remote.image.TenantImages;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.NamespaceSettings;
@@ -24,7 +28,10 @@ abstract class Invariant {
 
   void check(TenantId tenant, CatalogState state) throws IOException {}
 
-  void checkSite() throws IOException {}
+  void checkSite() throws IOException, InterruptedException {}
+
+/** Forgets what was seen of a repository that has been replaced. */
+void forgetRepository() {}
 
   static List<Cell> readCells(CellCursor cursor) throws IOException {
     List<Cell> cells = new ArrayList<>();
@@ -36,7 +43,22 @@ abstract class Invariant {
     return cells;
   }
 
-  /** Requires that each row is a prefix of its history that {@code cut} allows. */
+  /** Restores {@code plan}, requires its cut, and returns its cells. */
+final List<Cell> requireExactRestore(RestorePlan plan) throws IOException {
+TenantId tenant = plan.tenant();
+    List<Cell> cells = new ArrayList<>();
+    try (TenantImage image =
+        TenantImages.open(simulation.repositoryStorage, simulation.repository.open(tenant), plan)) {
+
+      for (TenantImage.TableImage table : image.getTables()) {
+        readCells(table.read(KeyRange.ALL, 0)).forEach(cell -> cells.add(cell.withPosition(0, 0)));
+      }
+      requireCut(tenant, plan.cut(), image.getSettings(), cells);
+    }
+return cells;
+}
+
+/** Requires that each row is a prefix of its history that {@code cut} allows. */
   final void requireCut(TenantId tenant, long cut, NamespaceSettings settings, List<Cell> cells) {
     NamespaceHistory history =
         simulation.cluster.histories.get(NamespaceHistory.parseSerial(settings));

@@ -1,5 +1,6 @@
 package dev.tallow.tests.simulation;
 
+import java.util.function.LongSupplier;
 import dev.tallow.common.store.ObjectStore;
 import java.io.FileNotFoundException;
 import java.util.ArrayList;
@@ -16,7 +17,8 @@ public final class MemoryObjectStore implements ObjectStore {
   private final NavigableMap<String, Stored> objects = new TreeMap<>();
   private final Map<String, Stored> syncedBeforeReplace = new TreeMap<>();
   private BiConsumer<String, Long> sizeListener = (name, difference) -> {};
-  private long writeCount;
+  private LongSupplier clock = () -> 0;
+private long lastVersion;
 
   private record Stored(byte[] content, long version) {}
 
@@ -30,7 +32,7 @@ public final class MemoryObjectStore implements ObjectStore {
     if (objects.containsKey(name)) {
       return false;
     }
-    put(name, new Stored(content.clone(), ++writeCount));
+    put(name, newVersion(content));
     return true;
   }
 
@@ -39,14 +41,31 @@ public final class MemoryObjectStore implements ObjectStore {
     if (!syncedBeforeReplace.containsKey(name)) {
       syncedBeforeReplace.put(name, objects.get(name));
     }
-    put(name, new Stored(content.clone(), ++writeCount));
+    put(name, newVersion(content));
   }
 
   boolean contains(String name) {
     return objects.containsKey(name);
   }
 
-  /** Undoes the writes that were not synced. */
+  /** Makes modification times follow {@code clock}. They stay distinct. */
+void setClock(LongSupplier clock) {
+ this.clock = clock;
+}
+
+private Stored newVersion(byte[] content) {
+ lastVersion = Math.max(lastVersion + 1, clock.getAsLong());
+ return new Stored(content.clone(), lastVersion);
+}
+
+/** Makes this store an exact copy of {@code other}. */
+void copyFrom(MemoryObjectStore other) {
+ List.copyOf(objects.keySet()).forEach(name -> put(name, null));
+ other.objects.forEach(this::put);
+ syncedBeforeReplace.clear();
+}
+
+/** Undoes the writes that were not synced. */
   void losePower() {
     syncedBeforeReplace.forEach(this::put);
     syncedBeforeReplace.clear();

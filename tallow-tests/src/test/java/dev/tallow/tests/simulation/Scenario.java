@@ -1,5 +1,6 @@
 package dev.tallow.tests.simulation;
 
+import com.google.common.collect.Sets;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -46,7 +47,19 @@ record Scenario(
     SPARSE_FAULTS,
     /** The link also fails at random times. */
     LINK_OUTAGES,
-    /** The version limit of tables changes. */
+    /** The source site is lost during a backfill, and the tenant is promoted. */
+SOURCE_LOSS,
+/** Regions stay unassigned for a while. */
+OFFLINE_REGIONS,
+/** Hosts die without closing connections, so only timeouts reveal it. */
+SILENT_HOST_LOSS,
+/** An operator sets holds and starts restore jobs, and the processes report status. */
+OPERATOR,
+/** An older or empty copy replaces the spool. */
+SPOOL_SWAP,
+/** An older or empty copy replaces the repository. */
+REPOSITORY_SWAP,
+/** The version limit of tables changes. */
     SCHEMA_CHANGES
   }
 
@@ -69,6 +82,7 @@ record Scenario(
     settings.put("policy.full-interval", "20s");
     settings.put("policy.retention", "15s");
     settings.put("repository.orphan-age", "20s");
+settings.put("restore.retry-timeout", "35s");
     settings.put("standby.job-threshold", seed % 2 == 0 ? "256MB" : "500B");
     settings.put("standby.load-batch-size", seed % 2 == 0 ? "2GiB" : "2kB");
     return new Scenario(
@@ -125,6 +139,27 @@ record Scenario(
             Feature.LINK_OUTAGES,
             Feature.SCHEMA_CHANGES));
   }
+
+/** As {@link #createBacklogged}, until the source site is lost during a backfill. */
+static Scenario createSourceLoss(long seed, PlantedBug bug) {
+ return createBacklogged(seed, bug).withFeatures(Feature.SOURCE_LOSS);
+}
+
+/** Adds an operator and faults of whole hosts and stores to one of the other random scenarios. */
+static Scenario createOperated(long seed, PlantedBug bug) {
+ Scenario scenario = (seed % 5 == 0 ? createBacklogged(seed, bug) : createShort(seed, bug))
+   .withFeatures(Feature.SPARSE_FAULTS, Feature.SCHEMA_CHANGES, Feature.OFFLINE_REGIONS, Feature.SILENT_HOST_LOSS, Feature.OPERATOR);
+ return switch ((int) (seed % 4)) {
+   case 0 -> scenario;
+   case 1 -> scenario.withFeatures(Feature.SPOOL_SWAP);
+   case 2 -> scenario.withFeatures(Feature.REPOSITORY_SWAP);
+   default -> scenario.withFeatures(Feature.SPOOL_SWAP, Feature.REPOSITORY_SWAP);
+ };
+}
+
+Scenario withFeatures(Feature... added) {
+ return new Scenario(seed, tenantCount, tickMillis, faultTicks, totalTicks, faultRate, writesPerTick, skewMillis, tightCap, losesWals, longFullTicks, outageStartTick, outageTicks, settings, bug, Sets.immutableEnumSet(Sets.union(features, Set.of(added))));
+}
 
   /**
    * The default policy for a week, in steps of five minutes, with a 28 h full and a 36 h outage.

@@ -51,7 +51,12 @@ final class Scheduler {
     return (long) (random.nextDouble() * maxTicks * scenario.tickMillis());
   }
 
-  long drawSkew() {
+  /** Returns the duration of a long fault, which ends with the period of faults at the latest. */
+long drawFaultMillis(double maxTicks) {
+ return Math.min(drawMillis(maxTicks), getTimeOfTick(scenario.faultTicks()) - now);
+}
+
+long drawSkew() {
     return (random.nextInt(3) - 1) * scenario.skewMillis();
   }
 

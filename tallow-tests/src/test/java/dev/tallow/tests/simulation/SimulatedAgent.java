@@ -1,5 +1,6 @@
 package dev.tallow.tests.simulation;
 
+import dev.tallow.operations.status.SourceReporter;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.link.Priorities;
 import dev.tallow.common.store.Storage;
@@ -63,6 +64,10 @@ final class SimulatedAgent {
     process.repeat(1, () -> process.runForEach(sequencer.listTenantsToSeal(), sequencer::runOnce));
     repeatForOwned(simulation.getMaintenanceTicks(), new SpoolCollector(spool)::runOnce);
     startBacklogWork(simulation, sequencer);
+if (simulation.scheduler.scenario.hasFeature(Scenario.Feature.OPERATOR)) {
+ SourceReporter reporter = TruthfulStatus.createSourceReporter(simulation, storage, spool, process);
+ process.repeat(2, () -> reporter.publish(process));
+}
 
     Priorities priorities = new Priorities(settings, process);
     SimulatedLink link = new SimulatedLink(simulation, process, priorities);

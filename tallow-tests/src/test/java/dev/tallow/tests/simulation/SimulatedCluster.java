@@ -1,5 +1,6 @@
 package dev.tallow.tests.simulation;
 
+import java.util.LinkedHashMap;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
@@ -25,7 +26,13 @@ final class SimulatedCluster {
   final Map<String, List<Cell>> bulkLoads = new HashMap<>();
   final Map<String, SimulatedSnapshots.Content> snapshots = new TreeMap<>();
   final List<NamespaceHistory> histories = new ArrayList<>();
-  private final Scheduler scheduler;
+  
+
+/** The incarnations that agents recorded outside the spool, by namespace serial. */
+final Map<Long, Long> incarnations = new HashMap<>();
+
+private final Map<SimulatedRegionServer, Long> retirementTimes = new LinkedHashMap<>();
+private final Scheduler scheduler;
   private final SimulatedRegionServer master;
   private final List<SimulatedRegionServer> liveServers = new ArrayList<>();
   private final Map<String, Table> tables = new TreeMap<>();
@@ -40,7 +47,8 @@ final class SimulatedCluster {
     int startRow;
     int endRow;
     long sequenceId;
-  }
+boolean unassigned;
+}
 
   /** One row as a snapshot holds it. */
   record RowSnapshot(List<Cell> cells, long maxSequenceId) {}
@@ -48,6 +56,7 @@ final class SimulatedCluster {
   SimulatedCluster(Scheduler scheduler) {
     this.scheduler = scheduler;
     this.master = addServer();
+master.keepsEntries = scheduler.scenario.hasFeature(Scenario.Feature.SPOOL_SWAP);
     IntStream.range(0, SERVER_COUNT).forEach(i -> liveServers.add(addServer()));
     IntStream.range(0, scheduler.scenario.tenantCount()).forEach(i -> createNamespace("n" + i));
     scheduler.repeat(1 / scheduler.scenario.writesPerTick(), () -> true, this::write);
@@ -55,8 +64,11 @@ final class SimulatedCluster {
     scheduler.repeat(2.5, () -> true, this::compactRegion);
     scheduler.repeat(
         scheduler.scenario.scaleFaultInterval(4), scheduler::injectsFaults, this::injectFault);
-    if (scheduler.scenario.hasFeature(Scenario.Feature.SCHEMA_CHANGES)) {
-      scheduler.repeat(6, () -> true, this::maybeAlterTable);
+    if (scheduler.scenario.hasFeature(Scenario.Feature.OFFLINE_REGIONS)) {
+ scheduler.repeat(18, scheduler::injectsFaults, () -> unassignRegion("n" + scheduler.random.nextInt(scheduler.scenario.tenantCount()), scheduler.drawFaultMillis(15)));
+}
+if (scheduler.scenario.hasFeature(Scenario.Feature.SCHEMA_CHANGES)) {
+      scheduler.repeat(6, scheduler::injectsFaults, this::maybeAlterTable);
     }
   }
 
@@ -81,7 +93,41 @@ final class SimulatedCluster {
             history.getStoredCells(row, history.listChanges(row).size()), region.sequenceId));
   }
 
-  private SimulatedRegionServer addServer() {
+  void retireServer(String name) {
+ Optional.ofNullable(unretiredServers.remove(name)).ifPresent(server -> retirementTimes.put(server, scheduler.getTime()));
+}
+
+/** The plugin's records are in the spool, so they return to their state at {@code copyTime}. Each plugin notices that by its counter there. */
+void restoreServerRecords(long copyTime) {
+
+ retirementTimes.forEach((server, time) -> {
+   if (server.startTime <= copyTime && time > copyTime) {
+     unretiredServers.put(server.name, server);
+   }
+ });
+ if (copyTime == 0) {
+   unretiredServers.values().forEach(server -> server.delete(Long.MAX_VALUE));
+ }
+unretiredServers.values().forEach(SimulatedRegionServer::reportSpoolLoss);
+}
+
+/** Closes a region of {@code tenant}, which then takes no writes or snapshots for {@code millis}. */
+void unassignRegion(String tenant, long millis) {
+ Table table = tables.get(tenant);
+ Region region = table == null ? null : scheduler.drawElement(table.regions());
+ if (region == null || !isOnline(region)) {
+   return;
+ }
+ region.server.sync();
+ region.unassigned = true;
+ scheduler.count("offline region");
+ scheduler.schedule(millis, () -> {
+   region.unassigned = false;
+   openRegion(table, region, region.epoch.regionId());
+ });
+}
+
+private SimulatedRegionServer addServer() {
     SimulatedRegionServer server = new SimulatedRegionServer(scheduler, "server" + nextId++);
     unretiredServers.put(server.name, server);
     return server;
@@ -142,7 +188,7 @@ final class SimulatedCluster {
   }
 
   private boolean isOnline(Region region) {
-    return liveServers.contains(region.server);
+    return liveServers.contains(region.server) && !region.unassigned;
   }
 
   private void write() {
@@ -283,12 +329,12 @@ final class SimulatedCluster {
     server.crash();
     liveServers.set(liveServers.indexOf(server), addServer());
     scheduler.schedule(
-        scheduler.drawMillis(5),
+        scheduler.scenario.hasFeature(Scenario.Feature.SILENT_HOST_LOSS) ? scheduler.drawFaultMillis(20) : scheduler.drawMillis(5),
         () -> {
           server.finishRecovery();
           for (Table table : tables.values()) {
             table.regions().stream()
-                .filter(region -> region.server == server)
+                .filter(region -> region.server == server && !region.unassigned)
                 .forEach(region -> openRegion(table, region, region.epoch.regionId()));
           }
         });

@@ -1,5 +1,7 @@
 package dev.tallow.tests.simulation;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import dev.tallow.common.format.ColumnarRunFormat;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.storage.Storages;
@@ -20,7 +22,9 @@ import java.util.List;
  * It runs one step at a time, and other processes run while it is paused inside a step.
  */
 final class SimulatedProcess implements Ownership, InstantSource {
-  private final Scheduler scheduler;
+  private static final Logger LOG = LoggerFactory.getLogger(SimulatedProcess.class);
+
+private final Scheduler scheduler;
   private final String name;
   private final List<SimulatedProcess> peers;
   private final long skewMillis;
@@ -28,6 +32,8 @@ final class SimulatedProcess implements Ownership, InstantSource {
   private boolean busy;
   private long sessionExpiredUntil;
   private long partitionedUntil;
+private Runnable pausedAction;
+private int callsUntilPause;
 
   /** Unwinds a crashed process, whose later calls all fail. */
   private static final class CrashError extends Error {
@@ -57,7 +63,20 @@ final class SimulatedProcess implements Ownership, InstantSource {
     scheduler.count("crash");
   }
 
-  /** Cuts the process off from ZooKeeper, so that it believes it owns everything. */
+  /** Stops the process, which keeps its share of the work until its session times out. */
+void crashSilently(long timeoutMillis) {
+ alive = false;
+ scheduler.schedule(timeoutMillis, () -> peers.remove(this));
+ scheduler.count("silent host loss");
+}
+
+/** Runs {@code action} in the middle of a step, just before a later external effect. */
+void pauseAround(Runnable action) {
+ pausedAction = action;
+ callsUntilPause = scheduler.random.nextInt(60);
+}
+
+/** Cuts the process off from ZooKeeper, so that it believes it owns everything. */
   void partition(long millis) {
     partitionedUntil = scheduler.getTime() + millis;
     sessionExpiredUntil = partitionedUntil;
@@ -102,6 +121,7 @@ final class SimulatedProcess implements Ownership, InstantSource {
         task.run(key);
       } catch (IOException | RefusedException e) {
         scheduler.count("failed step");
+LOG.warn("a step of {} failed at {}: {}", name, scheduler.getTime(), e.toString());
       }
     }
   }
@@ -139,16 +159,18 @@ final class SimulatedProcess implements Ownership, InstantSource {
 
   /** Called before each external effect. It may pause, crash or fail the process. */
   void injectFault() throws IOException {
+if (pausedAction != null && alive && busy && callsUntilPause-- == 0) {
+ scheduler.schedule(scheduler.drawMillis(1), pausedAction::run);
+ pausedAction = null;
+ pauseFor(scheduler.scenario.tickMillis() + scheduler.drawMillis(5));
+}
     double rate = scheduler.injectsFaults() ? scheduler.scenario.faultRate() : 0;
     if (alive && busy && rate > 0 && scheduler.drawBoolean(rate * 4)) {
       int kind = scheduler.random.nextInt(40);
       if (kind == 0) {
         crash();
       } else if (kind == 1) {
-        long millis = scheduler.drawMillis(6);
-        sessionExpiredUntil = scheduler.getTime() + millis;
-        scheduler.count("pause");
-        scheduler.runUntil(scheduler.getTime() + millis);
+        pauseFor(scheduler.drawMillis(6));
       } else if (kind < 6) {
         throw new IOException("injected failure");
       } else {
@@ -160,7 +182,13 @@ final class SimulatedProcess implements Ownership, InstantSource {
     }
   }
 
-  /** Returns this process's access to {@code disk}, with the production formats. */
+  private void pauseFor(long millis) {
+ sessionExpiredUntil = scheduler.getTime() + millis;
+ scheduler.count("pause");
+ scheduler.runUntil(scheduler.getTime() + millis);
+}
+
+/** Returns this process's access to {@code disk}, with the production formats. */
   Storage connect(ObjectStore disk) {
     Storage storage = Storages.open(new Connection(disk));
     return new Storage(
@@ -184,7 +212,7 @@ final class SimulatedProcess implements Ownership, InstantSource {
         members.add(peer.name);
       }
     }
-    return members;
+    return members.stream().sorted().toList();
   }
 
   @Override

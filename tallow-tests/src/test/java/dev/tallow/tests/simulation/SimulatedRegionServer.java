@@ -14,14 +14,22 @@ import java.util.TreeSet;
 
 /** A server's WAL, or the master's journal. An entry's offset is its index. */
 final class SimulatedRegionServer {
-  final String name;
+  private static final int ENTRIES_PER_FILE = 50;
+
+final String name;
+final long startTime;
   final Set<String> hostedTenants = new TreeSet<>();
   final Set<String> heldTenants = new TreeSet<>();
-  private final Scheduler scheduler;
+  
+/** Set for a journal, whose released entries return with an older copy of the spool. */
+boolean keepsEntries;
+
+private final Scheduler scheduler;
   private final long skewMillis;
   private final List<WalEntry> durable = new ArrayList<>();
   private final List<Unsynced> unsynced = new ArrayList<>();
-  private int deletedCount;
+  private final List<WalSource.Loss> sampleLosses = new ArrayList<>();
+private int deletedCount;
   private long unreachableUntil;
   private boolean finished;
 
@@ -30,6 +38,7 @@ final class SimulatedRegionServer {
   SimulatedRegionServer(Scheduler scheduler, String name) {
     this.scheduler = scheduler;
     this.name = name;
+this.startTime = scheduler.getTime();
     this.skewMillis = scheduler.drawSkew();
   }
 
@@ -77,7 +86,11 @@ final class SimulatedRegionServer {
     unsynced.clear();
   }
 
-  void finishRecovery() {
+  void reportSpoolLoss() {
+ sampleLosses.add(new WalSource.Loss(name + "-spool", Set.copyOf(hostedTenants), new Gap(Gap.Cause.CAPTURE_LOSS, "the spool was replaced")));
+}
+
+void finishRecovery() {
     finished = true;
     heldTenants.clear();
   }
@@ -86,7 +99,15 @@ final class SimulatedRegionServer {
     unreachableUntil = Math.max(unreachableUntil, scheduler.getTime() + millis);
   }
 
-  /** Deletes the entries before {@code offset}. */
+  /** Ends a hold. Where the spool may go back, the entries of the open file stay readable. */
+void release(long offset) {
+if (keepsEntries) {
+ return;
+}
+ delete(scheduler.scenario.hasFeature(Scenario.Feature.SPOOL_SWAP) ? offset - offset % ENTRIES_PER_FILE : offset);
+}
+
+/** Deletes the entries before {@code offset}. */
   void delete(long offset) {
     for (; deletedCount < Math.min(offset, durable.size()); deletedCount++) {
       durable.set(deletedCount, null);
@@ -100,8 +121,7 @@ final class SimulatedRegionServer {
     return new WalSource.Sample(
         Map.of("wal", new WalPosition(name, durable.size())),
         finished,
-        Set.copyOf(heldTenants),
-        List.of());
+        Set.copyOf(heldTenants), List.copyOf(sampleLosses));
   }
 
   WalSource.Read read(long from, long end, long maxBytes) {

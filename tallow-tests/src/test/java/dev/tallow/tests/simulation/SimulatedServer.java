@@ -1,5 +1,10 @@
 package dev.tallow.tests.simulation;
 
+import dev.tallow.operations.status.RemoteReporter;
+import dev.tallow.remote.restore.RestoreContext;
+import dev.tallow.remote.restore.RestoreRunner;
+import dev.tallow.remote.restore.RestoreStore;
+import dev.tallow.remote.restore.Restores;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.Storage;
@@ -30,6 +35,7 @@ final class SimulatedServer {
   final LogReceiver receiver;
   final FullServer fulls;
   final BackfillReceiver backfill;
+  final Restores restores;
   private final Simulation simulation;
 
   private final Map<TenantId, JobWorker> workers = new HashMap<>();
@@ -82,6 +88,16 @@ final class SimulatedServer {
     Settings frequentCompaction = new Settings(Map.of("repository.compaction-fan-in", "12"));
     repeatForOwned(
         maintenanceTicks, new LogCompactor(repository, () -> frequentCompaction)::runOnce);
+    
+RestoreContext restoreContext = new RestoreContext(settings, process, process, storage, repository, new RestoreStore(storage), site -> simulation.restoreJobs.connectTarget(process));
+this.restores = new Restores(restoreContext);
+if (simulation.scheduler.scenario.hasFeature(Scenario.Feature.OPERATOR)) {
+ RestoreRunner runner = new RestoreRunner(restoreContext, Runnable::run);
+ process.repeat(2, () -> process.runForEach(runner.listOwnedJobs(), runner::advanceJob));
+ process.repeat(2, () -> process.runForEach(runner.listOwnedRanges(), runner::loadRange));
+ RemoteReporter reporter = new RemoteReporter(storage, repository, settings, process, Runnable::run);
+ process.repeat(2, () -> reporter.publish(process));
+}
   }
 
   /** Runs a request of {@code agent}. The request or its response may be lost. */

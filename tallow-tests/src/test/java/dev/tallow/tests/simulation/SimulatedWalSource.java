@@ -1,5 +1,9 @@
 package dev.tallow.tests.simulation;
 
+import java.util.OptionalLong;
+
+import java.util.stream.Stream;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.Operation;
@@ -30,6 +34,26 @@ record SimulatedWalSource(SimulatedCluster cluster, SimulatedProcess process, Pl
   }
 
   @Override
+public OptionalLong findNamespaceId(String tenant) throws IOException {
+ process.injectFault();
+ return cluster.findNamespace(tenant).stream().mapToLong(history -> history.serial).findAny();
+}
+
+@Override
+public OptionalLong findIncarnation(String tenant, long namespaceId) throws IOException {
+ process.injectFault();
+ return Stream.ofNullable(cluster.incarnations.get(namespaceId)).mapToLong(Long::longValue).findAny();
+}
+
+@Override
+public void recordTenantId(TenantId tenant, long namespaceId) throws IOException {
+ process.injectFault();
+ cluster.incarnations.put(namespaceId, tenant.incarnation());
+}
+
+
+
+@Override
   public Sample sample(String server) throws IOException {
     return getServer(server).sample();
   }
@@ -72,13 +96,13 @@ record SimulatedWalSource(SimulatedCluster cluster, SimulatedProcess process, Pl
   @Override
   public void release(String server, Map<String, WalPosition> positions) throws IOException {
     SimulatedRegionServer target = getServer(server);
-    positions.values().forEach(position -> target.delete(position.offset()));
+    positions.values().forEach(position -> target.release(position.offset()));
   }
 
   @Override
   public void retire(String server) throws IOException {
     process.injectFault();
-    cluster.unretiredServers.remove(server);
+    cluster.retireServer(server);
   }
 
   private SimulatedRegionServer getServer(String name) throws IOException {

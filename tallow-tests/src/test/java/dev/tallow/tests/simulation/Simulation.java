@@ -1,5 +1,6 @@
 package dev.tallow.tests.simulation;
 
+import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.storage.Storages;
@@ -22,7 +23,10 @@ import java.util.function.Consumer;
 final class Simulation {
   static final int PROCESS_COUNT = 2;
 
-  final Scheduler scheduler;
+    /** The longest injected fault, the shipper's longest backoff, and a new baseline. */
+  private static final int RECOVERY_TICKS = 50;
+
+final Scheduler scheduler;
   Settings settings;
   final SimulatedCluster cluster;
   final Map<String, SimulatedStandby.Copy> standbyCopies = new HashMap<>();
@@ -36,7 +40,10 @@ final class Simulation {
   /** The invariants' access to the repository, free of faults. */
   final Storage repositoryStorage = Storages.open(repositoryDisk);
 
-  final Repository repository;
+  Repository repository;
+final StoreSwap spoolSwap;
+final StoreSwap repositorySwap;
+final ExactRestoreJobs restoreJobs;
   private final Scenario scenario;
   private final List<SimulatedProcess> agentProcesses = new ArrayList<>();
   private final List<SimulatedProcess> serverProcesses = new ArrayList<>();
@@ -45,14 +52,19 @@ final class Simulation {
   private int processCount;
   private long agentsDownUntil;
   private long linkDownUntil;
+private boolean sourceLost;
 
   private Simulation(Scenario scenario) {
     this.scenario = scenario;
     this.scheduler = new Scheduler(scenario);
     this.settings = new Settings(scenario.settings());
     this.cluster = new SimulatedCluster(scheduler);
-    this.repository =
-        new Repository(repositoryStorage, () -> Instant.ofEpochMilli(scheduler.getTime()));
+    this.repository = openRepository();
+this.spoolSwap = new StoreSwap(scheduler, "spool", spoolDisk);
+this.repositorySwap = new StoreSwap(scheduler, "repository", repositoryDisk);
+this.restoreJobs = new ExactRestoreJobs(this);
+spoolDisk.setClock(scheduler::getTime);
+repositoryDisk.setClock(scheduler::getTime);
     this.invariants =
         List.of(
             new ExactRestore(this),
@@ -60,7 +72,7 @@ final class Simulation {
             new BoundedRetention(this),
             new OrderedSync(this),
             new ExactStandby(this),
-            new FreshRecoveryPoint(this));
+            new FreshRecoveryPoint(this), new ExactPromotion(this), new TruthfulStatus(this), restoreJobs);
   }
 
   /** Returns what the run exercised, or throws an {@link AssertionError} that names the seed. */
@@ -78,7 +90,8 @@ final class Simulation {
     scheduler.repeat(
         scenario.scaleFaultInterval(5), scheduler::injectsFaults, simulation::injectFault);
     scheduler.repeat(simulation.getMaintenanceTicks(), () -> true, simulation::checkInvariants);
-    scheduler.repeat(simulation.getMaintenanceTicks() * 3, () -> true, simulation::expireAnyBackup);
+    new SimulatedOperator(simulation).scheduleCommands();
+simulation.scheduleSwaps();
     if (scenario.faultTicks() > 0) {
       scheduler.schedule(scenario.faultTicks() * scenario.tickMillis(), simulation::raiseLimits);
     }
@@ -89,7 +102,37 @@ final class Simulation {
     return scheduler.getCounts();
   }
 
-  double getMaintenanceTicks() {
+  private Repository openRepository() {
+ return new Repository(repositoryStorage, () -> Instant.ofEpochMilli(scheduler.getTime()));
+}
+
+private void scheduleSwaps() {
+ if (scenario.hasFeature(Scenario.Feature.SPOOL_SWAP)) {
+   spoolSwap.scheduleSwap(agentProcesses, cluster::restoreServerRecords);
+ }
+ if (scenario.hasFeature(Scenario.Feature.REPOSITORY_SWAP)) {
+   repositorySwap.scheduleSwap(serverProcesses, copyTime -> {
+     repository = openRepository();
+     invariants.forEach(Invariant::forgetRepository);
+   });
+ }
+}
+
+/** Whether faults and outages have been over for the recovery time. */
+boolean hasRecovered() {
+ long now = scheduler.getTime();
+ int outageEnd = scenario.outageStartTick() + scenario.outageTicks();
+ return !sourceLost && now >= scheduler.getTimeOfTick(scenario.faultTicks() + RECOVERY_TICKS)
+   && (now < scheduler.getTimeOfTick(scenario.outageStartTick()) || now >= scheduler.getTimeOfTick(outageEnd + RECOVERY_TICKS));
+}
+
+/** Stops the agents for the rest of the run. */
+void loseSource() {
+ sourceLost = true;
+ stopAgents(scenario.totalTicks() * scenario.tickMillis());
+}
+
+double getMaintenanceTicks() {
     return Math.max(5, scenario.totalTicks() / 40.0);
   }
 
@@ -115,9 +158,21 @@ final class Simulation {
     return repository.open(tenant).refresh();
   }
 
-  void stopAgents(long millis) {
+  /** Returns nothing while a commit from before a swap makes the catalog unreadable. */
+Optional<CatalogState> findCatalog(TenantId tenant) throws IOException {
+ try {
+  return Optional.of(peekCatalog(tenant));
+ } catch (CorruptObjectException e) {
+  if (repositorySwap.isDone() && !hasRecovered()) {
+    return Optional.empty();
+  }
+  throw e;
+ }
+}
+
+void stopAgents(long millis) {
     List.copyOf(agentProcesses).forEach(SimulatedProcess::crash);
-    agentsDownUntil = scheduler.getTime() + millis;
+    agentsDownUntil = Math.max(agentsDownUntil, scheduler.getTime() + millis);
   }
 
   void setExcluded(String... namespaces) {
@@ -153,14 +208,17 @@ final class Simulation {
       }
       scheduler.count("power loss");
     } else if (kind == 1 && !processes.isEmpty()) {
-      scheduler.drawElement(processes).crash();
+      SimulatedProcess process = scheduler.drawElement(processes);
+if (scenario.hasFeature(Scenario.Feature.SILENT_HOST_LOSS)) {
+ process.crashSilently(scheduler.drawFaultMillis(20));
+} else {
+ process.crash();
+}
     } else if (kind < 4 && !processes.isEmpty()) {
       scheduler.drawElement(processes).partition(scheduler.drawMillis(8));
     } else if (kind >= 4 && scenario.hasFeature(Scenario.Feature.LINK_OUTAGES)) {
       linkDownUntil =
-          Math.min(
-              scheduler.getTime() + scheduler.drawMillis(20),
-              scheduler.getTimeOfTick(scenario.faultTicks()));
+          scheduler.getTime() + scheduler.drawFaultMillis(20);
       scheduler.count("link outage");
     }
   }
@@ -174,26 +232,9 @@ final class Simulation {
     settings = new Settings(values);
   }
 
-  /** Acts as an operator who expires backups in any order. */
-  private void expireAnyBackup() throws IOException {
-    SimulatedServer server = drawServer().orElse(null);
-    if (server == null || repository.listTenants().isEmpty() || !scheduler.injectsFaults()) {
-      return;
-    }
-    TenantId tenant = scheduler.drawElement(repository.listTenants());
-    List<Backup> backups = peekCatalog(tenant).backups();
-    if (!backups.isEmpty()) {
-      String id = scheduler.drawElement(backups).id();
-      server.process.post(0, () -> server.repository.open(tenant).expire(id), () -> {});
-    }
-  }
-
-  private void checkInvariants() throws IOException {
+  private void checkInvariants() throws IOException, InterruptedException {
     for (TenantId tenant : repository.listTenants()) {
-      CatalogState state = peekCatalog(tenant);
-      for (Invariant invariant : invariants) {
-        invariant.check(tenant, state);
-      }
+      Optional<CatalogState> state = findCatalog(tenant); for (Invariant invariant : invariants) { if (state.isPresent()) { invariant.check(tenant, state.get()); } }
     }
     for (Invariant invariant : invariants) {
       invariant.checkSite();
