@@ -1,0 +1,139 @@
+package dev.tallow.source.spool;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.Event;
+import dev.tallow.common.objectstore.FileObjectStore;
+import java.util.HashMap;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Operation;
+import java.util.OptionalLong;
+import java.nio.file.Path;
+import java.util.Random;
+import dev.tallow.common.store.RunFormat;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.storage.Storages;
+import java.util.function.Supplier;
+import dev.tallow.common.model.TableSchema;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import dev.tallow.common.model.TimedOperation;
+import static org.assertj.core.api.Assertions.assertThat;
+class BacklogDividerTest {
+  private static final String TENANT = "acme";
+  private static final byte[] FAMILY = {'f'};
+  private static final int VALUE_BYTES = 2_000;
+
+  private final AtomicLong time = new AtomicLong(1_000_000);
+  private final Random random = new Random(1);
+  private final Map<String, String> texts = new HashMap<>(Map.of("log.cap", "100MB", "link.bandwidth", "80Kbps", "log.seal-interval", "1s"));
+  private final TableSchema schema = createSchema(1);
+  private OptionalLong barrierTime = OptionalLong.of(0);
+  private CappedSpool spool;
+  private TenantQueue queue;
+  private BacklogMerger merger;
+
+  private static TableSchema createSchema(int maxVersions) {
+    return new TableSchema("t", Cell.EMPTY, List.of(new TableSchema.Family(FAMILY, maxVersions, 0, Integer.MAX_VALUE, TableSchema.KeepDeleted.FALSE, false)));
+  }
+
+  @BeforeEach
+  void openSpool(@TempDir Path directory) throws IOException {
+    Supplier<Settings> settings = () -> new Settings(texts);
+    InstantSource clock = () -> Instant.ofEpochMilli(time.get());
+    spool = new CappedSpool(Storages.open(new FileObjectStore(directory)), settings, clock);
+    merger = new BacklogMerger(spool, settings, clock, new BacklogDivider(spool, settings, tenant -> List.of(schema), tenant -> () -> barrierTime));
+    queue = spool.open(TENANT);
+    queue.register();
+  }
+
+  /** Seals one segment for each put; the puts take turns among {@code rowCount} rows. */
+  private void sealPuts(int putCount, int rowCount) throws IOException {
+    for (int index = 0; index < putCount; index++) {
+      long to = time.addAndGet(1_000);
+      byte[] value = new byte[VALUE_BYTES];
+      random.nextBytes(value);
+      RunFormat.Writer writer = spool.getStorage().getRunFormat(queue.getState().tenant()).newWriter(RunFormat.Effort.FAST);
+      writer.append("t", new Cell(new byte[] {(byte) (index % rowCount)}, FAMILY, Cell.EMPTY, to, CellType.PUT, value, Cell.EMPTY, to, to));
+      RunFormat.Encoded part = writer.finish();
+      queue.storePart(part);
+      queue.append(new Segment(queue.getState().sealedTo(), to, List.of(part.object()), List.of(), null));
+    }
+  }
+
+  private SpoolState mergeQueue() throws IOException {
+    for (int pass = 0; pass < 10; pass++) {
+      time.addAndGet(1_000);
+      merger.runOnce(TENANT);
+    }
+    return queue.refresh();
+  }
+
+  private static long countBackfillPuts(SpoolState state) {
+    return state.backfills().stream().flatMap(backfill -> backfill.parts().stream()).mapToLong(ObjectRef::rawBytes).sum() / VALUE_BYTES;
+  }
+
+  @Test
+  void laterLogJoinsTheNetSegmentAndEveryPutIsStoredOnce() throws IOException {
+    sealPuts(20, 2);
+    mergeQueue();
+    sealPuts(20, 2);
+
+    SpoolState state = mergeQueue();
+
+    assertThat(state.queue()).extracting(queued -> queued.segment().isNet()).containsExactly(false, true);
+    assertThat(countBackfillPuts(state)).isEqualTo(37);
+    assertThat(queue.measureUsedBytes()).isEqualTo(state.getRetainedBytes());
+  }
+
+  @Test
+  void logWithLittleSupersededIsNotDivided() throws IOException {
+    sealPuts(40, 35);
+
+    assertThat(mergeQueue().backfills()).isEmpty();
+  }
+
+  @Test
+  void policyTurnsDivisionOff() throws IOException {
+    texts.put("tenants.acme.net-changes-first", "false");
+    sealPuts(20, 1);
+
+    assertThat(mergeQueue().backfills()).isEmpty();
+  }
+
+  @Test
+  void schemaIsNotTrustedBeforeItsChangeIsInTheLog() throws IOException {
+    sealPuts(20, 1);
+    barrierTime = OptionalLong.of(time.get() + 1);
+    assertThat(mergeQueue().backfills()).isEmpty();
+
+    long to = time.addAndGet(1_000);
+    queue.append(new Segment(queue.getState().sealedTo(), to, List.of(), List.of(new TimedOperation(to, new Operation.AlterTable(schema))), null));
+    sealPuts(20, 1);
+
+    assertThat(countBackfillPuts(mergeQueue())).isEqualTo(19);
+  }
+
+  @Test
+  void capEvictsTheBackfillAndKeepsTheQueue() throws IOException {
+    sealPuts(20, 1);
+    SpoolState divided = mergeQueue();
+    texts.put("policy.log-cap", "20kB");
+
+    sealPuts(1, 1);
+
+    SpoolState state = queue.refresh();
+    assertThat(state.isDiscarding()).isFalse();
+    assertThat(state.queue()).containsAll(divided.queue()).hasSize(3);
+    assertThat(queue.measureUsedBytes()).isEqualTo(state.getQueuedBytes());
+    assertThat(state.events()).singleElement().extracting(Event::type, Event::gapTo).containsExactly(Event.Type.CAP_BREACH, divided.sealedTo() - 1);
+  }
+}
