@@ -28,6 +28,7 @@ final class CatalogUpdate {
   private final TenantId tenant;
   private final long now;
   private final List<CatalogChange> changes = new ArrayList<>();
+private final List<ObjectRef> newParts = new ArrayList<>();
   private final @Nullable Segment idleRange;
   private final CatalogState committedState;
   private CatalogState state;
@@ -54,7 +55,12 @@ final class CatalogUpdate {
     return changes;
   }
 
-  long getTime() {
+  /** Returns the parts that were passed to {@link #requireLiveParts}. */
+List<ObjectRef> getNewParts() {
+ return newParts;
+}
+
+long getTime() {
     return now;
   }
 
@@ -171,6 +177,7 @@ final class CatalogUpdate {
 
   /** Rejects new references to parts that the collector may already have deleted. */
   void requireLiveParts(Segment segment) {
+newParts.addAll(segment.parts());
     for (ObjectRef part : segment.parts()) {
       if (RepositoryLayout.parseCreationTime(part.name()) < state.garbage().orphanFloor()
           || state.garbage().condemned().containsKey(part.name())) {

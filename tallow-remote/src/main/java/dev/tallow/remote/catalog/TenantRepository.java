@@ -1,5 +1,8 @@
 package dev.tallow.remote.catalog;
 
+import java.util.ArrayList;
+import java.io.FileNotFoundException;
+import java.io.UncheckedIOException;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.Gap;
@@ -23,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One tenant's directory in the repository, with its commit log. */
 public final class TenantRepository implements TenantCatalog {
-  private final TenantId tenant;
+  /** A commit that takes this long may have been paused. */
+private static final long PAUSE_MILLIS = 1_000;
+
+private final TenantId tenant;
   private final Storage storage;
   private final IdleRanges idleRanges;
   private final InstantSource clock;
@@ -98,14 +104,53 @@ public final class TenantRepository implements TenantCatalog {
   /** Commits the steps of {@code decision}, which may run again on a newer state. */
   CatalogState commit(Consumer<CatalogUpdate> decision) throws IOException {
     Segment idleRange = idleRanges.findRange(tenant);
-    return log.commit(
+long startTime = clock.millis();
+List<ObjectRef> newParts = new ArrayList<>();
+CatalogState committed;
+try {
+committed = log.commit(
             state -> {
               CatalogUpdate update = new CatalogUpdate(tenant, state, idleRange, clock.millis());
               decision.accept(update);
-              return update.getChanges();
-            })
-        .state();
+              newParts.clear();
+newParts.addAll(update.getNewParts());
+requireStoredParts(newParts);
+return update.getChanges(); }).state();
+} catch (UncheckedIOException e) {
+ throw new IOException("cannot commit to the catalog of " + tenant + ": " + e.getMessage(), e);
+}
+if (clock.millis() - startTime >= PAUSE_MILLIS) {
+ // A copy with the same catalog may have replaced the repository since the parts were checked.
+ for (ObjectRef part : newParts) {
+  if (!isStored(part)) {
+   reportDamage(part.name(), "the repository was replaced during its commit");
   }
+ }
+}
+return committed;
+}
+
+/** A part is gone if an older copy has replaced the repository since it was stored. */
+private void requireStoredParts(List<ObjectRef> parts) {
+ try {
+  for (ObjectRef part : parts) {
+   if (!isStored(part)) {
+    throw new RefusedException("part %s of tenant %s disappeared before its commit; send it again".formatted(part.name(), tenant.name()));
+   }
+  }
+ } catch (IOException e) {
+  throw new UncheckedIOException(e);
+ }
+}
+
+private boolean isStored(ObjectRef part) throws IOException {
+ try {
+  storage.objects().readUpTo(getDirectory() + "/" + part.name(), 0, 0);
+  return true;
+ } catch (FileNotFoundException e) {
+  return false;
+ }
+}
 
   /** As {@link #commit}, for a poll: it reads no storage while the recent state needs no step. */
   CatalogState commitIfDue(Consumer<CatalogUpdate> decision) throws IOException {
