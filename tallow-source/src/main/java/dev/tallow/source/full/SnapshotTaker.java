@@ -35,7 +35,10 @@ public final class SnapshotTaker {
   /** An attempt that no server has asked for during this long is dropped with its snapshots. */
   private static final Duration ABANDON_TIMEOUT = Duration.ofMinutes(2);
 
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+  /** A request that outlasts its committed answer by this long means that the commit was lost. */
+private static final Duration STALE_REQUEST_TIMEOUT = Duration.ofSeconds(15);
+
+private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
   /** Snapshots that fail for a shorter time are routine while regions move. */
   private static final Duration STALL_DEADLINE = Duration.ofSeconds(20);
@@ -75,8 +78,7 @@ public final class SnapshotTaker {
       attempt = new Attempt(request, Math.max(request.notBefore(), spool.sealedTo()));
       attempts.put(tenant, attempt);
     }
-    // A committed attempt expires after ABANDON_TIMEOUT, so a repository that lost the commit gets
-    // new snapshots.
+    
     if (attempt.committed) {
       return;
     }
@@ -137,7 +139,7 @@ public final class SnapshotTaker {
       long logFrom = listing == null ? minLogFrom : listing.logFrom();
       return request.full().equals(other.full())
           && request.generation() == other.generation()
-          && (committed || logFrom >= other.notBefore());
+          && (committed ? context.clock().millis() - advancedAt < STALE_REQUEST_TIMEOUT.toMillis() : logFrom >= other.notBefore());
     }
 
     void advance() throws IOException, InterruptedException {
