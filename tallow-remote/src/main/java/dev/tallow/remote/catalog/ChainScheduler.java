@@ -1,5 +1,6 @@
 package dev.tallow.remote.catalog;
 
+import java.util.Collections;
 import com.google.common.hash.Hashing;
 import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Settings;
@@ -38,19 +39,45 @@ public final class ChainScheduler {
     if (new Branches(repository).isBeingReplaced(catalog.getState())) {
       return;
     }
-    catalog.commitIfDue(update -> addDueChanges(catalog, update));
-  }
+    boolean hasSuccessor = hasSuccessor(tenant);
+catalog.commitIfDue(update -> {
+ if (hasSuccessor) {
+   cancelRunningFull(update);
+ } else {
+   addDueChanges(catalog, update);
+ }
+});
+}
+
+/**
+ * Whether the source ships the namespace under a later id. The log of {@code tenant} has then ended,
+ * even if an older copy of the repository or the spool has lost its drop.
+ */
+private boolean hasSuccessor(TenantId tenant) throws IOException {
+ List<TenantId> tenants = repository.listTenants();
+ int index = Collections.binarySearch(tenants, tenant);
+ for (TenantId later : tenants.subList(index < 0 ? -index - 1 : index + 1, tenants.size())) {
+   if (!later.name().equals(tenant.name())) {
+     break;
+   }
+   CatalogState state = repository.open(later).getState();
+   if (state.logEnd() > 0 && state.controls().failover() == null) {
+     return repository.findControls(tenant).failover() == null;
+   }
+ }
+ return false;
+}
+
+private static void cancelRunningFull(CatalogUpdate update) {
+ update.getState().findRunningFull().ifPresent(full -> update.abort(full, Backup.State.CANCELLED, "the namespace was dropped"));
+}
 
   private void addDueChanges(TenantRepository catalog, CatalogUpdate update) {
     update.appendIdleRange();
     int idleChangeCount = update.getChanges().size();
     update.settleRunningFull();
     if (update.getState().dropped()) {
-      update
-          .getState()
-          .findRunningFull()
-          .ifPresent(
-              full -> update.abort(full, Backup.State.CANCELLED, "the namespace was dropped"));
+ cancelRunningFull(update);
     } else if (update.getState().controls().failover() != null) {
       if (update.getState().controls().isActiveBranch()) {
         maybeReportTarget(catalog.getTenant(), update, Chains.listChains(update.getState()));

@@ -186,7 +186,8 @@ private boolean isStored(ObjectRef part) throws IOException {
               for (Segment segment : segments) {
                 if (segment.gap() != null) {
                   // Cuts in the idle range were reported restorable, so the gap starts after it.
-                  update.appendIdleRange();
+update.appendIdleRange();
+maybeAppendLateLoss(update, segment, segment.gap());
                 } else if (update.canAppend(segment)) {
                   update.appendLongIdleRange(segment);
                 }
@@ -200,7 +201,19 @@ private boolean isStored(ObjectRef part) throws IOException {
         .logEnd();
   }
 
-  private void appendLostRange(CatalogUpdate update, long sourceReleasedTo) {
+  /**
+ * Ends the chains if the log is intact beyond a loss of capture. That log was captured into a
+ * spool that an older copy has replaced, so the log that follows need not continue it.
+ */
+private static void maybeAppendLateLoss(CatalogUpdate update, Segment loss, Gap gap) {
+ CatalogState state = update.getState();
+ if (gap.cause() == Gap.Cause.CAPTURE_LOSS && loss.to() <= state.logEnd() && !state.dropped()
+     && state.listSegments(loss.to() - 1, state.logEnd()).stream().allMatch(segment -> segment.gap() == null)) {
+   update.append(Segment.ofGap(state.logEnd(), state.logEnd() + 1, gap));
+ }
+}
+
+private void appendLostRange(CatalogUpdate update, long sourceReleasedTo) {
     update.appendIdleRange();
     long logEnd = update.getState().logEnd();
     if (logEnd >= sourceReleasedTo || update.getState().dropped()) {

@@ -189,7 +189,14 @@ public RestoreStatus submit(RestoreRequest request, String id) throws IOExceptio
   }
 
   private RestoreStatus getStatus(RestoreSpec spec) throws IOException {
-    return context.store().readJob(spec.id()).toStatus(spec, context.clock().millis());
+    RestoreStore store = context.store();
+long now = context.clock().millis();
+RestoreJob job = store.readJob(spec.id());
+if (job.finish() == null && !store.getDirectory().listActive().contains(spec.id())) {
+ // No server runs it. If it has finished since it was read, this change is stale.
+ job = store.commitChange(spec.id(), new RestoreJob.Finish(job.phase(), RestoreStatus.State.FAILED, now, List.of(), "an older copy of the repository lacks the job's outcome; check its target tables", null));
+}
+return job.toStatus(spec, now);
   }
 
   private RestoreSpec requireSpec(String id) throws IOException {
