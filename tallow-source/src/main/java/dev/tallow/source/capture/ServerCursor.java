@@ -1,5 +1,6 @@
 package dev.tallow.source.capture;
 
+import java.util.TreeMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,13 @@ public record ServerCursor(
     }
   }
 
-  StreamCursor getStream(String stream) {
+  ServerCursor withMinCommitTime(long time) {
+ Map<String, StreamCursor> raised = new TreeMap<>(streams);
+ raised.replaceAll((name, cursor) -> new StreamCursor(cursor.position(), Math.max(time, cursor.nextTime()), cursor.backlogged(), cursor.lookahead()));
+ return new ServerCursor(raised, progress, heldTenants, lossIds, finished);
+}
+
+StreamCursor getStream(String stream) {
     return streams.getOrDefault(stream, StreamCursor.NEW);
   }
 }

@@ -1,5 +1,6 @@
 package dev.tallow.source.capture;
 
+import java.util.concurrent.atomic.LongAccumulator;
 import com.google.common.primitives.Bytes;
 import dev.tallow.common.store.Checksums;
 import dev.tallow.common.store.CommitLog;
@@ -16,6 +17,7 @@ public final class Shard {
   private final ObjectStore objects;
   private final CommitLog<ShardState, ShardChange> log;
   private final String batchDirectory;
+private final LongAccumulator maxSampleTime = new LongAccumulator(Math::max, 0);
 
   /** The cells of one slice, as consecutive pieces that decompress to {@code rawLength} bytes. */
   public record Content(List<byte[]> pieces, long rawLength) {}
@@ -33,7 +35,14 @@ public final class Shard {
   }
 
   public ShardState getState() throws IOException {
-    return log.getCached().state();
+    ShardState state = log.getCached().state();
+maxSampleTime.accumulate(state.sampleTime());
+return state;
+}
+
+/** Returns the latest sample time that this process has seen, even if the spool has lost it. */
+long getMaxSampleTime() {
+ return maxSampleTime.get();
   }
 
   ShardState getRecent() throws IOException {

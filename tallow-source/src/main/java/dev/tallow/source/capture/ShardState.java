@@ -1,5 +1,7 @@
 package dev.tallow.source.capture;
 
+import com.google.common.collect.Maps;
+import java.util.TreeMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +41,12 @@ public record ShardState(
     return revision == other.revision && sampleTime == other.sampleTime;
   }
 
-  public Progress getProgress(String tenant) {
+  /** Returns this state with cursors that give no unread entry a time before {@code time}. */
+ShardState withMinCommitTime(long time) {
+ return new ShardState(revision, pass, sampleTime, progress, delays, new TreeMap<>(Maps.transformValues(servers, server -> server.withMinCommitTime(time))), marks, slices, collectedTo, walBytes);
+}
+
+public Progress getProgress(String tenant) {
     return delays.getOrDefault(tenant, progress);
   }
 

@@ -40,7 +40,7 @@ followers.clear();
 @Override
   void check(TenantId tenant, CatalogState state) throws IOException {
     Follower follower = followers.computeIfAbsent(tenant, id -> new Follower());
-    if (simulation.onceExcluded.contains(tenant.name())) {
+    if (simulation.onceExcluded.contains(tenant.name()) || simulation.repositorySwap.isDone()) {
       // Writes that precede the tenant id belong to the first baseline, not to the log.
       follower.gapEnd = Math.max(follower.gapEnd, tenant.incarnation());
     }
