@@ -28,7 +28,7 @@ final class CatalogUpdate {
   private final TenantId tenant;
   private final long now;
   private final List<CatalogChange> changes = new ArrayList<>();
-private final List<ObjectRef> newParts = new ArrayList<>();
+  private final List<ObjectRef> newParts = new ArrayList<>();
   private final @Nullable Segment idleRange;
   private final CatalogState committedState;
   private CatalogState state;
@@ -56,11 +56,11 @@ private final List<ObjectRef> newParts = new ArrayList<>();
   }
 
   /** Returns the parts that were passed to {@link #requireLiveParts}. */
-List<ObjectRef> getNewParts() {
- return newParts;
-}
+  List<ObjectRef> getNewParts() {
+    return newParts;
+  }
 
-long getTime() {
+  long getTime() {
     return now;
   }
 
@@ -177,7 +177,7 @@ long getTime() {
 
   /** Rejects new references to parts that the collector may already have deleted. */
   void requireLiveParts(Segment segment) {
-newParts.addAll(segment.parts());
+    newParts.addAll(segment.parts());
     for (ObjectRef part : segment.parts()) {
       if (RepositoryLayout.parseCreationTime(part.name()) < state.garbage().orphanFloor()
           || state.garbage().condemned().containsKey(part.name())) {

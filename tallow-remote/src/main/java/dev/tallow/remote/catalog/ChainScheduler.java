@@ -1,6 +1,5 @@
 package dev.tallow.remote.catalog;
 
-import java.util.Collections;
 import com.google.common.hash.Hashing;
 import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Settings;
@@ -11,6 +10,7 @@ import dev.tallow.common.work.Backoff;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -40,44 +40,48 @@ public final class ChainScheduler {
       return;
     }
     boolean hasSuccessor = hasSuccessor(tenant);
-catalog.commitIfDue(update -> {
- if (hasSuccessor) {
-   cancelRunningFull(update);
- } else {
-   addDueChanges(catalog, update);
- }
-});
-}
+    catalog.commitIfDue(
+        update -> {
+          if (hasSuccessor) {
+            cancelRunningFull(update);
+          } else {
+            addDueChanges(catalog, update);
+          }
+        });
+  }
 
-/**
- * Whether the source ships the namespace under a later id. The log of {@code tenant} has then ended,
- * even if an older copy of the repository or the spool has lost its drop.
- */
-private boolean hasSuccessor(TenantId tenant) throws IOException {
- List<TenantId> tenants = repository.listTenants();
- int index = Collections.binarySearch(tenants, tenant);
- for (TenantId later : tenants.subList(index < 0 ? -index - 1 : index + 1, tenants.size())) {
-   if (!later.name().equals(tenant.name())) {
-     break;
-   }
-   CatalogState state = repository.open(later).getState();
-   if (state.logEnd() > 0 && state.controls().failover() == null) {
-     return repository.findControls(tenant).failover() == null;
-   }
- }
- return false;
-}
+  /**
+   * Whether the source ships the namespace under a later id. The log of {@code tenant} has then
+   * ended, even if an older copy of the repository or the spool has lost its drop.
+   */
+  private boolean hasSuccessor(TenantId tenant) throws IOException {
+    List<TenantId> tenants = repository.listTenants();
+    int index = Collections.binarySearch(tenants, tenant);
+    for (TenantId later : tenants.subList(index < 0 ? -index - 1 : index + 1, tenants.size())) {
+      if (!later.name().equals(tenant.name())) {
+        break;
+      }
+      CatalogState state = repository.open(later).getState();
+      if (state.logEnd() > 0 && state.controls().failover() == null) {
+        return repository.findControls(tenant).failover() == null;
+      }
+    }
+    return false;
+  }
 
-private static void cancelRunningFull(CatalogUpdate update) {
- update.getState().findRunningFull().ifPresent(full -> update.abort(full, Backup.State.CANCELLED, "the namespace was dropped"));
-}
+  private static void cancelRunningFull(CatalogUpdate update) {
+    update
+        .getState()
+        .findRunningFull()
+        .ifPresent(full -> update.abort(full, Backup.State.CANCELLED, "the namespace was dropped"));
+  }
 
   private void addDueChanges(TenantRepository catalog, CatalogUpdate update) {
     update.appendIdleRange();
     int idleChangeCount = update.getChanges().size();
     update.settleRunningFull();
     if (update.getState().dropped()) {
- cancelRunningFull(update);
+      cancelRunningFull(update);
     } else if (update.getState().controls().failover() != null) {
       if (update.getState().controls().isActiveBranch()) {
         maybeReportTarget(catalog.getTenant(), update, Chains.listChains(update.getState()));

@@ -1,8 +1,5 @@
 package dev.tallow.remote.catalog;
 
-import java.util.ArrayList;
-import java.io.FileNotFoundException;
-import java.io.UncheckedIOException;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.Gap;
@@ -14,9 +11,12 @@ import dev.tallow.common.store.Checksums;
 import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.Storage;
+import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
 /** One tenant's directory in the repository, with its commit log. */
 public final class TenantRepository implements TenantCatalog {
   /** A commit that takes this long may have been paused. */
-private static final long PAUSE_MILLIS = 1_000;
+  private static final long PAUSE_MILLIS = 1_000;
 
-private final TenantId tenant;
+  private final TenantId tenant;
   private final Storage storage;
   private final IdleRanges idleRanges;
   private final InstantSource clock;
@@ -104,53 +104,59 @@ private final TenantId tenant;
   /** Commits the steps of {@code decision}, which may run again on a newer state. */
   CatalogState commit(Consumer<CatalogUpdate> decision) throws IOException {
     Segment idleRange = idleRanges.findRange(tenant);
-long startTime = clock.millis();
-List<ObjectRef> newParts = new ArrayList<>();
-CatalogState committed;
-try {
-committed = log.commit(
-            state -> {
-              CatalogUpdate update = new CatalogUpdate(tenant, state, idleRange, clock.millis());
-              decision.accept(update);
-              newParts.clear();
-newParts.addAll(update.getNewParts());
-requireStoredParts(newParts);
-return update.getChanges(); }).state();
-} catch (UncheckedIOException e) {
- throw new IOException("cannot commit to the catalog of " + tenant + ": " + e.getMessage(), e);
-}
-if (clock.millis() - startTime >= PAUSE_MILLIS) {
- // A copy with the same catalog may have replaced the repository since the parts were checked.
- for (ObjectRef part : newParts) {
-  if (!isStored(part)) {
-   reportDamage(part.name(), "the repository was replaced during its commit");
+    long startTime = clock.millis();
+    List<ObjectRef> newParts = new ArrayList<>();
+    CatalogState committed;
+    try {
+      committed =
+          log.commit(
+                  state -> {
+                    CatalogUpdate update =
+                        new CatalogUpdate(tenant, state, idleRange, clock.millis());
+                    decision.accept(update);
+                    newParts.clear();
+                    newParts.addAll(update.getNewParts());
+                    requireStoredParts(newParts);
+                    return update.getChanges();
+                  })
+              .state();
+    } catch (UncheckedIOException e) {
+      throw new IOException("cannot commit to the catalog of " + tenant + ": " + e.getMessage(), e);
+    }
+    if (clock.millis() - startTime >= PAUSE_MILLIS) {
+      // A copy with the same catalog may have replaced the repository since the parts were checked.
+      for (ObjectRef part : newParts) {
+        if (!isStored(part)) {
+          reportDamage(part.name(), "the repository was replaced during its commit");
+        }
+      }
+    }
+    return committed;
   }
- }
-}
-return committed;
-}
 
-/** A part is gone if an older copy has replaced the repository since it was stored. */
-private void requireStoredParts(List<ObjectRef> parts) {
- try {
-  for (ObjectRef part : parts) {
-   if (!isStored(part)) {
-    throw new RefusedException("part %s of tenant %s disappeared before its commit; send it again".formatted(part.name(), tenant.name()));
-   }
+  /** A part is gone if an older copy has replaced the repository since it was stored. */
+  private void requireStoredParts(List<ObjectRef> parts) {
+    try {
+      for (ObjectRef part : parts) {
+        if (!isStored(part)) {
+          throw new RefusedException(
+              "part %s of tenant %s disappeared before its commit; send it again"
+                  .formatted(part.name(), tenant.name()));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
- } catch (IOException e) {
-  throw new UncheckedIOException(e);
- }
-}
 
-private boolean isStored(ObjectRef part) throws IOException {
- try {
-  storage.objects().readUpTo(getDirectory() + "/" + part.name(), 0, 0);
-  return true;
- } catch (FileNotFoundException e) {
-  return false;
- }
-}
+  private boolean isStored(ObjectRef part) throws IOException {
+    try {
+      storage.objects().readUpTo(getDirectory() + "/" + part.name(), 0, 0);
+      return true;
+    } catch (FileNotFoundException e) {
+      return false;
+    }
+  }
 
   /** As {@link #commit}, for a poll: it reads no storage while the recent state needs no step. */
   CatalogState commitIfDue(Consumer<CatalogUpdate> decision) throws IOException {
@@ -186,8 +192,8 @@ private boolean isStored(ObjectRef part) throws IOException {
               for (Segment segment : segments) {
                 if (segment.gap() != null) {
                   // Cuts in the idle range were reported restorable, so the gap starts after it.
-update.appendIdleRange();
-maybeAppendLateLoss(update, segment, segment.gap());
+                  update.appendIdleRange();
+                  maybeAppendLateLoss(update, segment, segment.gap());
                 } else if (update.canAppend(segment)) {
                   update.appendLongIdleRange(segment);
                 }
@@ -202,18 +208,21 @@ maybeAppendLateLoss(update, segment, segment.gap());
   }
 
   /**
- * Ends the chains if the log is intact beyond a loss of capture. That log was captured into a
- * spool that an older copy has replaced, so the log that follows need not continue it.
- */
-private static void maybeAppendLateLoss(CatalogUpdate update, Segment loss, Gap gap) {
- CatalogState state = update.getState();
- if (gap.cause() == Gap.Cause.CAPTURE_LOSS && loss.to() <= state.logEnd() && !state.dropped()
-     && state.listSegments(loss.to() - 1, state.logEnd()).stream().allMatch(segment -> segment.gap() == null)) {
-   update.append(Segment.ofGap(state.logEnd(), state.logEnd() + 1, gap));
- }
-}
+   * Ends the chains if the log is intact beyond a loss of capture. That log was captured into a
+   * spool that an older copy has replaced, so the log that follows need not continue it.
+   */
+  private static void maybeAppendLateLoss(CatalogUpdate update, Segment loss, Gap gap) {
+    CatalogState state = update.getState();
+    if (gap.cause() == Gap.Cause.CAPTURE_LOSS
+        && loss.to() <= state.logEnd()
+        && !state.dropped()
+        && state.listSegments(loss.to() - 1, state.logEnd()).stream()
+            .allMatch(segment -> segment.gap() == null)) {
+      update.append(Segment.ofGap(state.logEnd(), state.logEnd() + 1, gap));
+    }
+  }
 
-private void appendLostRange(CatalogUpdate update, long sourceReleasedTo) {
+  private void appendLostRange(CatalogUpdate update, long sourceReleasedTo) {
     update.appendIdleRange();
     long logEnd = update.getState().logEnd();
     if (logEnd >= sourceReleasedTo || update.getState().dropped()) {

@@ -42,11 +42,11 @@ public final class Restores {
 
   /** Records a job and returns without waiting for it; refuses a request that cannot succeed. */
   public RestoreStatus submit(RestoreRequest request) throws IOException {
- return submit(request, JobDirectory.createId(context.clock().millis()));
-}
+    return submit(request, JobDirectory.createId(context.clock().millis()));
+  }
 
-/** As {@link #submit(RestoreRequest)}, under an {@code id} that no job has had. */
-public RestoreStatus submit(RestoreRequest request, String id) throws IOException {
+  /** As {@link #submit(RestoreRequest)}, under an {@code id} that no job has had. */
+  public RestoreStatus submit(RestoreRequest request, String id) throws IOException {
     TenantCatalog catalog = context.catalog().open(selectTenant(request));
     long started = context.clock().millis();
     CatalogState state = catalog.pin(id, PIN_LEASE);
@@ -190,13 +190,22 @@ public RestoreStatus submit(RestoreRequest request, String id) throws IOExceptio
 
   private RestoreStatus getStatus(RestoreSpec spec) throws IOException {
     RestoreStore store = context.store();
-long now = context.clock().millis();
-RestoreJob job = store.readJob(spec.id());
-if (job.finish() == null && !store.getDirectory().listActive().contains(spec.id())) {
- // No server runs it. If it has finished since it was read, this change is stale.
- job = store.commitChange(spec.id(), new RestoreJob.Finish(job.phase(), RestoreStatus.State.FAILED, now, List.of(), "an older copy of the repository lacks the job's outcome; check its target tables", null));
-}
-return job.toStatus(spec, now);
+    long now = context.clock().millis();
+    RestoreJob job = store.readJob(spec.id());
+    if (job.finish() == null && !store.getDirectory().listActive().contains(spec.id())) {
+      // No server runs it. If it has finished since it was read, this change is stale.
+      job =
+          store.commitChange(
+              spec.id(),
+              new RestoreJob.Finish(
+                  job.phase(),
+                  RestoreStatus.State.FAILED,
+                  now,
+                  List.of(),
+                  "an older copy of the repository lacks the job's outcome; check its target tables",
+                  null));
+    }
+    return job.toStatus(spec, now);
   }
 
   private RestoreSpec requireSpec(String id) throws IOException {

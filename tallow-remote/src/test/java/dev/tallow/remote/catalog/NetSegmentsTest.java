@@ -1,21 +1,23 @@
 package dev.tallow.remote.catalog;
 
-import dev.tallow.common.link.BackfillRemote;
-import org.junit.jupiter.api.BeforeEach;
-import dev.tallow.common.store.Checksums;
-import dev.tallow.common.model.Gap;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.tallow.common.model.ObjectRef;
-import java.nio.file.Path;
-import dev.tallow.common.model.Segment;
-import dev.tallow.common.model.Superseded;
-import org.junit.jupiter.api.io.TempDir;
-import dev.tallow.common.model.TenantId;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallow.common.link.BackfillRemote;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.Superseded;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.Checksums;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class NetSegmentsTest {
   private static final TenantId TENANT = RepositoryFixture.TENANT;
   private static final Gap BREACH = new Gap(Gap.Cause.CAP_BREACH, "cap reached");
@@ -37,14 +39,23 @@ class NetSegmentsTest {
 
   private Segment appendNetSegment(int... partNumbers) throws IOException {
     long to = fixture.time.addAndGet(10_000);
-    List<ObjectRef> awaited = IntStream.of(partNumbers).mapToObj(NetSegmentsTest::describePart).toList();
-    Segment segment = new Segment(from, to, List.of(fixture.storeRow(to)), List.of(), null, Superseded.ofPending(from, awaited));
+    List<ObjectRef> awaited =
+        IntStream.of(partNumbers).mapToObj(NetSegmentsTest::describePart).toList();
+    Segment segment =
+        new Segment(
+            from,
+            to,
+            List.of(fixture.storeRow(to)),
+            List.of(),
+            null,
+            Superseded.ofPending(from, awaited));
     fixture.catalog.appendSegments(List.of(segment), 0);
     return segment;
   }
 
   private void sendPart(int number) throws IOException {
-    receiver.receivePart(new BackfillRemote.Part(TENANT, describePart(number)), new byte[] {(byte) number});
+    receiver.receivePart(
+        new BackfillRemote.Part(TENANT, describePart(number)), new byte[] {(byte) number});
   }
 
   private List<Window> listWindows() throws IOException {
@@ -64,14 +75,17 @@ class NetSegmentsTest {
 
     sendPart(1);
     sendPart(1);
-    assertThat(listWindows()).containsExactly(new Window(from, from), new Window(segment.to(), segment.to()));
-    assertThatThrownBy(() -> Chains.planRestore(TENANT, fixture.catalog.refresh(), from + 1)).hasMessageContaining("is pending");
+    assertThat(listWindows())
+        .containsExactly(new Window(from, from), new Window(segment.to(), segment.to()));
+    assertThatThrownBy(() -> Chains.planRestore(TENANT, fixture.catalog.refresh(), from + 1))
+        .hasMessageContaining("is pending");
     assertThat(fixture.getBackup(full).state()).isEqualTo(Backup.State.RUNNING);
 
     sendPart(2);
     assertThat(listWindows()).containsExactly(new Window(from, segment.to()));
     assertThat(fixture.getBackup(full).state()).isEqualTo(Backup.State.COMPLETE);
-    assertThat(fixture.catalog.refresh().listSegments(from, segment.to()).get(0).parts()).hasSize(3);
+    assertThat(fixture.catalog.refresh().listSegments(from, segment.to()).get(0).parts())
+        .hasSize(3);
   }
 
   @Test
@@ -86,7 +100,8 @@ class NetSegmentsTest {
 
     assertThat(fixture.getBackup(full).state()).isEqualTo(Backup.State.FAILED);
     assertThat(listWindows()).endsWith(new Window(segment.to(), segment.to()));
-    assertThatThrownBy(() -> Chains.planRestore(TENANT, fixture.catalog.refresh(), from + 1)).hasMessageContaining(BREACH.message());
+    assertThatThrownBy(() -> Chains.planRestore(TENANT, fixture.catalog.refresh(), from + 1))
+        .hasMessageContaining(BREACH.message());
   }
 
   @Test

@@ -1,8 +1,8 @@
 package dev.tallow.source.capture;
 
-import java.util.TreeMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,12 +39,18 @@ public record ServerCursor(
   }
 
   ServerCursor withMinCommitTime(long time) {
- Map<String, StreamCursor> raised = new TreeMap<>(streams);
- raised.replaceAll((name, cursor) -> new StreamCursor(cursor.position(), Math.max(time, cursor.nextTime()), cursor.backlogged(), cursor.lookahead()));
- return new ServerCursor(raised, progress, heldTenants, lossIds, finished);
-}
+    Map<String, StreamCursor> raised = new TreeMap<>(streams);
+    raised.replaceAll(
+        (name, cursor) ->
+            new StreamCursor(
+                cursor.position(),
+                Math.max(time, cursor.nextTime()),
+                cursor.backlogged(),
+                cursor.lookahead()));
+    return new ServerCursor(raised, progress, heldTenants, lossIds, finished);
+  }
 
-StreamCursor getStream(String stream) {
+  StreamCursor getStream(String stream) {
     return streams.getOrDefault(stream, StreamCursor.NEW);
   }
 }

@@ -1,6 +1,5 @@
 package dev.tallow.source.capture;
 
-import java.util.concurrent.atomic.LongAccumulator;
 import com.google.common.primitives.Bytes;
 import dev.tallow.common.store.Checksums;
 import dev.tallow.common.store.CommitLog;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAccumulator;
 
 /** One capture shard's directory in the spool: its commit log and its batch objects. */
 public final class Shard {
@@ -17,7 +17,7 @@ public final class Shard {
   private final ObjectStore objects;
   private final CommitLog<ShardState, ShardChange> log;
   private final String batchDirectory;
-private final LongAccumulator maxSampleTime = new LongAccumulator(Math::max, 0);
+  private final LongAccumulator maxSampleTime = new LongAccumulator(Math::max, 0);
 
   /** The cells of one slice, as consecutive pieces that decompress to {@code rawLength} bytes. */
   public record Content(List<byte[]> pieces, long rawLength) {}
@@ -36,13 +36,13 @@ private final LongAccumulator maxSampleTime = new LongAccumulator(Math::max, 0);
 
   public ShardState getState() throws IOException {
     ShardState state = log.getCached().state();
-maxSampleTime.accumulate(state.sampleTime());
-return state;
-}
+    maxSampleTime.accumulate(state.sampleTime());
+    return state;
+  }
 
-/** Returns the latest sample time that this process has seen, even if the spool has lost it. */
-long getMaxSampleTime() {
- return maxSampleTime.get();
+  /** Returns the latest sample time that this process has seen, even if the spool has lost it. */
+  long getMaxSampleTime() {
+    return maxSampleTime.get();
   }
 
   ShardState getRecent() throws IOException {

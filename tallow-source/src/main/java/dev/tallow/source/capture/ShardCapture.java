@@ -70,12 +70,13 @@ public final class ShardCapture {
     // Following the newest shard keeps the shards together when one agent's clock is wrong.
     long sampleTime =
         Math.max(Math.max(clock.millis(), base.sampleTime() + 1), shards.getView().getSampleTime());
-if (base.sampleTime() < shard.getMaxSampleTime()) {
- // The spool has gone back, but snapshots and watermarks of its lost times may still exist.
- long unusedTime = 1 + shards.listShards().stream().mapToLong(Shard::getMaxSampleTime).max().orElseThrow();
- sampleTime = Math.max(sampleTime, unusedTime);
- base = base.withMinCommitTime(unusedTime);
-}
+    if (base.sampleTime() < shard.getMaxSampleTime()) {
+      // The spool has gone back, but snapshots and watermarks of its lost times may still exist.
+      long unusedTime =
+          1 + shards.listShards().stream().mapToLong(Shard::getMaxSampleTime).max().orElseThrow();
+      sampleTime = Math.max(sampleTime, unusedTime);
+      base = base.withMinCommitTime(unusedTime);
+    }
     List<String> servers =
         source.listServers().stream()
             .filter(server -> shards.selectShard(server) == shard)

@@ -1,10 +1,10 @@
 package dev.tallow.source.capture;
 
 import com.google.common.collect.Maps;
-import java.util.TreeMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -42,11 +42,21 @@ public record ShardState(
   }
 
   /** Returns this state with cursors that give no unread entry a time before {@code time}. */
-ShardState withMinCommitTime(long time) {
- return new ShardState(revision, pass, sampleTime, progress, delays, new TreeMap<>(Maps.transformValues(servers, server -> server.withMinCommitTime(time))), marks, slices, collectedTo, walBytes);
-}
+  ShardState withMinCommitTime(long time) {
+    return new ShardState(
+        revision,
+        pass,
+        sampleTime,
+        progress,
+        delays,
+        new TreeMap<>(Maps.transformValues(servers, server -> server.withMinCommitTime(time))),
+        marks,
+        slices,
+        collectedTo,
+        walBytes);
+  }
 
-public Progress getProgress(String tenant) {
+  public Progress getProgress(String tenant) {
     return delays.getOrDefault(tenant, progress);
   }
 

@@ -36,9 +36,9 @@ public final class SnapshotTaker {
   private static final Duration ABANDON_TIMEOUT = Duration.ofMinutes(2);
 
   /** A request that outlasts its committed answer by this long means that the commit was lost. */
-private static final Duration STALE_REQUEST_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration STALE_REQUEST_TIMEOUT = Duration.ofSeconds(15);
 
-private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
   /** Snapshots that fail for a shorter time are routine while regions move. */
   private static final Duration STALL_DEADLINE = Duration.ofSeconds(20);
@@ -78,7 +78,7 @@ private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
       attempt = new Attempt(request, Math.max(request.notBefore(), spool.sealedTo()));
       attempts.put(tenant, attempt);
     }
-    
+
     if (attempt.committed) {
       return;
     }
@@ -139,7 +139,9 @@ private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
       long logFrom = listing == null ? minLogFrom : listing.logFrom();
       return request.full().equals(other.full())
           && request.generation() == other.generation()
-          && (committed ? context.clock().millis() - advancedAt < STALE_REQUEST_TIMEOUT.toMillis() : logFrom >= other.notBefore());
+          && (committed
+              ? context.clock().millis() - advancedAt < STALE_REQUEST_TIMEOUT.toMillis()
+              : logFrom >= other.notBefore());
     }
 
     void advance() throws IOException, InterruptedException {

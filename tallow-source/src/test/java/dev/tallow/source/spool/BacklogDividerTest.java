@@ -1,32 +1,34 @@
 package dev.tallow.source.spool;
 
-import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.api.BeforeEach;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.Event;
-import dev.tallow.common.objectstore.FileObjectStore;
-import java.util.HashMap;
-import java.io.IOException;
-import java.time.Instant;
-import java.time.InstantSource;
-import java.util.List;
-import java.util.Map;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Operation;
-import java.util.OptionalLong;
-import java.nio.file.Path;
-import java.util.Random;
-import dev.tallow.common.store.RunFormat;
 import dev.tallow.common.model.Segment;
-import dev.tallow.common.config.Settings;
-import dev.tallow.common.storage.Storages;
-import java.util.function.Supplier;
 import dev.tallow.common.model.TableSchema;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import dev.tallow.common.model.TimedOperation;
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.RunFormat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class BacklogDividerTest {
   private static final String TENANT = "acme";
   private static final byte[] FAMILY = {'f'};
@@ -34,7 +36,9 @@ class BacklogDividerTest {
 
   private final AtomicLong time = new AtomicLong(1_000_000);
   private final Random random = new Random(1);
-  private final Map<String, String> texts = new HashMap<>(Map.of("log.cap", "100MB", "link.bandwidth", "80Kbps", "log.seal-interval", "1s"));
+  private final Map<String, String> texts =
+      new HashMap<>(
+          Map.of("log.cap", "100MB", "link.bandwidth", "80Kbps", "log.seal-interval", "1s"));
   private final TableSchema schema = createSchema(1);
   private OptionalLong barrierTime = OptionalLong.of(0);
   private CappedSpool spool;
@@ -42,7 +46,12 @@ class BacklogDividerTest {
   private BacklogMerger merger;
 
   private static TableSchema createSchema(int maxVersions) {
-    return new TableSchema("t", Cell.EMPTY, List.of(new TableSchema.Family(FAMILY, maxVersions, 0, Integer.MAX_VALUE, TableSchema.KeepDeleted.FALSE, false)));
+    return new TableSchema(
+        "t",
+        Cell.EMPTY,
+        List.of(
+            new TableSchema.Family(
+                FAMILY, maxVersions, 0, Integer.MAX_VALUE, TableSchema.KeepDeleted.FALSE, false)));
   }
 
   @BeforeEach
@@ -50,7 +59,13 @@ class BacklogDividerTest {
     Supplier<Settings> settings = () -> new Settings(texts);
     InstantSource clock = () -> Instant.ofEpochMilli(time.get());
     spool = new CappedSpool(Storages.open(new FileObjectStore(directory)), settings, clock);
-    merger = new BacklogMerger(spool, settings, clock, new BacklogDivider(spool, settings, tenant -> List.of(schema), tenant -> () -> barrierTime));
+    merger =
+        new BacklogMerger(
+            spool,
+            settings,
+            clock,
+            new BacklogDivider(
+                spool, settings, tenant -> List.of(schema), tenant -> () -> barrierTime));
     queue = spool.open(TENANT);
     queue.register();
   }
@@ -61,11 +76,27 @@ class BacklogDividerTest {
       long to = time.addAndGet(1_000);
       byte[] value = new byte[VALUE_BYTES];
       random.nextBytes(value);
-      RunFormat.Writer writer = spool.getStorage().getRunFormat(queue.getState().tenant()).newWriter(RunFormat.Effort.FAST);
-      writer.append("t", new Cell(new byte[] {(byte) (index % rowCount)}, FAMILY, Cell.EMPTY, to, CellType.PUT, value, Cell.EMPTY, to, to));
+      RunFormat.Writer writer =
+          spool
+              .getStorage()
+              .getRunFormat(queue.getState().tenant())
+              .newWriter(RunFormat.Effort.FAST);
+      writer.append(
+          "t",
+          new Cell(
+              new byte[] {(byte) (index % rowCount)},
+              FAMILY,
+              Cell.EMPTY,
+              to,
+              CellType.PUT,
+              value,
+              Cell.EMPTY,
+              to,
+              to));
       RunFormat.Encoded part = writer.finish();
       queue.storePart(part);
-      queue.append(new Segment(queue.getState().sealedTo(), to, List.of(part.object()), List.of(), null));
+      queue.append(
+          new Segment(queue.getState().sealedTo(), to, List.of(part.object()), List.of(), null));
     }
   }
 
@@ -78,7 +109,11 @@ class BacklogDividerTest {
   }
 
   private static long countBackfillPuts(SpoolState state) {
-    return state.backfills().stream().flatMap(backfill -> backfill.parts().stream()).mapToLong(ObjectRef::rawBytes).sum() / VALUE_BYTES;
+    return state.backfills().stream()
+            .flatMap(backfill -> backfill.parts().stream())
+            .mapToLong(ObjectRef::rawBytes)
+            .sum()
+        / VALUE_BYTES;
   }
 
   @Test
@@ -89,7 +124,9 @@ class BacklogDividerTest {
 
     SpoolState state = mergeQueue();
 
-    assertThat(state.queue()).extracting(queued -> queued.segment().isNet()).containsExactly(false, true);
+    assertThat(state.queue())
+        .extracting(queued -> queued.segment().isNet())
+        .containsExactly(false, true);
     assertThat(countBackfillPuts(state)).isEqualTo(37);
     assertThat(queue.measureUsedBytes()).isEqualTo(state.getRetainedBytes());
   }
@@ -116,7 +153,13 @@ class BacklogDividerTest {
     assertThat(mergeQueue().backfills()).isEmpty();
 
     long to = time.addAndGet(1_000);
-    queue.append(new Segment(queue.getState().sealedTo(), to, List.of(), List.of(new TimedOperation(to, new Operation.AlterTable(schema))), null));
+    queue.append(
+        new Segment(
+            queue.getState().sealedTo(),
+            to,
+            List.of(),
+            List.of(new TimedOperation(to, new Operation.AlterTable(schema))),
+            null));
     sealPuts(20, 1);
 
     assertThat(countBackfillPuts(mergeQueue())).isEqualTo(19);
@@ -134,6 +177,9 @@ class BacklogDividerTest {
     assertThat(state.isDiscarding()).isFalse();
     assertThat(state.queue()).containsAll(divided.queue()).hasSize(3);
     assertThat(queue.measureUsedBytes()).isEqualTo(state.getQueuedBytes());
-    assertThat(state.events()).singleElement().extracting(Event::type, Event::gapTo).containsExactly(Event.Type.CAP_BREACH, divided.sealedTo() - 1);
+    assertThat(state.events())
+        .singleElement()
+        .extracting(Event::type, Event::gapTo)
+        .containsExactly(Event.Type.CAP_BREACH, divided.sealedTo() - 1);
   }
 }

@@ -233,21 +233,21 @@ class CappedSpoolTest {
   }
 
   @Test
-void tenantWithAShortTargetOutlastsASmallerOneThatIsAlsoOverItsShare() throws IOException {
- texts.put("tenants.urgent.target", "30s");
- seal(spool.open("small"));
- for (int round = 0; round < 80; round++) {
-   for (int index = 0; index < 9; index++) {
-     seal(spool.open(index < 5 ? "urgent" : "relaxed"));
-   }
- }
+  void tenantWithAShortTargetOutlastsASmallerOneThatIsAlsoOverItsShare() throws IOException {
+    texts.put("tenants.urgent.target", "30s");
+    seal(spool.open("small"));
+    for (int round = 0; round < 80; round++) {
+      for (int index = 0; index < 9; index++) {
+        seal(spool.open(index < 5 ? "urgent" : "relaxed"));
+      }
+    }
 
- assertThat(spool.open("relaxed").refresh().isDiscarding()).isTrue();
- assertThat(spool.open("urgent").refresh().events()).isEmpty();
- assertThat(spool.open("small").refresh().events()).isEmpty();
-}
+    assertThat(spool.open("relaxed").refresh().isDiscarding()).isTrue();
+    assertThat(spool.open("urgent").refresh().events()).isEmpty();
+    assertThat(spool.open("small").refresh().events()).isEmpty();
+  }
 
-@Test
+  @Test
   void breachThatTwoAgentsFindIsOneEvent() throws IOException {
     TenantSpool queue = spool.open("acme");
     seal(queue);

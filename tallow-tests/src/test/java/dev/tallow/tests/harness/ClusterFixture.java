@@ -1,23 +1,22 @@
 package dev.tallow.tests.harness;
 
-import dev.tallow.source.spool.CappedSpool;
-import java.time.InstantSource;
-import dev.tallow.hbase.store.ObjectStores;
-import dev.tallow.common.config.Settings;
-import dev.tallow.source.spool.Spool;
-import dev.tallow.common.store.Storage;
-import dev.tallow.common.storage.Storages;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.Storage;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Installation;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
+import dev.tallow.hbase.store.ObjectStores;
+import dev.tallow.source.spool.CappedSpool;
+import dev.tallow.source.spool.Spool;
 import dev.tallow.workload.CheckResult;
 import dev.tallow.workload.Cut;
 import dev.tallow.workload.Workload;
@@ -26,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -106,14 +106,15 @@ public final class ClusterFixture
     connections.remove(site).close();
   }
 
-  
   /** Opens the source's queues. They have no cap, so callers must not store parts. */
-public Spool openSpool() throws IOException {
- Storage storage = Storages.open(ObjectStores.open(cluster.getSpoolUri(), cluster.loadConfiguration(Site.SOURCE)));
- return new CappedSpool(storage, () -> new Settings(Map.of()), InstantSource.system());
-}
+  public Spool openSpool() throws IOException {
+    Storage storage =
+        Storages.open(
+            ObjectStores.open(cluster.getSpoolUri(), cluster.loadConfiguration(Site.SOURCE)));
+    return new CappedSpool(storage, () -> new Settings(Map.of()), InstantSource.system());
+  }
 
-/** Runs {@code bin/tallow ARGUMENTS --json} against this cluster. */
+  /** Runs {@code bin/tallow ARGUMENTS --json} against this cluster. */
   public CommandResult runCommand(String... arguments) throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of(arguments));
     command.addAll(List.of("--json", "--config", cluster.getConfigFile().toString()));

@@ -1,12 +1,13 @@
 package dev.tallow.tests.link;
 
-import java.util.ArrayList;
+import com.google.common.primitives.Longs;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
-import java.util.List;
-import com.google.common.primitives.Longs;
-import java.util.SplittableRandom;
 import dev.tallow.workload.Zipf;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
 /** Synthetic traffic for a table with one version, from mostly superseded to not at all. */
 enum BacklogTraffic {
   /** Messages of 1 kB, each deleted 500 messages later. */
@@ -43,10 +44,30 @@ enum BacklogTraffic {
         value = new byte[VALUE_BYTES];
         random.nextBytes(value);
       }
-      cells.add(new Cell(Longs.toByteArray(key), FAMILY, FAMILY, time, CellType.PUT, value, Cell.EMPTY, time, step * INCREMENTS_PER_STEP + index));
+      cells.add(
+          new Cell(
+              Longs.toByteArray(key),
+              FAMILY,
+              FAMILY,
+              time,
+              CellType.PUT,
+              value,
+              Cell.EMPTY,
+              time,
+              step * INCREMENTS_PER_STEP + index));
     }
     if (this == QUEUE && step >= QUEUE_LENGTH) {
-      cells.add(new Cell(Longs.toByteArray(step - QUEUE_LENGTH), FAMILY, Cell.EMPTY, time, CellType.DELETE_FAMILY, Cell.EMPTY, Cell.EMPTY, time, step * INCREMENTS_PER_STEP + 1));
+      cells.add(
+          new Cell(
+              Longs.toByteArray(step - QUEUE_LENGTH),
+              FAMILY,
+              Cell.EMPTY,
+              time,
+              CellType.DELETE_FAMILY,
+              Cell.EMPTY,
+              Cell.EMPTY,
+              time,
+              step * INCREMENTS_PER_STEP + 1));
     }
     return cells;
   }

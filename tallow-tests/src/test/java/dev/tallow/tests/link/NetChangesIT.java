@@ -1,20 +1,15 @@
 package dev.tallow.tests.link;
 
-import dev.tallow.source.spool.Spool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
-import dev.tallow.common.config.Settings;
-import dev.tallow.common.storage.Storages;
-import dev.tallow.common.store.Storage;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
-import dev.tallow.hbase.store.ObjectStores;
-import dev.tallow.source.spool.CappedSpool;
+import dev.tallow.source.spool.Spool;
 import dev.tallow.source.spool.SpoolState;
 import dev.tallow.tests.harness.ClusterFixture;
 import dev.tallow.tests.harness.CommandResult;
@@ -23,9 +18,7 @@ import dev.tallow.workload.Cut;
 import dev.tallow.workload.history.HistoryWorkload;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.apache.hadoop.hbase.TableName;

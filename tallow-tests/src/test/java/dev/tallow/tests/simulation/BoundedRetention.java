@@ -47,11 +47,12 @@ final class BoundedRetention extends Invariant {
         scheduler.count("gap " + gap.cause());
         boolean justified =
             switch (gap.cause()) {
- case CAP_BREACH -> scheduler.scenario.tightCap();
- case CAPTURE_LOSS -> scheduler.scenario.losesWals() || simulation.spoolSwap.isDone();
- case CORRUPTION, REPOSITORY_LOSS -> simulation.spoolSwap.isDone() || simulation.repositorySwap.isDone();
- default -> false;
-};
+              case CAP_BREACH -> scheduler.scenario.tightCap();
+              case CAPTURE_LOSS -> scheduler.scenario.losesWals() || simulation.spoolSwap.isDone();
+              case CORRUPTION, REPOSITORY_LOSS ->
+                  simulation.spoolSwap.isDone() || simulation.repositorySwap.isDone();
+              default -> false;
+            };
         require(
             justified || simulation.onceExcluded.contains(tenant.name()),
             "%s lost %s without cause",

@@ -110,18 +110,24 @@ class CaptureScenarioTest {
   }
 
   @ParameterizedTest
-@ValueSource(longs = {1, 2, 3})
-void anOfflineRegionDelaysOnlyItsOwnTenantsBaseline(long seed) {
- Simulation.run(Scenario.createFaultFree(seed, 0, false), simulation -> {
-   simulation.onceExcluded.add("n0");
-   simulation.cluster.unassignRegion("n0", 200_000);
-   simulation.scheduler.schedule(190_000, () -> assertThat(Chains.listWindows(getCatalog(simulation, "n0"))).isEmpty());
-   simulation.scheduler.schedule(40_000, () -> List.of("n1", "n2", "n3").forEach(name -> assertCurrent(simulation, name)));
-   simulation.scheduler.schedule(299_000, () -> assertCurrent(simulation, "n0"));
- });
-}
+  @ValueSource(longs = {1, 2, 3})
+  void anOfflineRegionDelaysOnlyItsOwnTenantsBaseline(long seed) {
+    Simulation.run(
+        Scenario.createFaultFree(seed, 0, false),
+        simulation -> {
+          simulation.onceExcluded.add("n0");
+          simulation.cluster.unassignRegion("n0", 200_000);
+          simulation.scheduler.schedule(
+              190_000,
+              () -> assertThat(Chains.listWindows(getCatalog(simulation, "n0"))).isEmpty());
+          simulation.scheduler.schedule(
+              40_000,
+              () -> List.of("n1", "n2", "n3").forEach(name -> assertCurrent(simulation, name)));
+          simulation.scheduler.schedule(299_000, () -> assertCurrent(simulation, "n0"));
+        });
+  }
 
-private static void assertCurrent(Simulation simulation, String name) {
+  private static void assertCurrent(Simulation simulation, String name) {
     assertThat(Chains.findNewestWindow(getCatalog(simulation, name)).map(Window::to))
         .as("recovery point of %s", name)
         .hasValueSatisfying(

@@ -1,7 +1,6 @@
 package dev.tallow.tests.simulation;
 
 import dev.tallow.common.model.Cell;
-import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.Backup;
@@ -10,10 +9,7 @@ import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.NetSegments;
 import dev.tallow.remote.catalog.RestorePlan;
 import dev.tallow.remote.catalog.Window;
-import dev.tallow.remote.image.TenantImage;
-import dev.tallow.remote.image.TenantImages;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -37,12 +33,12 @@ final class ExactRestore extends Invariant {
   }
 
   @Override
-void forgetRepository() {
-contentByCut.clear();
-netRanges.clear();
-}
+  void forgetRepository() {
+    contentByCut.clear();
+    netRanges.clear();
+  }
 
-@Override
+  @Override
   void check(TenantId tenant, CatalogState state) throws IOException {
     List<Backup> complete =
         state.backups().stream().filter(backup -> backup.state() == Backup.State.COMPLETE).toList();
@@ -98,7 +94,7 @@ netRanges.clear();
   private void checkCut(TenantId tenant, CatalogState state, long cut) throws IOException {
     RestorePlan plan =
         scheduler.scenario.bug().wrapPlan(Chains.planRestore(tenant, state, cut), state);
-List<Cell> cells = requireExactRestore(plan);
+    List<Cell> cells = requireExactRestore(plan);
     List<Cell> lastWrites =
         NamespaceHistory.listVisible(cells).stream()
             .filter(cell -> !NamespaceHistory.isOwnColumn(cell))

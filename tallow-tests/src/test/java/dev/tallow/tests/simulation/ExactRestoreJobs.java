@@ -2,22 +2,25 @@ package dev.tallow.tests.simulation;
 
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
 import dev.tallow.common.model.NamespaceSettings;
-import java.util.NavigableSet;
-import java.util.Optional;
 import dev.tallow.common.model.RefusedException;
+import dev.tallow.remote.image.TenantImage;
 import dev.tallow.remote.restore.RestoreSpec;
 import dev.tallow.remote.restore.RestoreStatus;
 import dev.tallow.remote.restore.RestoreTarget;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
-import dev.tallow.remote.image.TenantImage;
 import java.util.TreeSet;
-/** P1: a restore job publishes exactly its cut, and completes unless its repository was replaced. */
+
+/**
+ * P1: a restore job publishes exactly its cut, and completes unless its repository was replaced.
+ */
 final class ExactRestoreJobs extends Invariant {
   private final Map<String, NavigableSet<Cell>> stagedCellsByJob = new HashMap<>();
   private final Set<String> publishedNamespaces = new HashSet<>();
@@ -38,7 +41,12 @@ final class ExactRestoreJobs extends Invariant {
     }
     for (SimulatedServer server : simulation.listServers()) {
       for (RestoreStatus job : server.restores.listJobs()) {
-        require(job.state() == RestoreStatus.State.COMPLETE || (job.state() == RestoreStatus.State.FAILED && simulation.repositorySwap.isDone()), "%s has not completed", job);
+        require(
+            job.state() == RestoreStatus.State.COMPLETE
+                || (job.state() == RestoreStatus.State.FAILED
+                    && simulation.repositorySwap.isDone()),
+            "%s has not completed",
+            job);
       }
     }
   }
@@ -60,14 +68,19 @@ final class ExactRestoreJobs extends Invariant {
     }
 
     @Override
-    public void prepare(RestoreSpec spec, List<? extends TenantImage.TableDefinition> tables, List<List<byte[]>> splitKeys) throws IOException {
+    public void prepare(
+        RestoreSpec spec,
+        List<? extends TenantImage.TableDefinition> tables,
+        List<List<byte[]>> splitKeys)
+        throws IOException {
       process.injectFault();
       stagedCellsByJob.putIfAbsent(spec.id(), new TreeSet<>(Cell::compareKeys));
     }
 
     private NavigableSet<Cell> getStagedCells(RestoreSpec spec) throws IOException {
       process.injectFault();
-      return Optional.ofNullable(stagedCellsByJob.get(spec.id())).orElseThrow(() -> new IOException("restore " + spec.id() + " has no staging table"));
+      return Optional.ofNullable(stagedCellsByJob.get(spec.id()))
+          .orElseThrow(() -> new IOException("restore " + spec.id() + " has no staging table"));
     }
 
     @Override
@@ -78,12 +91,17 @@ final class ExactRestoreJobs extends Invariant {
     }
 
     @Override
-    public void seal(RestoreSpec spec, List<? extends TenantImage.TableDefinition> tables) throws IOException {
+    public void seal(RestoreSpec spec, List<? extends TenantImage.TableDefinition> tables)
+        throws IOException {
       getStagedCells(spec);
     }
 
     @Override
-    public List<String> publish(RestoreSpec spec, List<? extends TenantImage.TableDefinition> tables, NamespaceSettings settings) throws IOException {
+    public List<String> publish(
+        RestoreSpec spec,
+        List<? extends TenantImage.TableDefinition> tables,
+        NamespaceSettings settings)
+        throws IOException {
       requireCut(spec.tenant(), spec.cut(), settings, List.copyOf(getStagedCells(spec)));
       publishedNamespaces.add(spec.request().toNamespace());
       scheduler.count("restore job");

@@ -30,7 +30,7 @@ final class FreshRecoveryPoint extends Invariant {
   void checkSite() throws IOException {
     Scenario scenario = scheduler.scenario;
     long now = scheduler.getTime();
-if (!simulation.hasRecovered()) {
+    if (!simulation.hasRecovered()) {
       return;
     }
     long target = simulation.settings.get(PolicySettings.TARGET).toMillis();
@@ -49,7 +49,8 @@ if (!simulation.hasRecovered()) {
             tenant,
             age,
             state.logEnd(),
-            describeSource(name), state.findRunningFull(),
+            describeSource(name),
+            state.findRunningFull(),
             state.events());
       }
       // The standby's lag counts from the first cut that it can be baselined at.

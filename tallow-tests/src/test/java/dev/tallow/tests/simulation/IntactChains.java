@@ -1,11 +1,11 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.remote.catalog.Controls;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.catalog.Window;
 import java.io.IOException;
@@ -22,20 +22,20 @@ import java.util.Set;
 final class IntactChains extends Invariant {
   private final Set<String> seenComplete = new HashSet<>();
 
-/** The hold under which each backup was last seen complete. */
-private final Map<String, Controls.Hold> heldBackups = new HashMap<>();
+  /** The hold under which each backup was last seen complete. */
+  private final Map<String, Controls.Hold> heldBackups = new HashMap<>();
 
   IntactChains(Simulation simulation) {
     super("P2", simulation);
   }
 
   @Override
-void forgetRepository() {
-seenComplete.clear();
-heldBackups.clear();
-}
+  void forgetRepository() {
+    seenComplete.clear();
+    heldBackups.clear();
+  }
 
-@Override
+  @Override
   void check(TenantId tenant, CatalogState state) throws IOException {
     Map<String, Backup> backups = new HashMap<>();
     state.backups().forEach(backup -> backups.put(backup.id(), backup));
@@ -47,7 +47,7 @@ heldBackups.clear();
     for (Backup backup : state.backups()) {
       if (backup.state() == Backup.State.COMPLETE) {
         heldBackups.put(backup.id(), state.controls().hold());
-Window window = windows.get(backup.anchor());
+        Window window = windows.get(backup.anchor());
         require(
             window != null && backup.requireCut() <= window.to(), "%s is not restorable", backup);
         checkAncestor(backup, backups.get(backup.anchor()));
@@ -57,8 +57,11 @@ Window window = windows.get(backup.anchor());
         }
       } else if (backup.state() == Backup.State.EXPIRED) {
         Controls.Hold hold = state.controls().hold();
-require(hold == null || !hold.equals(heldBackups.get(backup.id())), "%s expired under a hold", backup);
-scheduler.count("expired backup");
+        require(
+            hold == null || !hold.equals(heldBackups.get(backup.id())),
+            "%s expired under a hold",
+            backup);
+        scheduler.count("expired backup");
       } else {
         require(!seenComplete.contains(backup.id()), "%s was complete", backup);
       }

@@ -1,14 +1,14 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.common.model.KeyRange;
-import dev.tallow.remote.catalog.RestorePlan;
-import dev.tallow.remote.image.TenantImage;
-import dev.tallow.remote.image.TenantImages;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.RestorePlan;
+import dev.tallow.remote.image.TenantImage;
+import dev.tallow.remote.image.TenantImages;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,8 +30,8 @@ abstract class Invariant {
 
   void checkSite() throws IOException, InterruptedException {}
 
-/** Forgets what was seen of a repository that has been replaced. */
-void forgetRepository() {}
+  /** Forgets what was seen of a repository that has been replaced. */
+  void forgetRepository() {}
 
   static List<Cell> readCells(CellCursor cursor) throws IOException {
     List<Cell> cells = new ArrayList<>();
@@ -44,8 +44,8 @@ void forgetRepository() {}
   }
 
   /** Restores {@code plan}, requires its cut, and returns its cells. */
-final List<Cell> requireExactRestore(RestorePlan plan) throws IOException {
-TenantId tenant = plan.tenant();
+  final List<Cell> requireExactRestore(RestorePlan plan) throws IOException {
+    TenantId tenant = plan.tenant();
     List<Cell> cells = new ArrayList<>();
     try (TenantImage image =
         TenantImages.open(simulation.repositoryStorage, simulation.repository.open(tenant), plan)) {
@@ -55,10 +55,10 @@ TenantId tenant = plan.tenant();
       }
       requireCut(tenant, plan.cut(), image.getSettings(), cells);
     }
-return cells;
-}
+    return cells;
+  }
 
-/** Requires that each row is a prefix of its history that {@code cut} allows. */
+  /** Requires that each row is a prefix of its history that {@code cut} allows. */
   final void requireCut(TenantId tenant, long cut, NamespaceSettings settings, List<Cell> cells) {
     NamespaceHistory history =
         simulation.cluster.histories.get(NamespaceHistory.parseSerial(settings));

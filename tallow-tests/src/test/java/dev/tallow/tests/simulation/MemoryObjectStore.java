@@ -1,6 +1,5 @@
 package dev.tallow.tests.simulation;
 
-import java.util.function.LongSupplier;
 import dev.tallow.common.store.ObjectStore;
 import java.io.FileNotFoundException;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 
 /** One site's disk. */
 public final class MemoryObjectStore implements ObjectStore {
@@ -18,7 +18,7 @@ public final class MemoryObjectStore implements ObjectStore {
   private final Map<String, Stored> syncedBeforeReplace = new TreeMap<>();
   private BiConsumer<String, Long> sizeListener = (name, difference) -> {};
   private LongSupplier clock = () -> 0;
-private long lastVersion;
+  private long lastVersion;
 
   private record Stored(byte[] content, long version) {}
 
@@ -49,23 +49,23 @@ private long lastVersion;
   }
 
   /** Makes modification times follow {@code clock}. They stay distinct. */
-void setClock(LongSupplier clock) {
- this.clock = clock;
-}
+  void setClock(LongSupplier clock) {
+    this.clock = clock;
+  }
 
-private Stored newVersion(byte[] content) {
- lastVersion = Math.max(lastVersion + 1, clock.getAsLong());
- return new Stored(content.clone(), lastVersion);
-}
+  private Stored newVersion(byte[] content) {
+    lastVersion = Math.max(lastVersion + 1, clock.getAsLong());
+    return new Stored(content.clone(), lastVersion);
+  }
 
-/** Makes this store an exact copy of {@code other}. */
-void copyFrom(MemoryObjectStore other) {
- List.copyOf(objects.keySet()).forEach(name -> put(name, null));
- other.objects.forEach(this::put);
- syncedBeforeReplace.clear();
-}
+  /** Makes this store an exact copy of {@code other}. */
+  void copyFrom(MemoryObjectStore other) {
+    List.copyOf(objects.keySet()).forEach(name -> put(name, null));
+    other.objects.forEach(this::put);
+    syncedBeforeReplace.clear();
+  }
 
-/** Undoes the writes that were not synced. */
+  /** Undoes the writes that were not synced. */
   void losePower() {
     syncedBeforeReplace.forEach(this::put);
     syncedBeforeReplace.clear();

@@ -33,11 +33,11 @@ final class OrderedSync extends Invariant {
   }
 
   @Override
-void forgetRepository() {
-followers.clear();
-}
+  void forgetRepository() {
+    followers.clear();
+  }
 
-@Override
+  @Override
   void check(TenantId tenant, CatalogState state) throws IOException {
     Follower follower = followers.computeIfAbsent(tenant, id -> new Follower());
     if (simulation.onceExcluded.contains(tenant.name()) || simulation.repositorySwap.isDone()) {

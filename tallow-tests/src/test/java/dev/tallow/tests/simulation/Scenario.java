@@ -48,18 +48,18 @@ record Scenario(
     /** The link also fails at random times. */
     LINK_OUTAGES,
     /** The source site is lost during a backfill, and the tenant is promoted. */
-SOURCE_LOSS,
-/** Regions stay unassigned for a while. */
-OFFLINE_REGIONS,
-/** Hosts die without closing connections, so only timeouts reveal it. */
-SILENT_HOST_LOSS,
-/** An operator sets holds and starts restore jobs, and the processes report status. */
-OPERATOR,
-/** An older or empty copy replaces the spool. */
-SPOOL_SWAP,
-/** An older or empty copy replaces the repository. */
-REPOSITORY_SWAP,
-/** The version limit of tables changes. */
+    SOURCE_LOSS,
+    /** Regions stay unassigned for a while. */
+    OFFLINE_REGIONS,
+    /** Hosts die without closing connections, so only timeouts reveal it. */
+    SILENT_HOST_LOSS,
+    /** An operator sets holds and starts restore jobs, and the processes report status. */
+    OPERATOR,
+    /** An older or empty copy replaces the spool. */
+    SPOOL_SWAP,
+    /** An older or empty copy replaces the repository. */
+    REPOSITORY_SWAP,
+    /** The version limit of tables changes. */
     SCHEMA_CHANGES
   }
 
@@ -82,7 +82,7 @@ REPOSITORY_SWAP,
     settings.put("policy.full-interval", "20s");
     settings.put("policy.retention", "15s");
     settings.put("repository.orphan-age", "20s");
-settings.put("restore.retry-timeout", "35s");
+    settings.put("restore.retry-timeout", "35s");
     settings.put("standby.job-threshold", seed % 2 == 0 ? "256MB" : "500B");
     settings.put("standby.load-batch-size", seed % 2 == 0 ? "2GiB" : "2kB");
     return new Scenario(
@@ -140,26 +140,51 @@ settings.put("restore.retry-timeout", "35s");
             Feature.SCHEMA_CHANGES));
   }
 
-/** As {@link #createBacklogged}, until the source site is lost during a backfill. */
-static Scenario createSourceLoss(long seed, PlantedBug bug) {
- return createBacklogged(seed, bug).withFeatures(Feature.SOURCE_LOSS);
-}
+  /** As {@link #createBacklogged}, until the source site is lost during a backfill. */
+  static Scenario createSourceLoss(long seed, PlantedBug bug) {
+    return createBacklogged(seed, bug).withFeatures(Feature.SOURCE_LOSS);
+  }
 
-/** Adds an operator and faults of whole hosts and stores to one of the other random scenarios. */
-static Scenario createOperated(long seed, PlantedBug bug) {
- Scenario scenario = (seed % 5 == 0 ? createBacklogged(seed, bug) : createShort(seed, bug))
-   .withFeatures(Feature.SPARSE_FAULTS, Feature.SCHEMA_CHANGES, Feature.OFFLINE_REGIONS, Feature.SILENT_HOST_LOSS, Feature.OPERATOR);
- return switch ((int) (seed % 4)) {
-   case 0 -> scenario;
-   case 1 -> scenario.withFeatures(Feature.SPOOL_SWAP);
-   case 2 -> scenario.withFeatures(Feature.REPOSITORY_SWAP);
-   default -> scenario.withFeatures(Feature.SPOOL_SWAP, Feature.REPOSITORY_SWAP);
- };
-}
+  /** Adds an operator and faults of whole hosts to one of the other random scenarios. */
+  static Scenario createOperated(long seed, PlantedBug bug) {
+    return (seed % 5 == 0 ? createBacklogged(seed, bug) : createShort(seed, bug))
+        .withFeatures(
+            Feature.SPARSE_FAULTS,
+            Feature.SCHEMA_CHANGES,
+            Feature.OFFLINE_REGIONS,
+            Feature.SILENT_HOST_LOSS,
+            Feature.OPERATOR);
+  }
 
-Scenario withFeatures(Feature... added) {
- return new Scenario(seed, tenantCount, tickMillis, faultTicks, totalTicks, faultRate, writesPerTick, skewMillis, tightCap, losesWals, longFullTicks, outageStartTick, outageTicks, settings, bug, Sets.immutableEnumSet(Sets.union(features, Set.of(added))));
-}
+  /** As {@link #createOperated}, and the spool, the repository or both are replaced. */
+  static Scenario createSwapped(long seed, PlantedBug bug) {
+    Scenario scenario = createOperated(seed, bug);
+    return switch ((int) (seed % 4)) {
+      case 1 -> scenario.withFeatures(Feature.SPOOL_SWAP);
+      case 2 -> scenario.withFeatures(Feature.REPOSITORY_SWAP);
+      default -> scenario.withFeatures(Feature.SPOOL_SWAP, Feature.REPOSITORY_SWAP);
+    };
+  }
+
+  Scenario withFeatures(Feature... added) {
+    return new Scenario(
+        seed,
+        tenantCount,
+        tickMillis,
+        faultTicks,
+        totalTicks,
+        faultRate,
+        writesPerTick,
+        skewMillis,
+        tightCap,
+        losesWals,
+        longFullTicks,
+        outageStartTick,
+        outageTicks,
+        settings,
+        bug,
+        Sets.immutableEnumSet(Sets.union(features, Set.of(added))));
+  }
 
   /**
    * The default policy for a week, in steps of five minutes, with a 28 h full and a 36 h outage.

@@ -52,11 +52,11 @@ final class Scheduler {
   }
 
   /** Returns the duration of a long fault, which ends with the period of faults at the latest. */
-long drawFaultMillis(double maxTicks) {
- return Math.min(drawMillis(maxTicks), getTimeOfTick(scenario.faultTicks()) - now);
-}
+  long drawFaultMillis(double maxTicks) {
+    return Math.min(drawMillis(maxTicks), getTimeOfTick(scenario.faultTicks()) - now);
+  }
 
-long drawSkew() {
+  long drawSkew() {
     return (random.nextInt(3) - 1) * scenario.skewMillis();
   }
 

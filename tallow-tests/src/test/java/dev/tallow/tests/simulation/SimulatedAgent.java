@@ -1,11 +1,11 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.operations.status.SourceReporter;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.link.Priorities;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Stalls;
 import dev.tallow.common.work.TaskRunner;
+import dev.tallow.operations.status.SourceReporter;
 import dev.tallow.source.capture.CaptureClock;
 import dev.tallow.source.capture.Shard;
 import dev.tallow.source.capture.ShardCapture;
@@ -64,10 +64,11 @@ final class SimulatedAgent {
     process.repeat(1, () -> process.runForEach(sequencer.listTenantsToSeal(), sequencer::runOnce));
     repeatForOwned(simulation.getMaintenanceTicks(), new SpoolCollector(spool)::runOnce);
     startBacklogWork(simulation, sequencer);
-if (simulation.scheduler.scenario.hasFeature(Scenario.Feature.OPERATOR)) {
- SourceReporter reporter = TruthfulStatus.createSourceReporter(simulation, storage, spool, process);
- process.repeat(2, () -> reporter.publish(process));
-}
+    if (simulation.scheduler.scenario.hasFeature(Scenario.Feature.OPERATOR)) {
+      SourceReporter reporter =
+          TruthfulStatus.createSourceReporter(simulation, storage, spool, process);
+      process.repeat(2, () -> reporter.publish(process));
+    }
 
     Priorities priorities = new Priorities(settings, process);
     SimulatedLink link = new SimulatedLink(simulation, process, priorities);

@@ -1,6 +1,5 @@
 package dev.tallow.tests.simulation;
 
-import java.util.LinkedHashMap;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
@@ -10,6 +9,7 @@ import dev.tallow.source.capture.WalEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,13 +26,12 @@ final class SimulatedCluster {
   final Map<String, List<Cell>> bulkLoads = new HashMap<>();
   final Map<String, SimulatedSnapshots.Content> snapshots = new TreeMap<>();
   final List<NamespaceHistory> histories = new ArrayList<>();
-  
 
-/** The incarnations that agents recorded outside the spool, by namespace serial. */
-final Map<Long, Long> incarnations = new HashMap<>();
+  /** The incarnations that agents recorded outside the spool, by namespace serial. */
+  final Map<Long, Long> incarnations = new HashMap<>();
 
-private final Map<SimulatedRegionServer, Long> retirementTimes = new LinkedHashMap<>();
-private final Scheduler scheduler;
+  private final Map<SimulatedRegionServer, Long> retirementTimes = new LinkedHashMap<>();
+  private final Scheduler scheduler;
   private final SimulatedRegionServer master;
   private final List<SimulatedRegionServer> liveServers = new ArrayList<>();
   private final Map<String, Table> tables = new TreeMap<>();
@@ -47,8 +46,8 @@ private final Scheduler scheduler;
     int startRow;
     int endRow;
     long sequenceId;
-boolean unassigned;
-}
+    boolean unassigned;
+  }
 
   /** One row as a snapshot holds it. */
   record RowSnapshot(List<Cell> cells, long maxSequenceId) {}
@@ -56,7 +55,7 @@ boolean unassigned;
   SimulatedCluster(Scheduler scheduler) {
     this.scheduler = scheduler;
     this.master = addServer();
-master.keepsEntries = scheduler.scenario.hasFeature(Scenario.Feature.SPOOL_SWAP);
+    master.keepsEntries = scheduler.scenario.hasFeature(Scenario.Feature.SPOOL_SWAP);
     IntStream.range(0, SERVER_COUNT).forEach(i -> liveServers.add(addServer()));
     IntStream.range(0, scheduler.scenario.tenantCount()).forEach(i -> createNamespace("n" + i));
     scheduler.repeat(1 / scheduler.scenario.writesPerTick(), () -> true, this::write);
@@ -65,9 +64,15 @@ master.keepsEntries = scheduler.scenario.hasFeature(Scenario.Feature.SPOOL_SWAP)
     scheduler.repeat(
         scheduler.scenario.scaleFaultInterval(4), scheduler::injectsFaults, this::injectFault);
     if (scheduler.scenario.hasFeature(Scenario.Feature.OFFLINE_REGIONS)) {
- scheduler.repeat(18, scheduler::injectsFaults, () -> unassignRegion("n" + scheduler.random.nextInt(scheduler.scenario.tenantCount()), scheduler.drawFaultMillis(15)));
-}
-if (scheduler.scenario.hasFeature(Scenario.Feature.SCHEMA_CHANGES)) {
+      scheduler.repeat(
+          18,
+          scheduler::injectsFaults,
+          () ->
+              unassignRegion(
+                  "n" + scheduler.random.nextInt(scheduler.scenario.tenantCount()),
+                  scheduler.drawFaultMillis(15)));
+    }
+    if (scheduler.scenario.hasFeature(Scenario.Feature.SCHEMA_CHANGES)) {
       scheduler.repeat(6, scheduler::injectsFaults, this::maybeAlterTable);
     }
   }
@@ -94,40 +99,49 @@ if (scheduler.scenario.hasFeature(Scenario.Feature.SCHEMA_CHANGES)) {
   }
 
   void retireServer(String name) {
- Optional.ofNullable(unretiredServers.remove(name)).ifPresent(server -> retirementTimes.put(server, scheduler.getTime()));
-}
+    Optional.ofNullable(unretiredServers.remove(name))
+        .ifPresent(server -> retirementTimes.put(server, scheduler.getTime()));
+  }
 
-/** The plugin's records are in the spool, so they return to their state at {@code copyTime}. Each plugin notices that by its counter there. */
-void restoreServerRecords(long copyTime) {
+  /**
+   * The plugin's records are in the spool, so they return to their state at {@code copyTime}. Each
+   * plugin notices that by its counter there.
+   */
+  void restoreServerRecords(long copyTime) {
 
- retirementTimes.forEach((server, time) -> {
-   if (server.startTime <= copyTime && time > copyTime) {
-     unretiredServers.put(server.name, server);
-   }
- });
- if (copyTime == 0) {
-   unretiredServers.values().forEach(server -> server.delete(Long.MAX_VALUE));
- }
-unretiredServers.values().forEach(SimulatedRegionServer::reportSpoolLoss);
-}
+    retirementTimes.forEach(
+        (server, time) -> {
+          if (server.startTime <= copyTime && time > copyTime) {
+            unretiredServers.put(server.name, server);
+          }
+        });
+    if (copyTime == 0) {
+      unretiredServers.values().forEach(server -> server.delete(Long.MAX_VALUE));
+    }
+    unretiredServers.values().forEach(SimulatedRegionServer::reportSpoolLoss);
+  }
 
-/** Closes a region of {@code tenant}, which then takes no writes or snapshots for {@code millis}. */
-void unassignRegion(String tenant, long millis) {
- Table table = tables.get(tenant);
- Region region = table == null ? null : scheduler.drawElement(table.regions());
- if (region == null || !isOnline(region)) {
-   return;
- }
- region.server.sync();
- region.unassigned = true;
- scheduler.count("offline region");
- scheduler.schedule(millis, () -> {
-   region.unassigned = false;
-   openRegion(table, region, region.epoch.regionId());
- });
-}
+  /**
+   * Closes a region of {@code tenant}, which then takes no writes or snapshots for {@code millis}.
+   */
+  void unassignRegion(String tenant, long millis) {
+    Table table = tables.get(tenant);
+    Region region = table == null ? null : scheduler.drawElement(table.regions());
+    if (region == null || !isOnline(region)) {
+      return;
+    }
+    region.server.sync();
+    region.unassigned = true;
+    scheduler.count("offline region");
+    scheduler.schedule(
+        millis,
+        () -> {
+          region.unassigned = false;
+          openRegion(table, region, region.epoch.regionId());
+        });
+  }
 
-private SimulatedRegionServer addServer() {
+  private SimulatedRegionServer addServer() {
     SimulatedRegionServer server = new SimulatedRegionServer(scheduler, "server" + nextId++);
     unretiredServers.put(server.name, server);
     return server;
@@ -329,7 +343,9 @@ private SimulatedRegionServer addServer() {
     server.crash();
     liveServers.set(liveServers.indexOf(server), addServer());
     scheduler.schedule(
-        scheduler.scenario.hasFeature(Scenario.Feature.SILENT_HOST_LOSS) ? scheduler.drawFaultMillis(20) : scheduler.drawMillis(5),
+        scheduler.scenario.hasFeature(Scenario.Feature.SILENT_HOST_LOSS)
+            ? scheduler.drawFaultMillis(20)
+            : scheduler.drawMillis(5),
         () -> {
           server.finishRecovery();
           for (Table table : tables.values()) {

@@ -1,14 +1,15 @@
 package dev.tallow.tests.simulation;
 
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.Controls;
-import java.io.IOException;
-import dev.tallow.common.model.KeyRange;
-import java.util.List;
-import dev.tallow.remote.restore.RestoreRequest;
-import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.Window;
+import dev.tallow.remote.restore.RestoreRequest;
+import java.io.IOException;
+import java.util.List;
+
 /** Expires backups in any order, sets and releases holds, and starts restore jobs. */
 final class SimulatedOperator {
   private final Simulation simulation;
@@ -36,43 +37,70 @@ final class SimulatedOperator {
   }
 
   private void repeatCommand(double ticks, Command command) {
-    scheduler.repeat(ticks, scheduler::injectsFaults, () -> {
-      List<TenantId> tenants = simulation.repository.listTenants();
-      if (!tenants.isEmpty()) {
-        postCommand(scheduler.drawElement(tenants), command);
-      }
-    });
+    scheduler.repeat(
+        ticks,
+        scheduler::injectsFaults,
+        () -> {
+          List<TenantId> tenants = simulation.repository.listTenants();
+          if (!tenants.isEmpty()) {
+            postCommand(scheduler.drawElement(tenants), command);
+          }
+        });
   }
 
   private void postCommand(TenantId tenant, Command command) throws IOException {
     CatalogState state = simulation.findCatalog(tenant).orElse(CatalogState.EMPTY);
-    simulation.drawServer().ifPresent(server -> server.process.post(0, () -> command.run(server, tenant, state), () -> {}));
+    simulation
+        .drawServer()
+        .ifPresent(
+            server -> server.process.post(0, () -> command.run(server, tenant, state), () -> {}));
   }
 
-  private void expireBackup(SimulatedServer server, TenantId tenant, CatalogState state) throws IOException {
+  private void expireBackup(SimulatedServer server, TenantId tenant, CatalogState state)
+      throws IOException {
     if (!state.backups().isEmpty()) {
       server.repository.open(tenant).expire(scheduler.drawElement(state.backups()).id());
     }
   }
 
-  private void startRestore(SimulatedServer server, TenantId tenant, CatalogState state) throws IOException {
+  private void startRestore(SimulatedServer server, TenantId tenant, CatalogState state)
+      throws IOException {
     List<Window> windows = Chains.listWindows(state);
     if (!windows.isEmpty()) {
       Window window = scheduler.drawElement(windows);
       long cut = scheduler.random.nextLong(window.from(), window.to() + 1);
-      server.restores.submit(new RestoreRequest(tenant.toString(), null, cut, "restored" + restoreCount++, null, null, KeyRange.ALL, false, RestoreRequest.Site.REMOTE), "r%011x%06x".formatted(scheduler.getTime(), restoreCount));
+      server.restores.submit(
+          new RestoreRequest(
+              tenant.toString(),
+              null,
+              cut,
+              "restored" + restoreCount++,
+              null,
+              null,
+              KeyRange.ALL,
+              false,
+              RestoreRequest.Site.REMOTE),
+          "r%011x%06x".formatted(scheduler.getTime(), restoreCount));
     }
   }
 
-  private void toggleHold(SimulatedServer server, TenantId tenant, CatalogState state) throws IOException {
+  private void toggleHold(SimulatedServer server, TenantId tenant, CatalogState state)
+      throws IOException {
     boolean held = state.controls().hold() == null && scheduler.injectsFaults();
-    server.repository.open(tenant).setHold(held ? new Controls.Hold(scheduler.getTime(), "an investigation") : null);
+    server
+        .repository
+        .open(tenant)
+        .setHold(held ? new Controls.Hold(scheduler.getTime(), "an investigation") : null);
     scheduler.count(held ? "hold" : "hold release");
   }
 
   private void releaseHoldsAfterFaults() throws IOException {
     for (TenantId tenant : simulation.repository.listTenants()) {
-      if (!scheduler.injectsFaults() && simulation.findCatalog(tenant).filter(state -> state.controls().hold() != null).isPresent()) {
+      if (!scheduler.injectsFaults()
+          && simulation
+              .findCatalog(tenant)
+              .filter(state -> state.controls().hold() != null)
+              .isPresent()) {
         postCommand(tenant, this::toggleHold);
       }
     }

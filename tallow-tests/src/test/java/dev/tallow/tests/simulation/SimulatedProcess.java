@@ -1,7 +1,5 @@
 package dev.tallow.tests.simulation;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import dev.tallow.common.format.ColumnarRunFormat;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.storage.Storages;
@@ -16,6 +14,8 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One life of an agent or server: its clock, its membership, and the faults at its storage calls.
@@ -24,7 +24,7 @@ import java.util.List;
 final class SimulatedProcess implements Ownership, InstantSource {
   private static final Logger LOG = LoggerFactory.getLogger(SimulatedProcess.class);
 
-private final Scheduler scheduler;
+  private final Scheduler scheduler;
   private final String name;
   private final List<SimulatedProcess> peers;
   private final long skewMillis;
@@ -32,8 +32,8 @@ private final Scheduler scheduler;
   private boolean busy;
   private long sessionExpiredUntil;
   private long partitionedUntil;
-private Runnable pausedAction;
-private int callsUntilPause;
+  private Runnable pausedAction;
+  private int callsUntilPause;
 
   /** Unwinds a crashed process, whose later calls all fail. */
   private static final class CrashError extends Error {
@@ -64,19 +64,19 @@ private int callsUntilPause;
   }
 
   /** Stops the process, which keeps its share of the work until its session times out. */
-void crashSilently(long timeoutMillis) {
- alive = false;
- scheduler.schedule(timeoutMillis, () -> peers.remove(this));
- scheduler.count("silent host loss");
-}
+  void crashSilently(long timeoutMillis) {
+    alive = false;
+    scheduler.schedule(timeoutMillis, () -> peers.remove(this));
+    scheduler.count("silent host loss");
+  }
 
-/** Runs {@code action} in the middle of a step, just before a later external effect. */
-void pauseAround(Runnable action) {
- pausedAction = action;
- callsUntilPause = scheduler.random.nextInt(60);
-}
+  /** Runs {@code action} in the middle of a step, just before a later external effect. */
+  void pauseAround(Runnable action) {
+    pausedAction = action;
+    callsUntilPause = scheduler.random.nextInt(60);
+  }
 
-/** Cuts the process off from ZooKeeper, so that it believes it owns everything. */
+  /** Cuts the process off from ZooKeeper, so that it believes it owns everything. */
   void partition(long millis) {
     partitionedUntil = scheduler.getTime() + millis;
     sessionExpiredUntil = partitionedUntil;
@@ -121,7 +121,7 @@ void pauseAround(Runnable action) {
         task.run(key);
       } catch (IOException | RefusedException e) {
         scheduler.count("failed step");
-LOG.warn("a step of {} failed at {}: {}", name, scheduler.getTime(), e.toString());
+        LOG.warn("a step of {} failed at {}: {}", name, scheduler.getTime(), e.toString());
       }
     }
   }
@@ -159,11 +159,11 @@ LOG.warn("a step of {} failed at {}: {}", name, scheduler.getTime(), e.toString(
 
   /** Called before each external effect. It may pause, crash or fail the process. */
   void injectFault() throws IOException {
-if (pausedAction != null && alive && busy && callsUntilPause-- == 0) {
- scheduler.schedule(scheduler.drawMillis(1), pausedAction::run);
- pausedAction = null;
- pauseFor(scheduler.scenario.tickMillis() + scheduler.drawMillis(5));
-}
+    if (pausedAction != null && alive && busy && callsUntilPause-- == 0) {
+      scheduler.schedule(scheduler.drawMillis(1), pausedAction::run);
+      pausedAction = null;
+      pauseFor(scheduler.scenario.tickMillis() + scheduler.drawMillis(5));
+    }
     double rate = scheduler.injectsFaults() ? scheduler.scenario.faultRate() : 0;
     if (alive && busy && rate > 0 && scheduler.drawBoolean(rate * 4)) {
       int kind = scheduler.random.nextInt(40);
@@ -183,12 +183,12 @@ if (pausedAction != null && alive && busy && callsUntilPause-- == 0) {
   }
 
   private void pauseFor(long millis) {
- sessionExpiredUntil = scheduler.getTime() + millis;
- scheduler.count("pause");
- scheduler.runUntil(scheduler.getTime() + millis);
-}
+    sessionExpiredUntil = scheduler.getTime() + millis;
+    scheduler.count("pause");
+    scheduler.runUntil(scheduler.getTime() + millis);
+  }
 
-/** Returns this process's access to {@code disk}, with the production formats. */
+  /** Returns this process's access to {@code disk}, with the production formats. */
   Storage connect(ObjectStore disk) {
     Storage storage = Storages.open(new Connection(disk));
     return new Storage(

@@ -16,20 +16,20 @@ import java.util.TreeSet;
 final class SimulatedRegionServer {
   private static final int ENTRIES_PER_FILE = 50;
 
-final String name;
-final long startTime;
+  final String name;
+  final long startTime;
   final Set<String> hostedTenants = new TreeSet<>();
   final Set<String> heldTenants = new TreeSet<>();
-  
-/** Set for a journal, whose released entries return with an older copy of the spool. */
-boolean keepsEntries;
 
-private final Scheduler scheduler;
+  /** Set for a journal, whose released entries return with an older copy of the spool. */
+  boolean keepsEntries;
+
+  private final Scheduler scheduler;
   private final long skewMillis;
   private final List<WalEntry> durable = new ArrayList<>();
   private final List<Unsynced> unsynced = new ArrayList<>();
   private final List<WalSource.Loss> sampleLosses = new ArrayList<>();
-private int deletedCount;
+  private int deletedCount;
   private long unreachableUntil;
   private boolean finished;
 
@@ -38,7 +38,7 @@ private int deletedCount;
   SimulatedRegionServer(Scheduler scheduler, String name) {
     this.scheduler = scheduler;
     this.name = name;
-this.startTime = scheduler.getTime();
+    this.startTime = scheduler.getTime();
     this.skewMillis = scheduler.drawSkew();
   }
 
@@ -87,10 +87,14 @@ this.startTime = scheduler.getTime();
   }
 
   void reportSpoolLoss() {
- sampleLosses.add(new WalSource.Loss(name + "-spool", Set.copyOf(hostedTenants), new Gap(Gap.Cause.CAPTURE_LOSS, "the spool was replaced")));
-}
+    sampleLosses.add(
+        new WalSource.Loss(
+            name + "-spool",
+            Set.copyOf(hostedTenants),
+            new Gap(Gap.Cause.CAPTURE_LOSS, "the spool was replaced")));
+  }
 
-void finishRecovery() {
+  void finishRecovery() {
     finished = true;
     heldTenants.clear();
   }
@@ -100,14 +104,17 @@ void finishRecovery() {
   }
 
   /** Ends a hold. Where the spool may go back, the entries of the open file stay readable. */
-void release(long offset) {
-if (keepsEntries) {
- return;
-}
- delete(scheduler.scenario.hasFeature(Scenario.Feature.SPOOL_SWAP) ? offset - offset % ENTRIES_PER_FILE : offset);
-}
+  void release(long offset) {
+    if (keepsEntries) {
+      return;
+    }
+    delete(
+        scheduler.scenario.hasFeature(Scenario.Feature.SPOOL_SWAP)
+            ? offset - offset % ENTRIES_PER_FILE
+            : offset);
+  }
 
-/** Deletes the entries before {@code offset}. */
+  /** Deletes the entries before {@code offset}. */
   void delete(long offset) {
     for (; deletedCount < Math.min(offset, durable.size()); deletedCount++) {
       durable.set(deletedCount, null);
@@ -121,7 +128,8 @@ if (keepsEntries) {
     return new WalSource.Sample(
         Map.of("wal", new WalPosition(name, durable.size())),
         finished,
-        Set.copyOf(heldTenants), List.copyOf(sampleLosses));
+        Set.copyOf(heldTenants),
+        List.copyOf(sampleLosses));
   }
 
   WalSource.Read read(long from, long end, long maxBytes) {

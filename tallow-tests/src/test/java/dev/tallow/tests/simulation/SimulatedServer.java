@@ -1,15 +1,11 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.operations.status.RemoteReporter;
-import dev.tallow.remote.restore.RestoreContext;
-import dev.tallow.remote.restore.RestoreRunner;
-import dev.tallow.remote.restore.RestoreStore;
-import dev.tallow.remote.restore.Restores;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Task;
 import dev.tallow.common.work.TaskRunner;
+import dev.tallow.operations.status.RemoteReporter;
 import dev.tallow.remote.catalog.BackfillReceiver;
 import dev.tallow.remote.catalog.ChainScheduler;
 import dev.tallow.remote.catalog.Collector;
@@ -17,6 +13,10 @@ import dev.tallow.remote.catalog.LogCompactor;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.full.FullServer;
 import dev.tallow.remote.receive.LogReceiver;
+import dev.tallow.remote.restore.RestoreContext;
+import dev.tallow.remote.restore.RestoreRunner;
+import dev.tallow.remote.restore.RestoreStore;
+import dev.tallow.remote.restore.Restores;
 import dev.tallow.remote.standby.JobWorker;
 import dev.tallow.remote.standby.StandbyApplier;
 import dev.tallow.remote.standby.StandbyCluster;
@@ -88,16 +88,25 @@ final class SimulatedServer {
     Settings frequentCompaction = new Settings(Map.of("repository.compaction-fan-in", "12"));
     repeatForOwned(
         maintenanceTicks, new LogCompactor(repository, () -> frequentCompaction)::runOnce);
-    
-RestoreContext restoreContext = new RestoreContext(settings, process, process, storage, repository, new RestoreStore(storage), site -> simulation.restoreJobs.connectTarget(process));
-this.restores = new Restores(restoreContext);
-if (simulation.scheduler.scenario.hasFeature(Scenario.Feature.OPERATOR)) {
- RestoreRunner runner = new RestoreRunner(restoreContext, Runnable::run);
- process.repeat(2, () -> process.runForEach(runner.listOwnedJobs(), runner::advanceJob));
- process.repeat(2, () -> process.runForEach(runner.listOwnedRanges(), runner::loadRange));
- RemoteReporter reporter = new RemoteReporter(storage, repository, settings, process, Runnable::run);
- process.repeat(2, () -> reporter.publish(process));
-}
+
+    RestoreContext restoreContext =
+        new RestoreContext(
+            settings,
+            process,
+            process,
+            storage,
+            repository,
+            new RestoreStore(storage),
+            site -> simulation.restoreJobs.connectTarget(process));
+    this.restores = new Restores(restoreContext);
+    if (simulation.scheduler.scenario.hasFeature(Scenario.Feature.OPERATOR)) {
+      RestoreRunner runner = new RestoreRunner(restoreContext, Runnable::run);
+      process.repeat(2, () -> process.runForEach(runner.listOwnedJobs(), runner::advanceJob));
+      process.repeat(2, () -> process.runForEach(runner.listOwnedRanges(), runner::loadRange));
+      RemoteReporter reporter =
+          new RemoteReporter(storage, repository, settings, process, Runnable::run);
+      process.repeat(2, () -> reporter.publish(process));
+    }
   }
 
   /** Runs a request of {@code agent}. The request or its response may be lost. */

@@ -1,20 +1,19 @@
 package dev.tallow.tests.simulation;
 
-import java.util.OptionalLong;
-
-import java.util.stream.Stream;
-import dev.tallow.common.model.TenantId;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.source.capture.WalPosition;
 import dev.tallow.source.capture.WalSource;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** One agent's access to the simulated cluster. */
 record SimulatedWalSource(SimulatedCluster cluster, SimulatedProcess process, PlantedBug bug)
@@ -34,26 +33,26 @@ record SimulatedWalSource(SimulatedCluster cluster, SimulatedProcess process, Pl
   }
 
   @Override
-public OptionalLong findNamespaceId(String tenant) throws IOException {
- process.injectFault();
- return cluster.findNamespace(tenant).stream().mapToLong(history -> history.serial).findAny();
-}
+  public OptionalLong findNamespaceId(String tenant) throws IOException {
+    process.injectFault();
+    return cluster.findNamespace(tenant).stream().mapToLong(history -> history.serial).findAny();
+  }
 
-@Override
-public OptionalLong findIncarnation(String tenant, long namespaceId) throws IOException {
- process.injectFault();
- return Stream.ofNullable(cluster.incarnations.get(namespaceId)).mapToLong(Long::longValue).findAny();
-}
+  @Override
+  public OptionalLong findIncarnation(String tenant, long namespaceId) throws IOException {
+    process.injectFault();
+    return Stream.ofNullable(cluster.incarnations.get(namespaceId))
+        .mapToLong(Long::longValue)
+        .findAny();
+  }
 
-@Override
-public void recordTenantId(TenantId tenant, long namespaceId) throws IOException {
- process.injectFault();
- cluster.incarnations.put(namespaceId, tenant.incarnation());
-}
+  @Override
+  public void recordTenantId(TenantId tenant, long namespaceId) throws IOException {
+    process.injectFault();
+    cluster.incarnations.put(namespaceId, tenant.incarnation());
+  }
 
-
-
-@Override
+  @Override
   public Sample sample(String server) throws IOException {
     return getServer(server).sample();
   }

@@ -1,11 +1,10 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.Storage;
-import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Repository;
 import java.io.IOException;
@@ -23,10 +22,10 @@ import java.util.function.Consumer;
 final class Simulation {
   static final int PROCESS_COUNT = 2;
 
-    /** The longest injected fault, the shipper's longest backoff, and a new baseline. */
+  /** The longest injected fault, the shipper's longest backoff, and a new baseline. */
   private static final int RECOVERY_TICKS = 50;
 
-final Scheduler scheduler;
+  final Scheduler scheduler;
   Settings settings;
   final SimulatedCluster cluster;
   final Map<String, SimulatedStandby.Copy> standbyCopies = new HashMap<>();
@@ -41,9 +40,9 @@ final Scheduler scheduler;
   final Storage repositoryStorage = Storages.open(repositoryDisk);
 
   Repository repository;
-final StoreSwap spoolSwap;
-final StoreSwap repositorySwap;
-final ExactRestoreJobs restoreJobs;
+  final StoreSwap spoolSwap;
+  final StoreSwap repositorySwap;
+  final ExactRestoreJobs restoreJobs;
   private final Scenario scenario;
   private final List<SimulatedProcess> agentProcesses = new ArrayList<>();
   private final List<SimulatedProcess> serverProcesses = new ArrayList<>();
@@ -52,7 +51,7 @@ final ExactRestoreJobs restoreJobs;
   private int processCount;
   private long agentsDownUntil;
   private long linkDownUntil;
-private boolean sourceLost;
+  private boolean sourceLost;
 
   private Simulation(Scenario scenario) {
     this.scenario = scenario;
@@ -60,11 +59,11 @@ private boolean sourceLost;
     this.settings = new Settings(scenario.settings());
     this.cluster = new SimulatedCluster(scheduler);
     this.repository = openRepository();
-this.spoolSwap = new StoreSwap(scheduler, "spool", spoolDisk);
-this.repositorySwap = new StoreSwap(scheduler, "repository", repositoryDisk);
-this.restoreJobs = new ExactRestoreJobs(this);
-spoolDisk.setClock(scheduler::getTime);
-repositoryDisk.setClock(scheduler::getTime);
+    this.spoolSwap = new StoreSwap(scheduler, "spool", spoolDisk);
+    this.repositorySwap = new StoreSwap(scheduler, "repository", repositoryDisk);
+    this.restoreJobs = new ExactRestoreJobs(this);
+    spoolDisk.setClock(scheduler::getTime);
+    repositoryDisk.setClock(scheduler::getTime);
     this.invariants =
         List.of(
             new ExactRestore(this),
@@ -72,7 +71,10 @@ repositoryDisk.setClock(scheduler::getTime);
             new BoundedRetention(this),
             new OrderedSync(this),
             new ExactStandby(this),
-            new FreshRecoveryPoint(this), new ExactPromotion(this), new TruthfulStatus(this), restoreJobs);
+            new FreshRecoveryPoint(this),
+            new ExactPromotion(this),
+            new TruthfulStatus(this),
+            restoreJobs);
   }
 
   /** Returns what the run exercised, or throws an {@link AssertionError} that names the seed. */
@@ -91,7 +93,7 @@ repositoryDisk.setClock(scheduler::getTime);
         scenario.scaleFaultInterval(5), scheduler::injectsFaults, simulation::injectFault);
     scheduler.repeat(simulation.getMaintenanceTicks(), () -> true, simulation::checkInvariants);
     new SimulatedOperator(simulation).scheduleCommands();
-simulation.scheduleSwaps();
+    simulation.scheduleSwaps();
     if (scenario.faultTicks() > 0) {
       scheduler.schedule(scenario.faultTicks() * scenario.tickMillis(), simulation::raiseLimits);
     }
@@ -103,36 +105,40 @@ simulation.scheduleSwaps();
   }
 
   private Repository openRepository() {
- return new Repository(repositoryStorage, () -> Instant.ofEpochMilli(scheduler.getTime()));
-}
+    return new Repository(repositoryStorage, () -> Instant.ofEpochMilli(scheduler.getTime()));
+  }
 
-private void scheduleSwaps() {
- if (scenario.hasFeature(Scenario.Feature.SPOOL_SWAP)) {
-   spoolSwap.scheduleSwap(agentProcesses, cluster::restoreServerRecords);
- }
- if (scenario.hasFeature(Scenario.Feature.REPOSITORY_SWAP)) {
-   repositorySwap.scheduleSwap(serverProcesses, copyTime -> {
-     repository = openRepository();
-     invariants.forEach(Invariant::forgetRepository);
-   });
- }
-}
+  private void scheduleSwaps() {
+    if (scenario.hasFeature(Scenario.Feature.SPOOL_SWAP)) {
+      spoolSwap.scheduleSwap(agentProcesses, cluster::restoreServerRecords);
+    }
+    if (scenario.hasFeature(Scenario.Feature.REPOSITORY_SWAP)) {
+      repositorySwap.scheduleSwap(
+          serverProcesses,
+          copyTime -> {
+            repository = openRepository();
+            invariants.forEach(Invariant::forgetRepository);
+          });
+    }
+  }
 
-/** Whether faults and outages have been over for the recovery time. */
-boolean hasRecovered() {
- long now = scheduler.getTime();
- int outageEnd = scenario.outageStartTick() + scenario.outageTicks();
- return !sourceLost && now >= scheduler.getTimeOfTick(scenario.faultTicks() + RECOVERY_TICKS)
-   && (now < scheduler.getTimeOfTick(scenario.outageStartTick()) || now >= scheduler.getTimeOfTick(outageEnd + RECOVERY_TICKS));
-}
+  /** Whether faults and outages have been over for the recovery time. */
+  boolean hasRecovered() {
+    long now = scheduler.getTime();
+    int outageEnd = scenario.outageStartTick() + scenario.outageTicks();
+    return !sourceLost
+        && now >= scheduler.getTimeOfTick(scenario.faultTicks() + RECOVERY_TICKS)
+        && (now < scheduler.getTimeOfTick(scenario.outageStartTick())
+            || now >= scheduler.getTimeOfTick(outageEnd + RECOVERY_TICKS));
+  }
 
-/** Stops the agents for the rest of the run. */
-void loseSource() {
- sourceLost = true;
- stopAgents(scenario.totalTicks() * scenario.tickMillis());
-}
+  /** Stops the agents for the rest of the run. */
+  void loseSource() {
+    sourceLost = true;
+    stopAgents(scenario.totalTicks() * scenario.tickMillis());
+  }
 
-double getMaintenanceTicks() {
+  double getMaintenanceTicks() {
     return Math.max(5, scenario.totalTicks() / 40.0);
   }
 
@@ -159,18 +165,18 @@ double getMaintenanceTicks() {
   }
 
   /** Returns nothing while a commit from before a swap makes the catalog unreadable. */
-Optional<CatalogState> findCatalog(TenantId tenant) throws IOException {
- try {
-  return Optional.of(peekCatalog(tenant));
- } catch (CorruptObjectException e) {
-  if (repositorySwap.isDone() && !hasRecovered()) {
-    return Optional.empty();
+  Optional<CatalogState> findCatalog(TenantId tenant) throws IOException {
+    try {
+      return Optional.of(peekCatalog(tenant));
+    } catch (CorruptObjectException e) {
+      if (repositorySwap.isDone() && !hasRecovered()) {
+        return Optional.empty();
+      }
+      throw e;
+    }
   }
-  throw e;
- }
-}
 
-void stopAgents(long millis) {
+  void stopAgents(long millis) {
     List.copyOf(agentProcesses).forEach(SimulatedProcess::crash);
     agentsDownUntil = Math.max(agentsDownUntil, scheduler.getTime() + millis);
   }
@@ -209,16 +215,15 @@ void stopAgents(long millis) {
       scheduler.count("power loss");
     } else if (kind == 1 && !processes.isEmpty()) {
       SimulatedProcess process = scheduler.drawElement(processes);
-if (scenario.hasFeature(Scenario.Feature.SILENT_HOST_LOSS)) {
- process.crashSilently(scheduler.drawFaultMillis(20));
-} else {
- process.crash();
-}
+      if (scenario.hasFeature(Scenario.Feature.SILENT_HOST_LOSS)) {
+        process.crashSilently(scheduler.drawFaultMillis(20));
+      } else {
+        process.crash();
+      }
     } else if (kind < 4 && !processes.isEmpty()) {
       scheduler.drawElement(processes).partition(scheduler.drawMillis(8));
     } else if (kind >= 4 && scenario.hasFeature(Scenario.Feature.LINK_OUTAGES)) {
-      linkDownUntil =
-          scheduler.getTime() + scheduler.drawFaultMillis(20);
+      linkDownUntil = scheduler.getTime() + scheduler.drawFaultMillis(20);
       scheduler.count("link outage");
     }
   }
@@ -234,7 +239,12 @@ if (scenario.hasFeature(Scenario.Feature.SILENT_HOST_LOSS)) {
 
   private void checkInvariants() throws IOException, InterruptedException {
     for (TenantId tenant : repository.listTenants()) {
-      Optional<CatalogState> state = findCatalog(tenant); for (Invariant invariant : invariants) { if (state.isPresent()) { invariant.check(tenant, state.get()); } }
+      Optional<CatalogState> state = findCatalog(tenant);
+      for (Invariant invariant : invariants) {
+        if (state.isPresent()) {
+          invariant.check(tenant, state.get());
+        }
+      }
     }
     for (Invariant invariant : invariants) {
       invariant.checkSite();

@@ -56,22 +56,33 @@ class SimulationTest {
   }
 
   @Test
-void promotionIsExactWhenTheSourceIsLostDuringABackfill() {
-Map<String, Long> counts = runSeeds(SEED_COUNT / 20, seed -> Scenario.createSourceLoss(seed, PlantedBug.NONE));
-if (SEED == null) {
- assertThat(counts).containsKey("promotion without backfill");
-}
-}
+  void promotionIsExactWhenTheSourceIsLostDuringABackfill() {
+    Map<String, Long> counts =
+        runSeeds(SEED_COUNT / 20, seed -> Scenario.createSourceLoss(seed, PlantedBug.NONE));
+    if (SEED == null) {
+      assertThat(counts).containsKey("promotion without backfill");
+    }
+  }
 
-@Test
-void promisesHoldThroughLostHostsAndReplacedStores() {
-Map<String, Long> counts = runSeeds(SEED_COUNT / 4, seed -> Scenario.createOperated(seed, PlantedBug.NONE));
-if (SEED == null) {
- assertThat(counts).containsKeys("old spool", "empty spool", "old repository", "empty repository", "offline region", "silent host loss", "bulk load", "schema change", "expired backup", "hold", "restore job", "healthy status");
-}
-}
+  @Test
+  void promisesHoldThroughLostHostsAndOperatorCommands() {
+    Map<String, Long> counts =
+        runSeeds(SEED_COUNT / 4, seed -> Scenario.createOperated(seed, PlantedBug.NONE));
+    if (SEED == null) {
+      assertThat(counts)
+          .containsKeys(
+              "offline region",
+              "silent host loss",
+              "bulk load",
+              "schema change",
+              "expired backup",
+              "hold",
+              "restore job",
+              "healthy status");
+    }
+  }
 
-@Test
+  @Test
   void promisesHoldThroughFaults() {
     Map<String, Long> counts =
         runSeeds(SEED_COUNT, seed -> Scenario.createShort(seed, PlantedBug.NONE));
@@ -112,7 +123,10 @@ if (SEED == null) {
   @Test
   void aSeedRepeatsItsRun() {
     for (long seed = 0; seed < 60; seed++) {
-      Scenario scenario = seed < 40 ? Scenario.createShort(seed, PlantedBug.NONE) : Scenario.createOperated(seed, PlantedBug.NONE);
+      Scenario scenario =
+          seed < 40
+              ? Scenario.createShort(seed, PlantedBug.NONE)
+              : Scenario.createOperated(seed, PlantedBug.NONE);
       assertThat(Simulation.run(scenario)).as("seed %d", seed).isEqualTo(Simulation.run(scenario));
     }
   }

@@ -1,14 +1,17 @@
 package dev.tallow.tests.simulation;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.List;
 import java.util.function.LongConsumer;
-/** Replaces a site's store by an older copy, or empties it, while one of its processes is paused. */
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces a site's store by an older copy, or empties it, while one of its processes is paused.
+ */
 final class StoreSwap {
   private static final Logger LOG = LoggerFactory.getLogger(StoreSwap.class);
 
-private final Scheduler scheduler;
+  private final Scheduler scheduler;
   private final String name;
   private final MemoryObjectStore store;
   private final MemoryObjectStore copy = new MemoryObjectStore();
@@ -25,31 +28,42 @@ private final Scheduler scheduler;
     return done;
   }
 
-  /** Schedules the swap within the period of faults; {@code listener} then gets the time of the copy, or zero for an empty store. */
+  /**
+   * Schedules the swap within the period of faults; {@code listener} then gets the time of the
+   * copy, or zero for an empty store.
+   */
   void scheduleSwap(List<SimulatedProcess> processes, LongConsumer listener) {
     Scenario scenario = scheduler.scenario;
-    long swapMillis = scenario.faultTicks() * scenario.tickMillis() / 2 + scheduler.drawMillis(scenario.faultTicks() / 2.0 - 5);
+    long swapMillis =
+        scenario.faultTicks() * scenario.tickMillis() / 2
+            + scheduler.drawMillis(scenario.faultTicks() / 2.0 - 5);
     if (scheduler.drawBoolean(0.7)) {
-      scheduler.schedule(scheduler.random.nextLong(swapMillis), () -> {
-        copy.copyFrom(store);
-        copyTime = scheduler.getTime();
-      });
+      scheduler.schedule(
+          scheduler.random.nextLong(swapMillis),
+          () -> {
+            copy.copyFrom(store);
+            copyTime = scheduler.getTime();
+          });
     }
-    Runnable swap = () -> {
-      if (!done) {
-        done = true;
-        store.copyFrom(copy);
-        scheduler.count((copyTime > 0 ? "old " : "empty ") + name);
-        LOG.warn("at {}, the {} returns to its state at {}", scheduler.getTime(), name, copyTime);
-listener.accept(copyTime);
-      }
-    };
-    scheduler.schedule(swapMillis, () -> {
-      if (!processes.isEmpty()) {
-        scheduler.drawElement(processes).pauseAround(swap);
-      }
-      // The process may crash first.
-      scheduler.schedule(4 * scenario.tickMillis(), swap::run);
-    });
+    Runnable swap =
+        () -> {
+          if (!done) {
+            done = true;
+            store.copyFrom(copy);
+            scheduler.count((copyTime > 0 ? "old " : "empty ") + name);
+            LOG.warn(
+                "at {}, the {} returns to its state at {}", scheduler.getTime(), name, copyTime);
+            listener.accept(copyTime);
+          }
+        };
+    scheduler.schedule(
+        swapMillis,
+        () -> {
+          if (!processes.isEmpty()) {
+            scheduler.drawElement(processes).pauseAround(swap);
+          }
+          // The process may crash first.
+          scheduler.schedule(4 * scenario.tickMillis(), swap::run);
+        });
   }
 }

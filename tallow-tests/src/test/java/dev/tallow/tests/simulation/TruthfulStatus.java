@@ -1,29 +1,30 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.operations.status.Coverage;
-import dev.tallow.source.spool.CappedSpool;
-import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.common.link.LinkStatus;
 import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.Storage;
+import dev.tallow.operations.status.Coverage;
+import dev.tallow.operations.status.RemoteReporter;
+import dev.tallow.operations.status.SourceProbe;
+import dev.tallow.operations.status.SourceReporter;
+import dev.tallow.operations.status.Status;
+import dev.tallow.operations.status.StatusMerger;
+import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
+import dev.tallow.source.spool.CappedSpool;
+import dev.tallow.source.spool.Spool;
+import dev.tallow.source.spool.SpoolState;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
-import dev.tallow.common.link.LinkStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import dev.tallow.operations.status.RemoteReporter;
 import java.util.Set;
-import dev.tallow.operations.status.SourceProbe;
-import dev.tallow.operations.status.SourceReporter;
-import dev.tallow.source.spool.Spool;
-import dev.tallow.source.spool.SpoolState;
-import dev.tallow.operations.status.Status;
-import dev.tallow.operations.status.StatusMerger;
-import dev.tallow.common.store.Storage;
-import dev.tallow.common.storage.Storages;
-import dev.tallow.common.model.TenantId;
 import java.util.concurrent.TimeUnit;
+
 /**
  * I12: status claims nothing that the true history contradicts, and reports every tenant healthy
  * once the recovery time has passed.
@@ -34,19 +35,31 @@ final class TruthfulStatus extends Invariant {
   }
 
   /** Returns a reporter with a probe that knows only whether log can cross the link. */
-  static SourceReporter createSourceReporter(Simulation simulation, Storage storage, Spool spool, InstantSource clock) {
-    SourceProbe probe = new SourceProbe() {
-      @Override
-      public Health readHealth() {
-        return new Health(0, null, new LinkStatus(simulation.isLinkUp(), 0, 0, Map.of(), Map.of()), Coverage.COMPLETE, List.of());
-      }
+  static SourceReporter createSourceReporter(
+      Simulation simulation, Storage storage, Spool spool, InstantSource clock) {
+    SourceProbe probe =
+        new SourceProbe() {
+          @Override
+          public Health readHealth() {
+            return new Health(
+                0,
+                null,
+                new LinkStatus(simulation.isLinkUp(), 0, 0, Map.of(), Map.of()),
+                Coverage.COMPLETE);
+          }
 
-      @Override
-      public Optional<CaptureProgress> findCaptureProgress(String tenant) {
-        return Optional.empty();
-      }
-    };
-    return new SourceReporter(storage, spool, probe, () -> simulation.settings, clock, Runnable::run);
+          @Override
+          public List<Event> listLossEvents() {
+            return List.of();
+          }
+
+          @Override
+          public Optional<CaptureProgress> findCaptureProgress(String tenant) {
+            return Optional.empty();
+          }
+        };
+    return new SourceReporter(
+        storage, spool, probe, () -> simulation.settings, clock, Runnable::run);
   }
 
   @Override
@@ -57,10 +70,20 @@ final class TruthfulStatus extends Invariant {
     InstantSource clock = () -> Instant.ofEpochMilli(scheduler.getTime());
     Storage storage = Storages.open(simulation.spoolDisk);
     Spool spool = new CappedSpool(storage, () -> simulation.settings, clock);
-    Status status = StatusMerger.mergeReports(
-        createSourceReporter(simulation, storage, spool, clock).readReport(null),
-        new RemoteReporter(simulation.repositoryStorage, simulation.repository, () -> simulation.settings, clock, Runnable::run).readReport(null),
-        null, List.of(), simulation.settings, scheduler.getTime());
+    Status status =
+        StatusMerger.mergeReports(
+            createSourceReporter(simulation, storage, spool, clock).readReport(null),
+            new RemoteReporter(
+                    simulation.repositoryStorage,
+                    simulation.repository,
+                    () -> simulation.settings,
+                    clock,
+                    Runnable::run)
+                .readReport(null),
+            null,
+            List.of(),
+            simulation.settings,
+            scheduler.getTime());
     Set<String> unhealthy = simulation.cluster.listTenants();
     for (Status.Tenant tenant : status.tenants()) {
       if (tenant.restorableTo() != null) {
@@ -74,7 +97,11 @@ final class TruthfulStatus extends Invariant {
         unhealthy.remove(tenant.name());
       }
     }
-    require(!simulation.hasRecovered() || (unhealthy.isEmpty() && status.problems().isEmpty()), "%s have not recovered: %s", unhealthy, status);
+    require(
+        !simulation.hasRecovered() || (unhealthy.isEmpty() && status.problems().isEmpty()),
+        "%s have not recovered: %s",
+        unhealthy,
+        status);
   }
 
   private void checkRecoveryPoint(Status.Tenant tenant) throws IOException {
@@ -85,18 +112,29 @@ final class TruthfulStatus extends Invariant {
     }
   }
 
-  /** The standby may be ahead of its sync point, so only writes that are never deleted are required. */
+  /**
+   * The standby may be ahead of its sync point, so only writes that are never deleted are required.
+   */
   private void checkSyncPoint(Status.Tenant tenant) {
     SimulatedStandby.Copy copy = simulation.standbyCopies.get(tenant.name());
     NamespaceHistory history = simulation.cluster.findNamespace(tenant.name()).orElse(null);
     long dueTime = tenant.syncPoint().toEpochMilli() - scheduler.scenario.getUncertaintyMillis();
-    Set<Cell> applied = Set.copyOf(copy == null ? List.of() : NamespaceHistory.listVisible(copy.cells.values()));
+    Set<Cell> applied =
+        Set.copyOf(copy == null ? List.of() : NamespaceHistory.listVisible(copy.cells.values()));
     for (int row = 0; history != null && row < NamespaceHistory.ROW_COUNT; row++) {
       List<NamespaceHistory.Change> changes = history.listChanges(row);
-      int dueCount = (int) changes.stream().filter(change -> change.durableTime() < dueTime).count();
-      List<Cell> current = NamespaceHistory.listVisible(history.getStoredCells(row, changes.size()));
+      int dueCount =
+          (int) changes.stream().filter(change -> change.durableTime() < dueTime).count();
+      List<Cell> current =
+          NamespaceHistory.listVisible(history.getStoredCells(row, changes.size()));
       for (Cell cell : NamespaceHistory.listVisible(history.getStoredCells(row, dueCount))) {
-        require(!NamespaceHistory.isOwnColumn(cell) || applied.contains(cell) || !current.contains(cell), "the standby lacks %s in %s", cell, tenant);
+        require(
+            !NamespaceHistory.isOwnColumn(cell)
+                || applied.contains(cell)
+                || !current.contains(cell),
+            "the standby lacks %s in %s",
+            cell,
+            tenant);
       }
     }
   }
@@ -108,10 +146,14 @@ final class TruthfulStatus extends Invariant {
     require(
         tenant.restorableTo() != null
             && tenant.restorableTo().toEpochMilli() >= oldestTime
-            && (tenant.held() || (tenant.syncPoint() != null && tenant.syncPoint().toEpochMilli() >= oldestSyncTime))
+            && (tenant.held()
+                || (tenant.syncPoint() != null
+                    && tenant.syncPoint().toEpochMilli() >= oldestSyncTime))
             && tenant.backfill() == null
             && !queue.isDiscarding(),
-        "%s is not healthy at %d", tenant, scheduler.getTime());
+        "%s is not healthy at %d",
+        tenant,
+        scheduler.getTime());
     scheduler.count("healthy status");
   }
 }
