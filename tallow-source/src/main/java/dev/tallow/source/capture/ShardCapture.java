@@ -18,6 +18,11 @@ import java.util.concurrent.Executor;
 public final class ShardCapture {
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(5);
 
+  /**
+   * Keeps entries that are read again inside the loss, also once epochs have raised their times.
+   */
+  private static final long ROLLBACK_MARGIN_MILLIS = 1_000;
+
   private final Shards shards;
   private final Shard shard;
   private final WalSource source;
@@ -74,7 +79,7 @@ public final class ShardCapture {
       // The spool has gone back, but snapshots and watermarks of its lost times may still exist.
       long unusedTime =
           1 + shards.listShards().stream().mapToLong(Shard::getMaxSampleTime).max().orElseThrow();
-      sampleTime = Math.max(sampleTime, unusedTime);
+      sampleTime = Math.max(sampleTime, unusedTime + ROLLBACK_MARGIN_MILLIS);
       base = base.withMinCommitTime(unusedTime);
     }
     List<String> servers =

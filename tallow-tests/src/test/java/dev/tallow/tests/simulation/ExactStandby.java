@@ -28,6 +28,10 @@ final class ExactStandby extends Invariant {
         || state.dropped()) {
       return;
     }
+    // An older repository may not know that the namespace was dropped.
+    if (copy == null && simulation.repositorySwap.isDone()) {
+      return;
+    }
     require(copy != null, "the standby lacks %s at %s", tenant, standby);
     if (copy.incarnation == tenant.incarnation() && copy.target.time() <= standby.watermark()) {
       requireCut(tenant, standby.watermark(), copy.settings, List.copyOf(copy.cells.values()));

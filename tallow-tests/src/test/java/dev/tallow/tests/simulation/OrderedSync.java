@@ -26,6 +26,7 @@ final class OrderedSync extends Invariant {
     NamespaceHistory history;
     long syncPoint;
     long gapEnd;
+    long contentEnd;
   }
 
   OrderedSync(Simulation simulation) {
@@ -44,6 +45,10 @@ final class OrderedSync extends Invariant {
       // Writes that precede the tenant id belong to the first baseline, not to the log.
       follower.gapEnd = Math.max(follower.gapEnd, tenant.incarnation());
     }
+    if (simulation.repositorySwap.isDone() && state.logEnd() >= follower.contentEnd) {
+      // An idle range that only the lost history connects to can replace an earlier one.
+      follower.syncPoint = Math.min(follower.syncPoint, state.logEnd());
+    }
     require(state.logEnd() >= follower.syncPoint, "the log of %s went back", tenant);
     long end =
         state.listSegments(follower.syncPoint, state.logEnd()).stream()
@@ -60,6 +65,7 @@ final class OrderedSync extends Invariant {
         apply(tenant, follower, cell);
       }
       follower.syncPoint = segment.to();
+      follower.contentEnd = segment.isIdle() ? follower.contentEnd : segment.to();
     }
     if (follower.syncPoint < end) {
       follower.syncPoint = end;

@@ -115,10 +115,23 @@ final class SimulatedCluster {
             unretiredServers.put(server.name, server);
           }
         });
+    List<WalEntry> lostOperations = master.removeEntriesAfter(copyTime);
     if (copyTime == 0) {
       unretiredServers.values().forEach(server -> server.delete(Long.MAX_VALUE));
     }
     unretiredServers.values().forEach(SimulatedRegionServer::reportSpoolLoss);
+    // The master journals the drops again, and then defines every namespace.
+    lostOperations.stream()
+        .filter(
+            entry ->
+                copyTime > 0
+                    && entry.payload().equals(new WalEntry.Change(new Operation.DropNamespace())))
+        .map(WalEntry::tenant)
+        .distinct()
+        .forEach(tenant -> journal(tenant, null, new Operation.DropNamespace()));
+    tables.forEach(
+        (name, table) ->
+            journal(name, null, new Operation.DefineNamespace(table.history().getSettings())));
   }
 
   /**

@@ -86,6 +86,14 @@ final class SimulatedRegionServer {
     unsynced.clear();
   }
 
+  /** Removes a journal's entries from after {@code time}, and returns them. */
+  List<WalEntry> removeEntriesAfter(long time) {
+    List<WalEntry> removed =
+        durable.stream().filter(entry -> entry.writeTime() - skewMillis > time).toList();
+    durable.subList(durable.size() - removed.size(), durable.size()).clear();
+    return removed;
+  }
+
   void reportSpoolLoss() {
     sampleLosses.add(
         new WalSource.Loss(
@@ -132,7 +140,10 @@ final class SimulatedRegionServer {
         List.copyOf(sampleLosses));
   }
 
-  WalSource.Read read(long from, long end, long maxBytes) {
+  WalSource.Read read(long from, long end, long maxBytes) throws IOException {
+    if (Math.max(from, end) > durable.size() || from > end) {
+      throw new IOException("the journal of " + name + " was replaced during the pass");
+    }
     List<WalSource.Loss> losses = new ArrayList<>();
     long start = Math.max(from, Math.min(end, deletedCount));
     if (start > from) {

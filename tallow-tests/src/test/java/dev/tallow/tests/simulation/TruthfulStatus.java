@@ -2,6 +2,7 @@ package dev.tallow.tests.simulation;
 
 import dev.tallow.common.link.LinkStatus;
 import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.Event;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.Storage;
@@ -26,7 +27,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * I12: status claims nothing that the true history contradicts, and reports every tenant healthy
+ * I12: status claims nothing that the true history contradicts, and reports every backup healthy
  * once the recovery time has passed.
  */
 final class TruthfulStatus extends Invariant {
@@ -45,7 +46,8 @@ final class TruthfulStatus extends Invariant {
                 0,
                 null,
                 new LinkStatus(simulation.isLinkUp(), 0, 0, Map.of(), Map.of()),
-                Coverage.COMPLETE);
+                Coverage.COMPLETE,
+                List.of());
           }
 
           @Override
@@ -94,6 +96,10 @@ final class TruthfulStatus extends Invariant {
       }
       if (tenant.state() == Status.State.HEALTHY) {
         checkHealth(tenant, spool.open(tenant.name()).refresh());
+      }
+      // FreshRecoveryPoint bounds the lag of a standby that is in the middle of a job.
+      if (tenant.consumers().get(0).state() == Status.State.HEALTHY
+          && Set.of(Status.State.HEALTHY, Status.State.CATCHING_UP).contains(tenant.state())) {
         unhealthy.remove(tenant.name());
       }
     }
