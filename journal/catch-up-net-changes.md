@@ -1,0 +1,58 @@
+# Net changes first
+
+## Problem
+
+Catch-up was near the bound for shipping the whole log, yet the largest tenant's recovery point kept
+ageing for about 22 h after a 36 h outage (computed). Only sending less first can shorten that.
+
+## What may be deferred
+
+A put may wait only if every cut from the end of its range on resolves the same without it, whatever
+the base and the later log hold. The agent sees neither.
+
+| option | result |
+| --- | --- |
+| Run the resolver over the range and send its output. | Wrong. A put under an earlier tombstone returns when a purge drops only the tombstone, and a newer version with a cell TTL expires. |
+| Defer only puts under a later tombstone or with the same key. | Provable from the range alone, but counters and hot keys gain nothing. |
+| Also defer excess versions. | Later version deletes and raised limits are safe, because the plugin logs what they expose. An earlier version tombstone with exactly the newer put's timestamp is not. |
+| Let the server check the base on arrival. | Scattered keys would read a whole table before the cut counts. Not built. |
+| Send a key-only placeholder for each column. | A counter's key is most of its bytes, and a version delete of the placeholder hides the evidence. Not built. |
+| **Defer excess versions only with timestamps inside the range, and check on each read.** | Only a future-dated tombstone can then interfere. `SupersededPutGuard` refuses that read and withdraws the cuts until the backfill. |
+
+`SupersededPutsTest` compared 400,000 random histories without future timestamps (no difference, no
+refusal) and 400,000 with them (no difference in any read that was not refused). The price is that an
+incremental can be complete and later fail, if a client dated a delete into the future.
+
+The schema was the second trap. HBase replaces a descriptor before the hook that journals the change, so
+a lowered limit can be read before the log shows it. A schema therefore counts only if no modification
+is running and the log has passed a barrier that started after the read.
+
+## Protocol
+
+- A net segment lists its missing parts by identity. Matching backfill by time range fails when a
+  receipt is lost and the source divides the range again: two segments then await one part.
+- Each part is committed by itself, because any subset of superseded puts is harmless. A server restart
+  costs only the parts in flight.
+- The loss of a backfill was first reported by the job that sends parts. On a 2 Mbps link it waited over
+  3 min behind the evicted parts in flight, so it has its own job.
+
+## Gains and costs
+
+The figures are in docs/catch-up.md.
+
+- Counters cost 8% more link bytes in all on the long backlog and 18% more on the short one, probably because
+  each division writes a small backfill part that compresses worse than a merged segment.
+- Merging 200 MB took 13 to 18 CPU seconds for the queue, 4 to 6 for hot keys and 2 to 4 for the mix,
+  against 1 to 4 oldest first; counters took 48 to 50 against 29. Append-only took 1.2 and 1.4 against 0.7
+  and 1.1: its backlog is decoded once more and never encoded. Two runs each, on a busy machine.
+- The mix sent 5% more on the cluster although it stored the same bytes. The probable cause is older than
+  this work: a head segment that takes three seal intervals to send makes the queue look stalled, and the merger
+  then replaces parts that have already crossed.
+- Windows end at 4 GiB of cells. A tenant that overwrites a far larger key set evenly gains little.
+- Stock replication was not measured on this traffic.
+
+## Eviction
+
+The largest tenant was always evicted, so one with a 30 s target went before those with 60 min. The victim
+is now the lowest priority, then the longest target, among the tenants over an equal share. Its backfill
+goes before its queue, since that costs history but no recovery point.
