@@ -45,7 +45,7 @@ final class TruthfulStatus extends Invariant {
             return new Health(
                 0,
                 null,
-                new LinkStatus(simulation.isLinkUp(), 0, 0, Map.of(), Map.of()),
+                new LinkStatus(simulation.isLinkUp(), 0, 0, Map.of(), Map.of(), null),
                 Coverage.COMPLETE,
                 List.of());
           }
