@@ -179,12 +179,14 @@ public final class LogReceiver {
     return due;
   }
 
-  private static void connectIdleRange(TenantCatalog tenant, Segment idle) {
+  private void connectIdleRange(TenantCatalog tenant, Segment idle) {
     long requiredLogEnd = Math.max(1, idle.from());
     try {
       if (tenant.getState().logEnd() < requiredLogEnd
           && tenant.refresh().logEnd() < requiredLogEnd) {
         tenant.appendSegments(List.of(idle), idle.from());
+ // Only a check that finds the log complete shows that the tenant writes to another server.
+ logCheckTimes.remove(tenant.getTenant());
       }
     } catch (IOException e) {
       LOG.warn("cannot check the log of idle tenant {}: {}", tenant.getTenant(), e.toString());
