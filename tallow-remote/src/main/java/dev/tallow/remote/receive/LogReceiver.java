@@ -185,8 +185,8 @@ public final class LogReceiver {
       if (tenant.getState().logEnd() < requiredLogEnd
           && tenant.refresh().logEnd() < requiredLogEnd) {
         tenant.appendSegments(List.of(idle), idle.from());
- // Only a check that finds the log complete shows that the tenant writes to another server.
- logCheckTimes.remove(tenant.getTenant());
+        // Only a check that finds the log complete shows that the tenant writes to another server.
+        logCheckTimes.remove(tenant.getTenant());
       }
     } catch (IOException e) {
       LOG.warn("cannot check the log of idle tenant {}: {}", tenant.getTenant(), e.toString());

@@ -19,6 +19,9 @@ final class StreamRead {
 
   private static final long NO_SEQUENCE_ID = Long.MIN_VALUE;
 
+  /** The key of a mark that says that the server has recently lost entries. */
+  private static final String LOSS_MARK = "loss";
+
   private final ShardState base;
   private final long latestTime;
 
@@ -91,6 +94,9 @@ final class StreamRead {
     reachedEnd = read.reachedEnd();
     walBytes += read.walBytes();
     read.losses().stream().filter(loss -> !losses.contains(loss)).forEach(losses::add);
+    if (!read.losses().isEmpty()) {
+      marks.put(LOSS_MARK, new ShardState.Mark(NO_SEQUENCE_ID, latestTime));
+    }
     read.entries().forEach(this::add);
     return advanced && !reachedEnd;
   }
@@ -116,6 +122,20 @@ final class StreamRead {
   private void add(WalEntry entry) {
     EpochKeys keys = getKeys(entry);
     String epochKey = keys.sliceKey();
+    if (entry.payload() instanceof WalEntry.Cells
+        && entry.epoch() != null
+        && hasMark(LOSS_MARK)
+        && !hasMark(keys.markKey())) {
+      // The opening may be among the lost entries, and without one no predecessor is ordered first.
+      add(
+          new WalEntry(
+              entry.tenant(),
+              entry.table(),
+              entry.epoch(),
+              entry.sequenceId(),
+              entry.writeTime(),
+              new WalEntry.RegionOpen()));
+    }
     if (markRewritten(entry, keys.markKey())) {
       return;
     }
@@ -164,6 +184,10 @@ final class StreamRead {
     // Truncating a region restarts its sequence ids under the same name.
     marks.put(key, new ShardState.Mark(NO_SEQUENCE_ID, latestTime));
     return false;
+  }
+
+  private boolean hasMark(String key) {
+    return marks.containsKey(key) || previousMarks.containsKey(key);
   }
 
   private boolean advanceMark(String key, long sequenceId) {
