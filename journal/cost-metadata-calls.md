@@ -1,0 +1,85 @@
+# Metadata calls and CPU time
+
+## Problem
+
+With 400 tenants, the NameNodes served thousands of calls a second, and each daemon had 350 to 540
+threads. The NameNodes' audit logs gave the calls by path, and a sampling profiler the CPU time.
+
+All cluster figures below are single runs on one busy machine: 3 agents and 3 servers, 400 Zipf
+tenants writing puts at 10 MB/s, default intervals, one DataNode per site, 48 s after 45 s of warm-up.
+That gives 28 segments a second. No restore was checked in them. A NameNode's metrics list each call
+twice, once with the prefix `Overall`; these totals count it once, with the DataNodes' reports.
+
+| calls per second, commit 6d87944 | |
+| --- | --- |
+| listings of catalogs | 1,045 |
+| listings of idle ranges, one with each refresh of a catalog | 446 |
+| listings of queues, parts and the quota ledger | 420 |
+| files at the source: 3 per segment, and checkpoints and reports | 103 files |
+| files at the remote site: 4 per segment, likewise | 131 files |
+
+A file costs a create, an `addBlock`, 1.5 to 1.7 `complete` calls, a rename, a DataNode's report and
+later a delete. With its two listings and its share of a checkpoint, a commit costs about 9.5 calls.
+The HDFS client's RPC threads alone had 13% of the agents' CPU time and 16% of the servers'.
+
+## Changes
+
+| | source calls/s | remote calls/s | files/s | cores | threads per daemon |
+| --- | --- | --- | --- | --- | --- |
+| commit 6d87944 | 1,344 | 2,519 | 234 | 3.95 | 355 to 542 |
+| notifications, one scheduler, shipping from memory | 249 | 1,065 | 143 | 1.88 | 154 to 217 |
+| those, one commit per standby step, fewer reads of the spool | 199 | 794 | 111 | 2.08 | 182 to 223 |
+
+The last run also had a new transport and a busier host. The changes were not timed apart, but the paths
+separate their counts: notifications removed about 1,300 remote listings a second, shipping from memory
+90 files a second at the source, and the standby's saved commit 29 files a second.
+
+**Notifications** are topics in the data of each member's ZooKeeper node. Connections between the
+processes would need a port and certificates at the source. A commit's content in the notification would
+save its read, but batches would then be deleted on the word of ZooKeeper. An owner's commits to its own
+tenants are not sent, because no other process follows them.
+
+**Shipping from memory.** A segment stayed in the spool for under a second, while its batches were
+durable too. Small parts inside their commit were rejected: at 83 MB/s, the smallest of 400 Zipf tenants
+has parts of about 165 kB (computed), and commits are stored twice. One object of watermarks replaces
+the commits of all tenants.
+
+**Compaction** merges 40 segments instead of 12. Computed for 83 MB/s, the largest tenant's cells are
+encoded once more instead of twice, and the median tenant's three times instead of four.
+
+**Placement.** The first rule moved only a tenant smaller than the difference between two processes. It
+stopped at 1.41 times the mean in the unit test. A large tenant may now leave a larger one, and a move
+is kept while no report names its tenant. The test then reaches 1.2.
+
+## What remains
+
+The target is 800 calls a second at both sites together, and 100 S3 PUT and LIST requests. The last run
+had 993 calls. Its creates and listings in the repository would be about 250 S3 requests, against 1,770
+for the first run. More daemons, RegionServers and log add to both.
+
+Each segment still costs the repository a part and two commits, about 25 calls or 7 S3 requests.
+
+| option | bound per segment (computed) | why not |
+| --- | --- | --- |
+| No listing before a commit | 23 calls, 5 requests | After a rollback of the store, every active tenant would write a stray commit. |
+| The standby's watermark in the next segment's commit | 16 calls, 4 requests | The sync point would be 12 s older. |
+| One commit for many tenants, at two a second per server | 6 calls and 1 request, plus 20 calls a second per server | It reaches both targets. A damaged commit would affect many tenants, and each tenant's key and erasure would need a place in it. Not built. |
+
+## Ten times the size
+
+`CaptureBenchmark`, a component benchmark, with 4,000 tenants, 1,000 servers, 833 MB/s and 12 agents in one
+JVM on an otherwise idle machine of 32 vCPUs. Three alternating runs of 90 s from an empty spool:
+
+| | captured MB/s | sealed MB/s | creates/s | cores |
+| --- | --- | --- | --- | --- |
+| commit 6d87944 | 674, 645, 659 | 265, 398, 393 | 327, 446, 468 | 28.0, 25.7, 24.8 |
+| with the changes | 735, 802, 789 | 480, 600, 534 | 118, 128, 127 | 27.5, 26.9, 27.2 |
+
+The benchmark divides by the nominal 90 s, and these runs overran it, so all rates err high. The worst age
+grew in every run: the machine's CPU time is the limit. At 250 MB/s a profile has 28 ms per MB: sorting and
+encoding 22%, zstd for batches 15%, the collector 10%, the compiler 10%, batch I/O 9%, and decoding commits
+6%. Uncompressed batches would save the 15% and double the batch I/O; that was not tried.
+
+One agent still seals a tenant, and one server receives it. Other agents could encode its parts, but the
+owner would read them back and send them, which leaves it about 40% of the work (estimated). Scaling
+further needs parts that any agent uploads to any server. Neither was built.
