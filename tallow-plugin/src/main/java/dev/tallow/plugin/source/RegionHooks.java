@@ -1,5 +1,7 @@
 package dev.tallow.plugin.source;
 
+import org.apache.hadoop.hbase.HConstants;
+
 import dev.tallow.plugin.CompactionOptions;
 import dev.tallow.plugin.FlushProbe;
 import dev.tallow.plugin.VersionLimitObserver;
@@ -155,6 +157,9 @@ final class RegionHooks extends VersionLimitObserver {
     fileChanges.completeRecovery();
     runIfEnabled(
         () -> {
+          if (skipsWal(batch)) {
+            recordLoss("another coprocessor made a write skip the WAL");
+          }
           // The shared lock keeps a concurrent delete from changing the decision.
           acquireLock(batchLock.readLock());
           if (needsResets(batch)) {
@@ -360,13 +365,26 @@ final class RegionHooks extends VersionLimitObserver {
 
   /** Must precede {@link #preBatchMutate}, by which time HBase has chosen not to sync. */
   private void upgradeDurability(Mutation mutation) {
-    Durability durability = mutation.getDurability();
-    if (durability == Durability.USE_DEFAULT) {
-      durability = region.getTableDescriptor().getDurability();
-    }
-    if (durability == Durability.SKIP_WAL || durability == Durability.ASYNC_WAL) {
+    Durability durability = getDurability(mutation);
+if (durability == Durability.SKIP_WAL || durability == Durability.ASYNC_WAL) {
       mutation.setDurability(Durability.SYNC_WAL);
     }
+  }
+
+  private Durability getDurability(Mutation mutation) {
+    return mutation.getDurability() == Durability.USE_DEFAULT
+        ? region.getTableDescriptor().getDurability()
+        : mutation.getDurability();
+  }
+
+  private boolean skipsWal(MiniBatchOperationInProgress<Mutation> batch) {
+    for (int index = 0; index < batch.size(); index++) {
+      if (batch.getOperationStatus(index).getOperationStatusCode() == HConstants.OperationStatusCode.NOT_RUN
+          && getDurability(batch.getOperation(index)) == Durability.SKIP_WAL) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A Put can carry tombstones too. */

@@ -128,7 +128,7 @@ class CaptureCompletenessIT {
     Tenant[] tenants = {
       createTenant("indexed"),
       createTenant("plain"),
-      createTenant("annotated"),
+      createTenant("annotated"), createTenant("skipping"),
       new Tenant("reserved", WALEdit.METAFAMILY)
     };
     waitUntilCurrent(tenants);
