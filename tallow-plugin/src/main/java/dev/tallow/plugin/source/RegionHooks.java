@@ -1,7 +1,5 @@
 package dev.tallow.plugin.source;
 
-import org.apache.hadoop.hbase.HConstants;
-
 import dev.tallow.plugin.CompactionOptions;
 import dev.tallow.plugin.FlushProbe;
 import dev.tallow.plugin.VersionLimitObserver;
@@ -21,6 +19,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
+import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.NotServingRegionException;
 import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
@@ -366,7 +365,7 @@ final class RegionHooks extends VersionLimitObserver {
   /** Must precede {@link #preBatchMutate}, by which time HBase has chosen not to sync. */
   private void upgradeDurability(Mutation mutation) {
     Durability durability = getDurability(mutation);
-if (durability == Durability.SKIP_WAL || durability == Durability.ASYNC_WAL) {
+    if (durability == Durability.SKIP_WAL || durability == Durability.ASYNC_WAL) {
       mutation.setDurability(Durability.SYNC_WAL);
     }
   }
@@ -379,7 +378,8 @@ if (durability == Durability.SKIP_WAL || durability == Durability.ASYNC_WAL) {
 
   private boolean skipsWal(MiniBatchOperationInProgress<Mutation> batch) {
     for (int index = 0; index < batch.size(); index++) {
-      if (batch.getOperationStatus(index).getOperationStatusCode() == HConstants.OperationStatusCode.NOT_RUN
+      if (batch.getOperationStatus(index).getOperationStatusCode()
+              == HConstants.OperationStatusCode.NOT_RUN
           && getDurability(batch.getOperation(index)) == Durability.SKIP_WAL) {
         return true;
       }

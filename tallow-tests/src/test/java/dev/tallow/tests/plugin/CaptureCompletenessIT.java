@@ -128,7 +128,8 @@ class CaptureCompletenessIT {
     Tenant[] tenants = {
       createTenant("indexed"),
       createTenant("plain"),
-      createTenant("annotated"), createTenant("skipping"),
+      createTenant("annotated"),
+      createTenant("skipping"),
       new Tenant("reserved", WALEdit.METAFAMILY)
     };
     waitUntilCurrent(tenants);

@@ -1,9 +1,8 @@
 package dev.tallow.tests.plugin;
 
-import org.apache.hadoop.hbase.client.Durability;
-
 import java.util.Optional;
 import org.apache.hadoop.hbase.KeyValue;
+import org.apache.hadoop.hbase.client.Durability;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.coprocessor.ObserverContext;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessor;
@@ -13,7 +12,10 @@ import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.wal.WALEdit;
 import org.apache.phoenix.hbase.index.wal.IndexedKeyValue;
 
-/** Adds cells that are not data to each put's WAL edit, as Apache Phoenix does, or makes the put skip the WAL. */
+/**
+ * Adds cells that are not data to each put's WAL edit, as Apache Phoenix does, or makes the put
+ * skip the WAL.
+ */
 public final class IndexingObserver implements RegionCoprocessor, RegionObserver {
   private static final byte[] NAME = Bytes.toBytes("index");
 
@@ -29,8 +31,8 @@ public final class IndexingObserver implements RegionCoprocessor, RegionObserver
       edit.add(IndexedKeyValue.newIndexedKeyValue(NAME, new Put(NAME).addColumn(NAME, NAME, NAME)));
     } else if (namespace.equals("annotated")) {
       edit.add(new KeyValue(put.getRow(), WALEdit.METAFAMILY, NAME, NAME));
-} else if (namespace.equals("skipping")) {
-put.setDurability(Durability.SKIP_WAL);
-}
-}
+    } else if (namespace.equals("skipping")) {
+      put.setDurability(Durability.SKIP_WAL);
+    }
+  }
 }
