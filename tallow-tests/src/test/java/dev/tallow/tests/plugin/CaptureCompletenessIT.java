@@ -139,8 +139,10 @@ class CaptureCompletenessIT {
       }
       SourceRig.archiveWals(admin);
     }
-    assertCopiesAreComplete(tenants);
-    assertThat(listLosses("plain")).isEmpty();
+    // The table whose writes skipped the WAL has a gap until its new baseline.
+waitUntilCurrent(tenants);
+assertCopiesAreComplete(tenants);
+assertThat(listLosses("plain")).isEmpty();
   }
 
   @Test
