@@ -161,6 +161,10 @@ final class RecordWriter {
 
   /** Runs {@code query} on the writer's thread, after every earlier write. */
   <T> T callAfterWrites(Callable<T> query) throws IOException {
+    // A check just after the kill switch was cleared must not wait for the next poll.
+    if (disabled && !flags.isDisabled()) {
+      disabled = false;
+    }
     synchronized (this) {
       if (disabled || backlogged) {
         throw new IOException(

@@ -23,6 +23,8 @@ class WalTrackerTest {
     Configuration configuration = HBaseConfiguration.create();
     configuration.set(HConstants.HBASE_DIR, directory.toURI().toString());
     configuration.set(PluginSettings.SPOOL_KEY, directory.toURI().toString());
+    // The WAL writer reads the configuration of its filesystem, which must be this one.
+    configuration.setBoolean("fs.file.impl.disable.cache", true);
     configuration.set(WALFactory.WAL_PROVIDER, "filesystem");
     configuration.setBoolean(CommonFSUtils.UNSAFE_STREAM_CAPABILITY_ENFORCE, false);
     assertThat(new File(directory, HConstants.HREGION_OLDLOGDIR_NAME).mkdir()).isTrue();

@@ -129,9 +129,10 @@ class InstallationIT {
     assertThat(guide.runScript("tallow check --site source", 1).stdout())
         .contains("kill switch is set");
     assertThat(guide.runSection("Kill switch")).contains("is set", "is clear");
-    assertThat(guide.runScript("tallow check --site source", 1).stdout())
+    // The plugin writes the records again that the uninstallation deleted.
+    assertThat(guide.runScript("tallow check --site source", 0).stdout())
         .doesNotContain("kill switch is set")
-        .containsPattern("failed +source +plugin +\\S+,\\d+,\\d+: ");
+        .containsPattern("ok +source +plugin +runs on");
     assertThat(guide.listPendingSections()).isEmpty();
   }
 

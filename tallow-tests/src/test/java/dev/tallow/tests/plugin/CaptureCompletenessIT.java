@@ -140,9 +140,9 @@ class CaptureCompletenessIT {
       SourceRig.archiveWals(admin);
     }
     // The table whose writes skipped the WAL has a gap until its new baseline.
-waitUntilCurrent(tenants);
-assertCopiesAreComplete(tenants);
-assertThat(listLosses("plain")).isEmpty();
+    waitUntilCurrent(tenants);
+    assertCopiesAreComplete(tenants);
+    assertThat(listLosses("plain")).isEmpty();
   }
 
   @Test
