@@ -65,7 +65,7 @@ public record CapacityPlan(
   private static final CapBudget REFERENCE_BUDGET = new CapBudget(1_000_000);
 
   /** A tenant's recent commits, and its segments that await merging. */
-  private static final int SPOOL_FILES_PER_TENANT = 60;
+  private static final int SPOOL_FILES_PER_TENANT = 20;
 
   /** Raw log per core with a full in flight, on 6 agents and 6 servers. */
   private static final double AGENT_BYTES_PER_CORE_SECOND = 10e6;
