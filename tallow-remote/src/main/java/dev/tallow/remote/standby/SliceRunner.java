@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.LoggerFactory;
 
 /** What one server has open for one epoch of a job, and the writing of its slices. Thread-safe. */
 final class SliceRunner implements Closeable {
@@ -31,6 +32,11 @@ final class SliceRunner implements Closeable {
     this.unindexedPuts = unindexedPuts;
     this.replica =
         resources.register(context.cluster().join(context.catalog().getTenant(), plan.epoch()));
+    LoggerFactory.getLogger(SliceRunner.class)
+        .info(
+            "running shares of a standby {} of {}",
+            plan.load() == null ? "step" : "load",
+            context.catalog().getTenant());
   }
 
   /** Whether {@code standby} has the job and the epoch that this runner serves. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SiteSettings;
 import dev.tallow.common.model.Cell;
@@ -22,11 +23,14 @@ import dev.tallow.tests.harness.ClusterFixture;
 import dev.tallow.workload.Cut;
 import dev.tallow.workload.history.HistoryWorkload;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
@@ -55,6 +59,7 @@ class StandbySyncIT {
               .withServers(2)
               .withNodes(Site.REMOTE, Role.REGIONSERVER, 2)
               .withSetting("node.session-timeout", "5s")
+              .withSetting("standby.job-threshold", "1MB")
               .withSetting("log.seal-interval", "1s"));
 
   private static final byte[] FAMILY = Bytes.toBytes("d");
@@ -137,6 +142,48 @@ class StandbySyncIT {
         .doesNotContain("standby");
   }
 
+  @Test
+  @Order(0)
+  void bothServersApplyALargeStep() throws Exception {
+    TableName name = TableName.valueOf("large", "t");
+    Connection source = FIXTURE.getConnection(Site.SOURCE);
+    AtomicInteger round = new AtomicInteger();
+    try (Admin admin = source.getAdmin();
+        Table table = source.getTable(name)) {
+      admin.createNamespace(NamespaceDescriptor.create("large").build());
+      admin.createTable(
+          TableDescriptorBuilder.newBuilder(name)
+              .setColumnFamily(ColumnFamilyDescriptorBuilder.of(FAMILY))
+              .build());
+      // The tenant's server takes every share that the other one has not claimed in time.
+      await()
+          .atMost(Duration.ofMinutes(5))
+          .until(
+              () -> {
+                byte[] value = Bytes.padTail(Bytes.toBytes(round.incrementAndGet()), 100_000);
+                table.put(
+                    IntStream.range(0, 100)
+                        .mapToObj(
+                            row -> new Put(Bytes.toBytes(row)).addColumn(FAMILY, FAMILY, value))
+                        .toList());
+                waitForStandby("large");
+                return hasRunShares("remote-server-1", "large")
+                    && hasRunShares("remote-server-2", "large");
+              });
+    }
+    try (Table table = FIXTURE.getConnection(Site.REMOTE).getTable(name);
+        ResultScanner rows = table.getScanner(new Scan())) {
+      assertThat(Lists.newArrayList(rows))
+          .hasSize(100)
+          .allMatch(row -> Bytes.toInt(row.value()) == round.get());
+    }
+  }
+
+  private static boolean hasRunShares(String server, String tenant) throws IOException {
+    return Files.readString(FIXTURE.getCluster().getLogFile(server))
+        .contains("running shares of a standby step of " + tenant);
+  }
+
   private static boolean hasRawCells(Table table, String row) throws IOException {
     byte[] key = Bytes.toBytes(row);
     try (ResultScanner scanner =
@@ -189,7 +236,7 @@ class StandbySyncIT {
       }
     }
     try (Table table = FIXTURE.getConnection(Site.REMOTE).getTable(TABLE)) {
-      FIXTURE.runJson("standby", "promote", "shop", "--dry-run");
+      FIXTURE.runJson("standby", "promote", "shop", "--dry-run", "--keep-copy");
       assertThatThrownBy(() -> table.put(createPut("promoted", 3)))
           .hasMessageContaining("read-only");
       JsonNode promotions = FIXTURE.runJson("standby", "promote", "--all");
