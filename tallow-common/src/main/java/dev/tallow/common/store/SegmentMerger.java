@@ -9,6 +9,7 @@ import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TimedOperation;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -41,6 +42,39 @@ public final class SegmentMerger {
     return joinSegments(segments, splitter.finish());
   }
 
+  /**
+   * Returns the longest prefix of {@code segments} whose merge has blocks of at most {@code
+   * maxRawBytes} open at once, but at least two segments. A merge decodes one block of each run.
+   */
+  public List<Segment> selectPrefix(List<Segment> segments, long maxRawBytes) throws IOException {
+    Map<String, Long> openBytesByTable = new HashMap<>();
+    for (int index = 0; index < segments.size(); index++) {
+      for (Map.Entry<String, List<LogPart>> table :
+          listPartsByTable(segments.subList(index, index + 1)).entrySet()) {
+        long openBytes =
+            openBytesByTable.merge(table.getKey(), computeOpenBytes(table.getValue()), Long::sum);
+        if (openBytes > maxRawBytes && index >= 2) {
+          return segments.subList(0, index);
+        }
+      }
+    }
+    return segments;
+  }
+
+  private static long computeOpenBytes(List<LogPart> parts) {
+    long blockBytes =
+        parts.stream()
+            .flatMap(part -> part.blocks().stream())
+            .mapToLong(RunFormat.Block::rawBytes)
+            .max()
+            .orElse(0);
+    return blockBytes * arrangeRuns(parts).size();
+  }
+
+  private static List<SortedRun> arrangeRuns(List<LogPart> parts) {
+    return SortedRun.arrange(parts.stream().map(LogPart::toPiece).toList());
+  }
+
   /** Receives cells in the order of a run. */
   @FunctionalInterface
   public interface CellSink {
@@ -49,9 +83,9 @@ public final class SegmentMerger {
 
   /** Passes every cell of {@code segments} to {@code sink}. */
   public void readCells(List<Segment> segments, CellSink sink) throws IOException {
-    for (Map.Entry<String, List<SortedRun.Piece>> table : listPiecesByTable(segments).entrySet()) {
+    for (Map.Entry<String, List<LogPart>> table : listPartsByTable(segments).entrySet()) {
       List<CellCursor> cursors = new ArrayList<>();
-      for (SortedRun run : SortedRun.arrange(table.getValue())) {
+      for (SortedRun run : arrangeRuns(table.getValue())) {
         cursors.add(run.read(KeyRange.ALL));
       }
       try (CellCursor cells = CellCursors.merge(cursors)) {
@@ -70,15 +104,14 @@ public final class SegmentMerger {
         segments.get(0).from(), segments.get(segments.size() - 1).to(), parts, operations, null);
   }
 
-  private Map<String, List<SortedRun.Piece>> listPiecesByTable(List<Segment> segments)
-      throws IOException {
-    Map<String, List<SortedRun.Piece>> inputs = new TreeMap<>();
+  private Map<String, List<LogPart>> listPartsByTable(List<Segment> segments) throws IOException {
+    Map<String, List<LogPart>> inputs = new TreeMap<>();
     for (Segment segment : segments) {
       for (ObjectRef part : segment.parts()) {
         for (LogPart table :
             LogPart.splitByTable(
                 format.open(store, directory, part), segment.from(), segment.to())) {
-          inputs.computeIfAbsent(table.getTable(), key -> new ArrayList<>()).add(table.toPiece());
+          inputs.computeIfAbsent(table.getTable(), key -> new ArrayList<>()).add(table);
         }
       }
     }

@@ -1,6 +1,5 @@
 package dev.tallow.hbase.store;
 
-import org.apache.hadoop.ipc.RemoteException;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.tallow.common.objectstore.StagedObjectStore;
@@ -24,22 +23,23 @@ import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.io.IOUtils;
+import org.apache.hadoop.ipc.RemoteException;
 
 /** Objects as HDFS files. A create takes four NameNode calls, and a read or a listing one. */
 final class HdfsObjectStore extends StagedObjectStore {
   private static final String MIN_BLOCK_SIZE_KEY = "dfs.namenode.fs-limits.min-block-size";
 
- /** The default of {@link #MIN_BLOCK_SIZE_KEY}, whose value only the NameNode knows. */
- private static final long BLOCK_UNIT_BYTES = 1 << 20;
+  /** The default of {@link #MIN_BLOCK_SIZE_KEY}, whose value only the NameNode knows. */
+  private static final long BLOCK_UNIT_BYTES = 1 << 20;
 
- private static final int BUFFER_BYTES = 64 << 10;
+  private static final int BUFFER_BYTES = 64 << 10;
 
   /** The spool holds every tenant's cells unencrypted, and by default all users may read a file. */
   private static final FsPermission PERMISSION = FsPermission.valueOf("-rw-rw----");
 
   private final DistributedFileSystem fileSystem;
   private final Path root;
- private volatile boolean smallBlocksRefused;
+  private volatile boolean smallBlocksRefused;
 
   /** Each open is a NameNode call, and a batch or a run is read in many ranges. */
   private final Cache<String, FSDataInputStream> openFiles =
@@ -101,13 +101,25 @@ final class HdfsObjectStore extends StagedObjectStore {
   }
 
   /** A DataNode reserves a whole block for each open file, so the block size follows the length. */
-  private FSDataOutputStream createFile(Path path, int length, EnumSet<CreateFlag> flags) throws IOException {
+  private FSDataOutputStream createFile(Path path, int length, EnumSet<CreateFlag> flags)
+      throws IOException {
     long defaultBytes = fileSystem.getDefaultBlockSize(path);
-    long blockBytes = smallBlocksRefused ? defaultBytes : Math.min(defaultBytes, (length / BLOCK_UNIT_BYTES + 1) * BLOCK_UNIT_BYTES);
+    long blockBytes =
+        smallBlocksRefused
+            ? defaultBytes
+            : Math.min(defaultBytes, (length / BLOCK_UNIT_BYTES + 1) * BLOCK_UNIT_BYTES);
     try {
-      return fileSystem.create(path, PERMISSION, flags, BUFFER_BYTES, fileSystem.getDefaultReplication(path), blockBytes, null);
+      return fileSystem.create(
+          path,
+          PERMISSION,
+          flags,
+          BUFFER_BYTES,
+          fileSystem.getDefaultReplication(path),
+          blockBytes,
+          null);
     } catch (RemoteException e) {
-      if (blockBytes == defaultBytes || !String.valueOf(e.getMessage()).contains(MIN_BLOCK_SIZE_KEY)) {
+      if (blockBytes == defaultBytes
+          || !String.valueOf(e.getMessage()).contains(MIN_BLOCK_SIZE_KEY)) {
         throw e;
       }
       smallBlocksRefused = true;

@@ -32,10 +32,19 @@ public final class LogCompactor {
   /** Rewriting a segment below this size costs less than opening it, so it joins any group. */
   private static final long SMALL_SEGMENT_BYTES = 256 << 10;
 
+  /** An open block takes about twice its raw size, so all merges use a fifth of the heap. */
+  private static final int HEAP_DIVISOR = 10;
+
+  private final long heapBytes;
   private final Repository repository;
   private final Supplier<Settings> settings;
 
   public LogCompactor(Repository repository, Supplier<Settings> settings) {
+    this(repository, settings, Runtime.getRuntime().maxMemory());
+  }
+
+  LogCompactor(Repository repository, Supplier<Settings> settings, long heapBytes) {
+    this.heapBytes = heapBytes;
     this.repository = repository;
     this.settings = settings;
   }
@@ -43,26 +52,32 @@ public final class LogCompactor {
   /** Merges one group of segments, and returns whether there was one. */
   public boolean runOnce(TenantId tenant) throws IOException {
     TenantRepository catalog = repository.open(tenant);
-    List<Segment> group =
+    List<Segment> tier =
         selectGroup(
             catalog.getState(),
             settings.get().get(CatalogSettings.COMPACTED_SEGMENT_SIZE),
             settings.get().get(CatalogSettings.COMPACTION_FAN_IN));
-    if (group.isEmpty()) {
+    if (tier.isEmpty()) {
       return false;
     }
     Storage storage = catalog.getStorage();
+    SegmentMerger merger =
+        new SegmentMerger(storage.objects(), catalog.getDirectory(), storage.getRunFormat(tenant));
+    List<Segment> group;
     Segment merged;
     try {
+      group =
+          merger.selectPrefix(
+              tier,
+              heapBytes / HEAP_DIVISOR / settings.get().get(CatalogSettings.COMPACTION_THREADS));
       merged =
-          new SegmentMerger(storage.objects(), catalog.getDirectory(), storage.getRunFormat(tenant))
-              .merge(
-                  group,
-                  RunFormat.Effort.LINK,
-                  MAX_PART_BYTES,
-                  part -> catalog.storePart(part.object(), part.content()));
+          merger.merge(
+              group,
+              RunFormat.Effort.LINK,
+              MAX_PART_BYTES,
+              part -> catalog.storePart(part.object(), part.content()));
     } catch (CorruptObjectException | FileNotFoundException | EOFException e) {
-      new Verifier(repository).verifySegments(tenant, group);
+      new Verifier(repository).verifySegments(tenant, tier);
       throw e;
     }
     Set<String> inputNames = CatalogUpdate.listPartNames(group);

@@ -277,4 +277,26 @@ class RetentionTest {
     fixture.collect(settings);
     assertThat(fixture.getBackup(old.id()).state()).isEqualTo(Backup.State.EXPIRED);
   }
+
+  @Test
+  void compactionMergesOnlyTheSegmentsWhoseBlocksFitTheHeap(@TempDir Path directory)
+      throws IOException {
+    RepositoryFixture fixture = new RepositoryFixture(directory);
+    fixture.completeFull();
+    for (int i = 0; i < 45; i++) {
+      fixture.appendRow();
+    }
+    List<Segment> before = fixture.catalog.refresh().log();
+    long blockBytes = before.get(before.size() - 1).getRawBytes();
+
+    // Each of the two threads may open ten such blocks.
+    new LogCompactor(fixture.repository, () -> new Settings(Map.of()), 200 * blockBytes)
+        .runOnce(TENANT);
+
+    CatalogState after = fixture.catalog.refresh();
+    assertThat(after.log().stream().mapToLong(Segment::getRawBytes).max().orElseThrow())
+        .isBetween(8 * blockBytes, 10 * blockBytes);
+    fixture.collect(Map.of());
+    assertComplete(fixture, Chains.planLatest(TENANT, after));
+  }
 }
