@@ -12,6 +12,7 @@ while its standby had no copy.
 | A baseline that never started | The drop of the namespace's earlier id was lost, and the running fulls of both ids reset each other's snapshots. | An id with a successor has no fulls. |
 | A restore job that ran for good | It was retired across the swap, so it had a spec but no outcome. | A job that is neither active nor finished fails. |
 | A restore without a write, and two namespaces under one id | With clocks 6 s apart, capture reused commit times that a snapshot or an in-memory watermark had passed. | An agent that sees a shard go back continues after every time that it has seen. |
+| Two namespaces under one id, or a queue that never moved | The batch collector trusted its cached queue and removed a drop that the older queue had yet to seal. | It reads the queue before it removes a drop. |
 | A commit log that stayed corrupt | A writer created a commit in an emptied store and died. | Readers supersede it. |
 
 A wrong guess: the first runs lost writes when an old spool's WALs were all still there, and a check of
@@ -20,3 +21,7 @@ lacked that. The check was dropped.
 
 The checker allows three things only after a repository swap: a catalog that does not know of a drop, an
 idle range at the end of the log that shrinks, and a failed restore job.
+
+One stall remains. A process that is paused while it trims a commit log deletes the objects of the copy, and
+no store has a conditional delete. The log is then reported corrupt (3 of 600 seeds), and the simulated
+operator puts the copy back again.

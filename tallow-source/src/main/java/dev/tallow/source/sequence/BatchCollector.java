@@ -6,6 +6,7 @@ import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.config.SelectionSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.Operation;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.source.capture.CaptureView;
@@ -207,7 +208,8 @@ public final class BatchCollector {
       // The owner publishes each seal as a watermark, unless it fails first.
       long timeout = queue.getState().tenant() == null ? interval : 2 * interval;
       if (Math.abs(now - known.since()) < timeout
-          && !isSealDue(tenant, slices, knownTime, timeout)) {
+          && !isSealDue(tenant, slices, knownTime, timeout)
+          && !containsDrop(slices)) {
         return new SealedTime(knownTime, knownTime);
       }
       sealedTimesByTenant.put(tenant, new Stall(knownTime, now));
@@ -399,5 +401,15 @@ public final class BatchCollector {
 
   private static long sumBytes(List<Slice> slices) {
     return slices.stream().mapToLong(Slice::getStoredBytes).sum();
+  }
+
+  /**
+   * A gap replaces slices that are removed too early, as a cached queue can cause once an older
+   * copy has replaced the spool. Nothing replaces a drop, so its removal needs the stored queue.
+   */
+  private static boolean containsDrop(List<Slice> slices) {
+    return slices.stream()
+        .flatMap(slice -> slice.markers().stream())
+        .anyMatch(marker -> marker.operation() instanceof Operation.DropNamespace);
   }
 }

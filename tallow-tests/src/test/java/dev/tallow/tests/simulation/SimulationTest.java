@@ -83,6 +83,16 @@ class SimulationTest {
   }
 
   @Test
+  void promisesHoldWhenCopiesReplaceTheStores() {
+    Map<String, Long> counts =
+        runSeeds(SEED_COUNT / 8, seed -> Scenario.createSwapped(seed, PlantedBug.NONE));
+    if (SEED == null) {
+      assertThat(counts)
+          .containsKeys("old spool", "empty spool", "old repository", "empty repository");
+    }
+  }
+
+  @Test
   void promisesHoldThroughFaults() {
     Map<String, Long> counts =
         runSeeds(SEED_COUNT, seed -> Scenario.createShort(seed, PlantedBug.NONE));
