@@ -64,3 +64,5 @@ reads the clock too late. `CutPinTest` produces that stall with the store's lock
 
 An ordinary full has no such fault, because its cut follows its snapshots. Its comparison had one: see
 [fulls-expired-tombstones.md](fulls-expired-tombstones.md).
+
+The first version took a compaction's output for a removed file between its hook and its commit, and discarded valid cuts.

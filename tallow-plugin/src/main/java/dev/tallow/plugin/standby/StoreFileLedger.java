@@ -84,7 +84,12 @@ final class StoreFileLedger {
             .filter(file -> file.getValue() >= cutTime && file.getValue() < now)
             .map(Map.Entry::getKey);
     return Stream.concat(expiredFiles, loadedFiles.stream())
-        .anyMatch(file -> !hasLiveContent(file, liveFiles));
+        .anyMatch(file -> !hasLiveContent(file, liveFiles) && !isUncommitted(file, liveFiles));
+  }
+
+  /** A compaction's output replaces its inputs atomically. */
+  private boolean isUncommitted(String output, Set<String> liveFiles) {
+    return liveFiles.stream().anyMatch(input -> output.equals(outputByInput.get(input)));
   }
 
   private boolean hasLiveContent(String file, Set<String> liveFiles) {

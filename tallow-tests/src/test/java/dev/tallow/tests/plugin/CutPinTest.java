@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.HBaseConfiguration;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
@@ -20,6 +21,9 @@ import org.apache.hadoop.hbase.coprocessor.CoprocessorHost;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.RegionCoprocessorHost;
+import org.apache.hadoop.hbase.regionserver.compactions.CompactionContext;
+import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequestImpl;
+import org.apache.hadoop.hbase.regionserver.throttle.NoLimitThroughputController;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
 import org.junit.jupiter.api.AfterEach;
@@ -85,6 +89,39 @@ class CutPinTest {
     store.requestCompaction();
 
     assertThat(store.getStorefilesCount()).isEqualTo(2);
+    assertThat(sendRequest(CutRequest.Action.RELEASE)).isPositive();
+  }
+
+  @Test
+  void compactionKeepsTheCutBeforeAndAfterItsCommit() throws Exception {
+    writeExpiringFile();
+    sendRequest(CutRequest.Action.SCHEDULE);
+    clockOffset.set(700_000);
+    assertThat(sendRequest(CutRequest.Action.READ)).isPositive();
+    store.triggerMajorCompaction();
+    CompactionContext compaction = store.requestCompaction().orElseThrow();
+    // A compaction of all files would ask a master for the fence.
+    compaction.forceSelect(
+        new CompactionRequestImpl(List.of(store.getStorefiles().iterator().next())));
+    region.reportCompactionRequestStart(false);
+    FutureTask<?> commit =
+        new FutureTask<>(
+            () -> region.compact(compaction, store, NoLimitThroughputController.INSTANCE));
+    Thread thread = new Thread(commit);
+
+    store.getStoreEngine().readLock();
+    try {
+      thread.start();
+      await()
+          .until(
+              () ->
+                  Stream.of(thread.getStackTrace())
+                      .anyMatch(frame -> frame.getMethodName().equals("replaceStoreFiles")));
+      assertThat(sendRequest(CutRequest.Action.READ)).isPositive();
+    } finally {
+      store.getStoreEngine().readUnlock();
+    }
+    commit.get();
     assertThat(sendRequest(CutRequest.Action.RELEASE)).isPositive();
   }
 

@@ -344,7 +344,8 @@ class HazardIT extends RestoreScenarioBase {
     admin.compactionSwitch(true, List.of());
     client.restore(RestoreClient.createRequest("split", full.requireCut(), "outliving"));
 
-    completeFull(tenant);
+    // An ordinary full would share the first one's chunks, and so keep its directory.
+    waitForFull(tenant, tenant.openCatalog().startFull(Backup.Reason.OPERATOR, true).id());
     TenantCatalog catalog = tenant.openCatalog();
     for (Backup backup : catalog.refresh().backups()) {
       if (backup.isFull() && backup.started() <= full.started()) {
@@ -375,8 +376,11 @@ class HazardIT extends RestoreScenarioBase {
   }
 
   private static Backup completeFull(ComparedTenant tenant) throws IOException {
+    return waitForFull(tenant, tenant.openCatalog().startFull(Backup.Reason.OPERATOR, false).id());
+  }
+
+  private static Backup waitForFull(ComparedTenant tenant, String id) throws IOException {
     TenantCatalog catalog = tenant.openCatalog();
-    String id = catalog.startFull(Backup.Reason.OPERATOR, false).id();
     return await()
         .atMost(RestoreClient.TIMEOUT)
         .until(

@@ -61,7 +61,8 @@ final class ExpiringCutCase {
   void checkCut() throws Exception {
     // The cells must be written before the time at which they expire, however slow the host is.
     long leadMillis = 3000;
-    while (!tryCut(TableName.valueOf("expiring" + leadMillis, "t"), leadMillis)) {
+    // After a promotion, servers take their own cuts of any new namespace without this prefix.
+    while (!tryCut(TableName.valueOf("tallow_expiring" + leadMillis, "t"), leadMillis)) {
       leadMillis *= 2;
     }
   }
