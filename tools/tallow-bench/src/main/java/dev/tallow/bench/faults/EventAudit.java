@@ -108,7 +108,8 @@ final class EventAudit {
       case SPOOL_BIT_FLIP, REPOSITORY_BIT_FLIP ->
           event.type().equals("corruption") && event.tenant().equals(fault.target());
       case SPOOL_ROLLBACK, SPOOL_EMPTIED ->
-          event.type().equals("capture_loss") && fault.overlaps(event.gapFrom(), event.time());
+          (event.type().equals("capture_loss") && fault.overlaps(event.gapFrom(), event.time()))
+              || (event.type().equals("rebaseline") && isConcurrent);
       case REPOSITORY_ROLLBACK, REPOSITORY_EMPTIED ->
           event.type().equals("repository_loss") && fault.overlaps(event.gapFrom(), event.time());
       default -> false;
