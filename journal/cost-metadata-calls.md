@@ -45,11 +45,17 @@ has parts of about 165 kB (computed), and commits are stored twice. One object o
 the commits of all tenants.
 
 **Compaction** merges 40 segments instead of 12. Computed for 83 MB/s, the largest tenant's cells are
-encoded once more instead of twice, and the median tenant's three times instead of four.
+encoded once more instead of twice, and the median tenant's three times instead of four. This first
+filled the 2 GiB heaps of three servers at that rate: a large tenant's segment has about five overlapping
+parts, and two merges held 440 decoded blocks. The runs at 10 MB/s had one part per segment. A merge now
+takes only the segments whose open blocks fit its share of the heap, about 50 parts, so the largest tenants
+gain less than computed.
 
 **Placement.** The first rule moved only a tenant smaller than the difference between two processes. It
 stopped at 1.41 times the mean in the unit test. A large tenant may now leave a larger one, and a move
-is kept while no report names its tenant. The test then reaches 1.2.
+is kept while no report names its tenant. The test then reaches 1.2. On a cluster with 3 agents, 3 servers
+and 6 tenants at 12 MB/s, three moves took place under load. Fulls afterwards sent under 6 kB each, so the
+chains matched the source.
 
 ## What remains
 
