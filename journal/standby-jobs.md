@@ -9,9 +9,12 @@ again, and a re-baseline dropped the copy first. The goal is 500 MB/s on six ser
 | --- | --- | --- |
 | CPU, at the 85 to 130 MB/s per core of standby-lag.md | 340 MB/s | 2,000 MB/s |
 | eight HFile streams of 20 MB/s per server | 160 MB/s | 960 MB/s |
-| the same for segments of 32 MB, which are divided into at most 33 ranges | 160 MB/s | 660 MB/s |
+| the same for parts of 32 MB, which are divided into at most 33 ranges | 160 MB/s | 660 MB/s |
 
-Each range decodes at least one block of every segment, so more ranges would mostly decode blocks again.
+Each range decodes at least one block of every part, so more ranges would mostly decode blocks again. Slices first had
+16 segments, but a large tenant's segment has about five overlapping parts, each with a block in memory for every
+thread. Steps and slices are now bounded by those blocks, and a job has about one range per MB of an average part. Parts
+under 25 MB therefore put this roofline below the goal.
 
 ## Sharing a step
 

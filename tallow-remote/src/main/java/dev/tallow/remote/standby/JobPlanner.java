@@ -21,13 +21,10 @@ final class JobPlanner {
   /** A slice has at most about this many thresholds of log for each server. */
   private static final int THRESHOLDS_PER_SLICE = 2;
 
-  /** A thread holds a few blocks of each segment of its slice. */
-  private static final int MAX_SLICE_SEGMENT_COUNT = 16;
-
   /** Log in smaller segments has too few blocks to divide among servers. */
   private static final int MAX_SEGMENTS_PER_THRESHOLD = 32;
 
-  /** Each share decodes at least one block of each segment, and should use about half of it. */
+  /** Each share decodes at least one block of each part, and should use about half of it. */
   private static final int MAX_SHARES_PER_THRESHOLD = 256;
 
   /** Lets faster servers take more of a load. */
@@ -51,10 +48,10 @@ final class JobPlanner {
     }
     long end = segments.get(segments.size() - 1).to();
     List<Long> sliceEnds = listSliceEnds(context, segments);
+    int partCount = segments.stream().mapToInt(segment -> segment.parts().size()).sum();
     long shareCount =
         Math.min(
-            countThreads(context),
-            rawBytes / segments.size() * MAX_SHARES_PER_THRESHOLD / threshold + 1);
+            countThreads(context), rawBytes / partCount * MAX_SHARES_PER_THRESHOLD / threshold + 1);
     List<JobPlan.Share> shares = new ArrayList<>();
     try (LogRange log = context.openLog(state, standby.watermark(), end)) {
       Step step = Step.of(state, standby.watermark(), end);
@@ -98,17 +95,19 @@ final class JobPlanner {
             * context.ownership().getMembers().size();
     List<Long> ends = new ArrayList<>();
     long rawBytes = 0;
-    int start = 0;
-    for (int end = 1; end <= segments.size(); end++) {
-      rawBytes += segments.get(end - 1).getRawBytes();
-      if (end == segments.size()
-          || end - start == MAX_SLICE_SEGMENT_COUNT
-          || rawBytes >= maxBytes) {
-        ends.add(segments.get(end - 1).to());
+    long blockBytes = 0;
+    for (Segment segment : segments) {
+      if (rawBytes > 0
+          && (rawBytes >= maxBytes
+              || blockBytes + Step.estimateOpenBlockBytes(segment) > Step.MAX_OPEN_BLOCK_BYTES)) {
+        ends.add(segment.from());
         rawBytes = 0;
-        start = end;
+        blockBytes = 0;
       }
+      rawBytes += segment.getRawBytes();
+      blockBytes += Step.estimateOpenBlockBytes(segment);
     }
+    ends.add(segments.get(segments.size() - 1).to());
     return ends;
   }
 

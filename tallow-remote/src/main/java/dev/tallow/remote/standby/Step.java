@@ -19,6 +19,16 @@ record Step(long from, long to, List<Operation> operations) {
   /** Bounds the work that a failure repeats. One segment may exceed it. */
   private static final long MAX_RAW_BYTES = 512L << 20;
 
+  /** Bounds the memory of each thread that merges a step or a slice. One segment may exceed it. */
+  static final long MAX_OPEN_BLOCK_BYTES = 64L << 20;
+
+  private static final long BLOCK_BYTES = 4L << 20;
+
+  /** A segment's parts may overlap, so a merge can hold one decoded block of each. */
+  static long estimateOpenBlockBytes(Segment segment) {
+    return segment.parts().stream().mapToLong(part -> Math.min(part.rawBytes(), BLOCK_BYTES)).sum();
+  }
+
   /**
    * Returns the pending step, or the next one that ends by {@code reach}; empty if that is idle.
    */
@@ -73,9 +83,11 @@ record Step(long from, long to, List<Operation> operations) {
   private static long findEnd(CatalogState state, long from, long reach) {
     long end = from;
     long rawBytes = 0;
+    long blockBytes = 0;
     for (Segment segment : state.listSegments(from, reach)) {
       rawBytes += segment.getRawBytes();
-      if (end > from && rawBytes > MAX_RAW_BYTES) {
+      blockBytes += estimateOpenBlockBytes(segment);
+      if (end > from && (rawBytes > MAX_RAW_BYTES || blockBytes > MAX_OPEN_BLOCK_BYTES)) {
         break;
       }
       if (!segment.isIdle()) {
