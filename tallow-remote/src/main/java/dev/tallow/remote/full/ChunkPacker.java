@@ -25,7 +25,7 @@ import java.util.concurrent.Semaphore;
 record ChunkPacker(ObjectStore objects, String directory, long packBytes) {
   /** Bounds the packs that a process builds at once; encryption doubles their size. */
   private static final int MAX_BUFFERED_BYTES =
-      (int) Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 6);
+      (int) Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 11);
 
   private static final Semaphore BUFFERED_BYTES = new Semaphore(MAX_BUFFERED_BYTES, true);
 

@@ -13,6 +13,7 @@ import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.resolve.MaskedCells;
 import dev.tallow.common.resolve.SupersededPutGuard;
 import dev.tallow.common.store.LogPart;
+import dev.tallow.common.store.RunFormat;
 import dev.tallow.common.store.SortedRun;
 import java.io.IOException;
 import java.util.Arrays;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** Merges one table's chunks and log. */
 final class MergedTableImage implements TenantImage.TableImage {
   private static final int GROUPS_PER_RANGE = 4;
+
+  /** An open run of the log takes about 5 MB, and a server compares eight chunks at once. */
+  private static final int COMPARISON_FAN_IN = 8;
 
   private final TableHistory history;
   private final Inputs inputs;
@@ -182,11 +186,14 @@ final class MergedTableImage implements TenantImage.TableImage {
               .filter(piece -> piece.range().overlaps(span))
               .map(piece -> piece.restrict(span))
               .toList();
-      SpillFile spill =
-          inputs.exact()
-              ? inputs.spill()
-              : spillsBySpan.computeIfAbsent(span, key -> inputs.spill().createChild());
-      log = new TableLog(getSchema().name(), pieces, inputs.opener().getFormat(), spill);
+      String table = getSchema().name();
+      RunFormat format = inputs.opener().getFormat();
+      if (inputs.exact()) {
+        log = new TableLog(table, pieces, format, inputs.spill());
+      } else {
+        SpillFile spill = spillsBySpan.computeIfAbsent(span, key -> inputs.spill().createChild());
+        log = new TableLog(table, pieces, format, spill, COMPARISON_FAN_IN);
+      }
       logsBySpan.put(span, log);
     }
     return log;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * decode the block at that boundary again in every run of the log. Thread-safe.
  */
 final class ResumingSource implements SortedRun.Source {
-  private static final int MAX_SUSPENDED_COUNT = 8;
+  private static final int MAX_SUSPENDED_COUNT = 3;
 
   private final SortedRun.Source source;
   private final Cache<ByteBuffer, Position> suspended =

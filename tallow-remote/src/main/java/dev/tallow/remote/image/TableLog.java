@@ -31,6 +31,19 @@ final class TableLog {
   private final ResumingSource resumingSource;
 
   TableLog(String table, List<SortedRun.Piece> pieces, RunFormat format, SpillFile spill) {
+    this(table, pieces, format, spill, MAX_FAN_IN);
+  }
+
+  /**
+   * A cursor opens at most {@code partFanIn} runs of {@code pieces}, whose blocks are larger than a
+   * spill's.
+   */
+  TableLog(
+      String table,
+      List<SortedRun.Piece> pieces,
+      RunFormat format,
+      SpillFile spill,
+      int partFanIn) {
     this.table = table;
     this.format = format;
     this.spill = spill;
@@ -39,9 +52,9 @@ final class TableLog {
             .sorted(Comparator.comparingLong(SortedRun::getRawBytes))
             .map(run -> new Node(List.of(), run))
             .toList();
-    while (nodes.size() > MAX_FAN_IN) {
+    for (int fanIn = partFanIn; nodes.size() > fanIn; fanIn = MAX_FAN_IN) {
       nodes =
-          Lists.partition(nodes, MAX_FAN_IN).stream()
+          Lists.partition(nodes, fanIn).stream()
               .map(group -> group.size() == 1 ? group.get(0) : new Node(group, null))
               .toList();
     }
