@@ -103,10 +103,9 @@ record TenantView(
     }
     Controls.Hold hold = getControls().hold();
     if (hold != null && overall.state() == State.HEALTHY) {
-      overall =
-          new Diagnosis(
-              State.HEALTHY,
-              "on hold since " + Instant.ofEpochMilli(hold.time()) + ": " + hold.reason(),
+      boolean standbyIsOutdated =
+          remote != null && remote.findStandbyLag() != null && (syncPoint == null || now - syncPoint.toEpochMilli() > target.toMillis());
+      overall = new Diagnosis(standbyIsOutdated ? State.PAUSED : State.HEALTHY, "on hold since " + Instant.ofEpochMilli(hold.time()) + ": " + hold.reason(),
               "tallow release " + name);
     }
     TenantId id = getId();

@@ -240,6 +240,18 @@ class StatusMergerTest {
   }
 
   @Test
+  void heldTenantIsPausedOnceItsStandbyIsOutsideTheTarget() {
+    Controls held = Controls.NONE.withHold(new Controls.Hold(1, "legal request"));
+    Map.of(OLD, State.HEALTHY, NOW - 4_000_000, State.PAUSED).forEach((syncPoint, expected) -> {
+      RemoteTenant.Standby standby = new RemoteTenant.Standby(StandbyState.Phase.FOLLOWING, new Position(syncPoint, syncPoint), 7, null, null, NOW);
+      Status status = merge(newSource(true, newQueue("acme", null)), newCatalog("acme", RECENT, RECENT, standby, held));
+
+      assertThat(status.tenants().get(0).state()).isEqualTo(expected);
+      assertThat(status.tenants().get(0).cause()).contains("legal request");
+    });
+  }
+
+  @Test
   void tenantOutsideItsTargetPrecedesThoseInWorseStatesInsideTheirs() {
     Status status =
         merge(
@@ -315,6 +327,10 @@ class StatusMergerTest {
 
   private static RemoteTenant newCatalog(
       String name, long logEnd, long advancedAt, RemoteTenant.Standby standby) {
+    return newCatalog(name, logEnd, advancedAt, standby, Controls.NONE);
+  }
+
+  private static RemoteTenant newCatalog(String name, long logEnd, long advancedAt, RemoteTenant.Standby standby, Controls controls) {
     return new RemoteTenant(
         name + "@1",
         NOW,
@@ -327,8 +343,6 @@ class StatusMergerTest {
         new Position(logEnd, advancedAt),
         standby,
         USAGE,
-        null,
-        Controls.NONE,
-        null);
+        null, controls, null);
   }
 }
