@@ -34,6 +34,12 @@ Listing the keys before each write would double the calls. Instead a process rea
 log's first commit; every later commit follows one that it could decrypt. If the key is gone and the
 tenant has no tombstone, the process stores the key that it had, so the parts it wrote meanwhile stay readable.
 
+## Idle tenants
+
+`ExpiryIT` then failed in some runs: an idle tenant never returned to the emptied repository. The server
+that received its heartbeats compared them with a cached catalog, and only an owner reads that again.
+The comparison now uses a state of bounded age.
+
 ## Holds
 
 A hold stopped deletion but not compaction: in a model of seven days, 23 files became 53,785. No commit can

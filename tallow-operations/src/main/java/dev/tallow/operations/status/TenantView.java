@@ -103,10 +103,7 @@ record TenantView(
     }
     Controls.Hold hold = getControls().hold();
     if (hold != null && overall.state() == State.HEALTHY) {
-      boolean standbyIsOutdated =
-          remote != null && remote.findStandbyLag() != null && (syncPoint == null || now - syncPoint.toEpochMilli() > target.toMillis());
-      overall = new Diagnosis(standbyIsOutdated ? State.PAUSED : State.HEALTHY, "on hold since " + Instant.ofEpochMilli(hold.time()) + ": " + hold.reason(),
-              "tallow release " + name);
+      overall = diagnoseHold(hold, syncPoint);
     }
     TenantId id = getId();
     Optional<LinkStatus.Backlog> forecast =
@@ -137,6 +134,17 @@ record TenantView(
         getControls().hold() != null,
         getControls().isActiveBranch(),
         backfill == null ? null : Status.Backfill.of(backfill));
+  }
+
+  private Diagnosis diagnoseHold(Controls.Hold hold, @Nullable Instant syncPoint) {
+    boolean standbyIsOutdated =
+        remote != null
+            && remote.findStandbyLag() != null
+            && (syncPoint == null || now - syncPoint.toEpochMilli() > target.toMillis());
+    return new Diagnosis(
+        standbyIsOutdated ? State.PAUSED : State.HEALTHY,
+        "on hold since " + Instant.ofEpochMilli(hold.time()) + ": " + hold.reason(),
+        "tallow release " + name);
   }
 
   private Controls getControls() {

@@ -242,13 +242,25 @@ class StatusMergerTest {
   @Test
   void heldTenantIsPausedOnceItsStandbyIsOutsideTheTarget() {
     Controls held = Controls.NONE.withHold(new Controls.Hold(1, "legal request"));
-    Map.of(OLD, State.HEALTHY, NOW - 4_000_000, State.PAUSED).forEach((syncPoint, expected) -> {
-      RemoteTenant.Standby standby = new RemoteTenant.Standby(StandbyState.Phase.FOLLOWING, new Position(syncPoint, syncPoint), 7, null, null, NOW);
-      Status status = merge(newSource(true, newQueue("acme", null)), newCatalog("acme", RECENT, RECENT, standby, held));
+    Map.of(OLD, State.HEALTHY, NOW - 4_000_000, State.PAUSED)
+        .forEach(
+            (syncPoint, expected) -> {
+              RemoteTenant.Standby standby =
+                  new RemoteTenant.Standby(
+                      StandbyState.Phase.FOLLOWING,
+                      new Position(syncPoint, syncPoint),
+                      7,
+                      null,
+                      null,
+                      NOW);
+              Status status =
+                  merge(
+                      newSource(true, newQueue("acme", null)),
+                      newCatalog("acme", RECENT, RECENT, standby, held));
 
-      assertThat(status.tenants().get(0).state()).isEqualTo(expected);
-      assertThat(status.tenants().get(0).cause()).contains("legal request");
-    });
+              assertThat(status.tenants().get(0).state()).isEqualTo(expected);
+              assertThat(status.tenants().get(0).cause()).contains("legal request");
+            });
   }
 
   @Test
@@ -330,7 +342,8 @@ class StatusMergerTest {
     return newCatalog(name, logEnd, advancedAt, standby, Controls.NONE);
   }
 
-  private static RemoteTenant newCatalog(String name, long logEnd, long advancedAt, RemoteTenant.Standby standby, Controls controls) {
+  private static RemoteTenant newCatalog(
+      String name, long logEnd, long advancedAt, RemoteTenant.Standby standby, Controls controls) {
     return new RemoteTenant(
         name + "@1",
         NOW,
@@ -343,6 +356,8 @@ class StatusMergerTest {
         new Position(logEnd, advancedAt),
         standby,
         USAGE,
-        null, controls, null);
+        null,
+        controls,
+        null);
   }
 }

@@ -182,7 +182,8 @@ public final class LogReceiver {
   private void connectIdleRange(TenantCatalog tenant, Segment idle) {
     long requiredLogEnd = Math.max(1, idle.from());
     try {
-      if (tenant.getState().logEnd() < requiredLogEnd
+      // Nothing else makes a server that does not own an idle tenant read its catalog again.
+      if (tenant.getRecent().logEnd() < requiredLogEnd
           && tenant.refresh().logEnd() < requiredLogEnd) {
         tenant.appendSegments(List.of(idle), idle.from());
         // Only a check that finds the log complete shows that the tenant writes to another server.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
@@ -178,5 +179,18 @@ class ControlsTest {
 
     assertThat(fixture.repository.refreshTenants()).containsExactly(TENANT);
     assertThat(fixture.repository.findTenant("acme")).contains(TENANT);
+  }
+
+  @Test
+  void heartbeatFindsTheLossOfAnIdleTenantWhoseCatalogIsCached() throws IOException {
+    long logEnd = fixture.appendRow();
+    fixture.storage.objects().delete("tenants");
+
+    new LogReceiver(fixture.repository, fixture.clock, Runnable::run)
+        .receiveIdleRanges(Map.of(TENANT, Segment.ofIdle(logEnd, fixture.time.addAndGet(600_000))));
+
+    assertThat(fixture.catalog.refresh().events())
+        .extracting(Event::type)
+        .containsExactly(Event.Type.REPOSITORY_LOSS);
   }
 }
