@@ -99,4 +99,14 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- The unit tests of the other modules alone. -->
+    <profile>
+      <id>quick</id>
+      <properties>
+        <maven.test.skip>true</maven.test.skip>
+      </properties>
+    </profile>
+  </profiles>
 </project>
