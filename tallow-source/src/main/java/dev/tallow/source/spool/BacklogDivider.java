@@ -42,8 +42,8 @@ public final class BacklogDivider {
   /** A window is stored twice while it is divided, so it takes at most this fraction of the cap. */
   private static final int WINDOW_CAP_DIVISOR = 10;
 
-  /** A division has one block of each sorted run in memory. */
-  private static final int MAX_WINDOW_RUN_COUNT = 64;
+  /** A division has one block of each sorted run in memory, of up to about 4 MB. */
+  private static final int MAX_WINDOW_RUN_COUNT = 24;
 
   private static final int MAX_BACKFILL_PART_COUNT = 512;
 

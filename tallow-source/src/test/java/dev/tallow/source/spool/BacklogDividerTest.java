@@ -148,8 +148,8 @@ class BacklogDividerTest {
 
   @Test
   void schemaIsNotTrustedBeforeItsChangeIsInTheLog() throws IOException {
-    sealPuts(20, 1);
-    barrierTime = OptionalLong.of(time.get() + 1);
+    sealPuts(8, 1);
+barrierTime = OptionalLong.of(time.get() + 1);
     assertThat(mergeQueue().backfills()).isEmpty();
 
     long to = time.addAndGet(1_000);
@@ -160,9 +160,9 @@ class BacklogDividerTest {
             List.of(),
             List.of(new TimedOperation(to, new Operation.AlterTable(schema))),
             null));
-    sealPuts(20, 1);
+    sealPuts(12, 1);
 
-    assertThat(countBackfillPuts(mergeQueue())).isEqualTo(19);
+assertThat(countBackfillPuts(mergeQueue())).isEqualTo(11);
   }
 
   @Test
