@@ -149,7 +149,7 @@ class BacklogDividerTest {
   @Test
   void schemaIsNotTrustedBeforeItsChangeIsInTheLog() throws IOException {
     sealPuts(8, 1);
-barrierTime = OptionalLong.of(time.get() + 1);
+    barrierTime = OptionalLong.of(time.get() + 1);
     assertThat(mergeQueue().backfills()).isEmpty();
 
     long to = time.addAndGet(1_000);
@@ -162,7 +162,7 @@ barrierTime = OptionalLong.of(time.get() + 1);
             null));
     sealPuts(12, 1);
 
-assertThat(countBackfillPuts(mergeQueue())).isEqualTo(11);
+    assertThat(countBackfillPuts(mergeQueue())).isEqualTo(11);
   }
 
   @Test
