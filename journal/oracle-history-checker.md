@@ -49,3 +49,19 @@ checker now keeps each row's puts and tombstones and accepts four kinds of chang
 state: the rules are necessary conditions. A put whose timestamp the server chose, and that no read
 showed, counts as newer than any cell. Rows are now read through the connection that writes them,
 because a stale read from a RegionServer that resumes after a pause would look like such a change.
+
+## Row mutations that fail and are applied
+
+About one run in 40 with a RegionServer or DataNode kill reported a change that no request explained.
+One row showed a whole `RowMutations`, and another only a column delete.
+
+`HTable.mutateRow` gives `AsyncProcess` one action per mutation, and one callable that sends them all.
+`groupAndSendMultiAction` locates each action separately. When `hbase:meta` comes back between two
+lookups, the first action fails with a connection error, the second sends the whole request, and the
+caller gets a `RetriesExhaustedWithDetailsException` with one cause. The checker took that for a rejection.
+
+The second case has the client's message `Cannot get replica 0 location` for that row and column, 332 ms
+before the read that showed the delete. Its put probably had only that column, which the delete masks.
+Such an error is now an unknown outcome, whose effect is still checked against the request.
+
+Wrong guess: that a RegionServer had returned a `ConnectException` of its own, to a DataNode, after the WAL append.

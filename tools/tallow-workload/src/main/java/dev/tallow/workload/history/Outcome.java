@@ -28,8 +28,10 @@ public enum Outcome {
           ServerNotRunningYetException.class);
 
   static Outcome classify(Throwable error) {
-    if (error instanceof RetriesExhaustedWithDetailsException details) {
-      return details.getNumExceptions() == 1 ? classify(details.getCause(0)) : UNKNOWN;
+    if (error instanceof RetriesExhaustedWithDetailsException) {
+      // Table.mutateRow locates each mutation separately, and sends the whole request to every
+      // server that it finds. The error of one mutation therefore says nothing about the request.
+      return UNKNOWN;
     }
     return Throwables.getCausalChain(error).stream()
             .anyMatch(cause -> REJECTIONS.stream().anyMatch(type -> type.isInstance(cause)))

@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.hadoop.hbase.client.Delete;
+import org.apache.hadoop.hbase.client.RetriesExhaustedWithDetailsException;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -188,6 +190,16 @@ class RowRecordTest {
     assertThat(Outcome.classify(new IOException(new ConnectException()))).isEqualTo(Outcome.FAILED);
     assertThat(Outcome.classify(new IOException(new SocketTimeoutException())))
         .isEqualTo(Outcome.UNKNOWN);
+  }
+
+  @Test
+  void rowMutationsWithOneRejectedMutationMayBeApplied() {
+    Exception error =
+        new RetriesExhaustedWithDetailsException(
+            List.of(new ConnectException()),
+            List.of(new Delete(Bytes.toBytes("row"))),
+            List.of("null"));
+    assertThat(Outcome.classify(error)).isEqualTo(Outcome.UNKNOWN);
   }
 
   private void write(long beginTime, long endTime, Outcome outcome, String state) {
