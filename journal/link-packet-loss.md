@@ -38,6 +38,16 @@ An earlier rule ran on twelve separate machines: 778, 758 and 744 Mbps at 0.01%,
 TCP. Each agent had 600 to 750 connections even at 0.01%, because that path was slightly slower than `link.bandwidth`.
 Judging a doubling before its handshakes had ended reverted doublings that were needed: 626 Mbps for one tenant at 1%.
 
+| the chosen rule, one run each | 0% | 0.01% | 0.1% | 1% |
+| --- | --- | --- | --- | --- |
+| separate machines, 6 + 6 (lossless TCP 782; BBR flows 762) | 739 | 742 | 753 | 747 |
+| separate machines, one tenant | | | 740 | |
+| namespaces, one tenant | | | 770 | 754 |
+
+The 742 is 94.9% of lossless TCP, just under the target of 95%. Six agents still open about 700 connections each, and use 3.1 cores
+together, because one agent's doubling succeeds at the others' expense. A limit of one connection per 0.7 Mbps that an agent sends
+left about 900 in all, but gave 612 at 1% and 716 at 0.01% with 6 + 6 on the busy host, so it is not used.
+
 ## Costs
 
 - One other CUBIC flow on a congested, lossless 200 Mbps link got 66 Mbps beside the old transport, and 3 to 18 Mbps beside
