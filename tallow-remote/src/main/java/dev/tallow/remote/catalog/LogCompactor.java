@@ -104,15 +104,14 @@ public final class LogCompactor {
    */
   static List<Segment> selectGroup(CatalogState state, long maxBytes, int fanIn) {
     TreeSet<Long> boundaries = new TreeSet<>();
-    state
-        .backups()
-        .forEach(
-            backup ->
-                backup
-                    .findStored()
-                    .filter(stored -> backup.state() == Backup.State.COMPLETE)
-                    .ifPresent(
-                        stored -> Collections.addAll(boundaries, stored.logFrom(), stored.cut())));
+    TreeSet<Long> fullStarts = new TreeSet<>();
+    for (Backup backup : state.backups()) {
+      Backup.Stored stored = backup.findStored().orElse(null);
+      if (stored != null && backup.state() == Backup.State.COMPLETE) {
+        fullStarts.add(stored.logFrom());
+        Collections.addAll(boundaries, stored.logFrom(), stored.cut());
+      }
+    }
     boundaries.add(state.standby().watermark());
     List<Segment> candidates = new ArrayList<>();
     for (Segment segment : state.log().subList(0, Math.max(0, state.log().size() - 1))) {
@@ -123,6 +122,7 @@ public final class LogCompactor {
       boolean mergeable =
           segment.gap() == null
               && !segment.isNet()
+              && !containsStartOfFull(fullStarts, segment)
               && !isBeingApplied(state, segment)
               && segment.getRawBytes() < getGroupLimit(state, segment, maxBytes) / MIN_GROUP_SIZE;
       if (mergeable) {
@@ -137,6 +137,11 @@ public final class LogCompactor {
       }
     }
     return selectTier(state, candidates, maxBytes, fanIn);
+  }
+
+  /** The full needs such a segment, so older log that is merged into it could not expire. */
+  private static boolean containsStartOfFull(TreeSet<Long> fullStarts, Segment segment) {
+    return !fullStarts.subSet(segment.from(), false, segment.to(), false).isEmpty();
   }
 
   /** A step of the standby pins nothing, and also reads the segment that ends at its start. */

@@ -208,6 +208,29 @@ class RetentionTest {
   }
 
   @Test
+  void compactionMergesNoOlderLogIntoTheSegmentInWhichAFullStarts(@TempDir Path directory)
+      throws IOException {
+    RepositoryFixture fixture = new RepositoryFixture(directory);
+    fixture.completeFull();
+    long olderLogEnd = 0;
+    for (int i = 0; i < 20; i++) {
+      olderLogEnd = fixture.appendRow();
+    }
+    String id = fixture.catalog.startFull(Backup.Reason.OPERATOR, false).id();
+    fixture.storeFull(id, fixture.appendRow() - 1, fixture.appendRow());
+    fixture.appendRow();
+
+    assertThat(
+            new LogCompactor(
+                    fixture.repository,
+                    () -> new Settings(Map.of("repository.compaction-fan-in", "12")))
+                .runOnce(TENANT))
+        .isTrue();
+
+    assertThat(fixture.catalog.refresh().log()).extracting(Segment::to).contains(olderLogEnd);
+  }
+
+  @Test
   void compactionKeepsTheObjectCountFlatOver700Incrementals(@TempDir Path directory)
       throws IOException {
     RepositoryFixture fixture = new RepositoryFixture(directory);
