@@ -41,7 +41,11 @@ record GuardedObserver(RegionObserver observer, Runnable onFailure) implements I
       }
       String message = "Tallow's hook %s failed: %s".formatted(hook.getName(), e.getCause());
       LoggerFactory.getLogger(GuardedObserver.class).error(message, e.getCause());
-      onFailure.run();
+      try {
+        onFailure.run();
+      } catch (RuntimeException | Error handlerFailure) {
+        LoggerFactory.getLogger(GuardedObserver.class).error("The failure handler of Tallow's hook {} failed", hook.getName(), handlerFailure);
+      }
       if (hook.getExceptionTypes().length > 0 && !hook.getName().contains("Flush")) {
         throw new IOException(message, e);
       }

@@ -1,5 +1,6 @@
 package dev.tallow.plugin.standby;
 
+import org.slf4j.LoggerFactory;
 import com.google.protobuf.Service;
 import dev.tallow.plugin.PluginLinkage;
 import java.io.IOException;
@@ -52,6 +53,10 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
 
   private record Admission(String namespace, RpcCall call) {}
 
+  private interface FenceCheck {
+    void run() throws IOException;
+  }
+
   @Override
   @SuppressWarnings("rawtypes") // The signature is HBase's.
   public void start(CoprocessorEnvironment environment) {
@@ -74,19 +79,19 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
       TableDescriptor table,
       RegionInfo[] regions)
       throws IOException {
-    checkTable(table.getTableName());
+    runGuarded(() -> checkTable(table.getTableName()));
   }
 
   @Override
   public void preDeleteTable(ObserverContext<MasterCoprocessorEnvironment> context, TableName table)
       throws IOException {
-    checkTable(table);
+    runGuarded(() -> checkTable(table));
   }
 
   @Override
   public void preTruncateTable(
       ObserverContext<MasterCoprocessorEnvironment> context, TableName table) throws IOException {
-    checkTable(table);
+    runGuarded(() -> checkTable(table));
   }
 
   @Override
@@ -96,27 +101,27 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
       TableDescriptor current,
       TableDescriptor modified)
       throws IOException {
-    checkTable(table);
+    runGuarded(() -> checkTable(table));
     return modified;
   }
 
   @Override
   public void preEnableTable(ObserverContext<MasterCoprocessorEnvironment> context, TableName table)
       throws IOException {
-    checkTable(table);
+    runGuarded(() -> checkTable(table));
   }
 
   @Override
   public void preDisableTable(
       ObserverContext<MasterCoprocessorEnvironment> context, TableName table) throws IOException {
-    checkTable(table);
+    runGuarded(() -> checkTable(table));
   }
 
   @Override
   public void preTruncateRegion(
       ObserverContext<MasterCoprocessorEnvironment> context, RegionInfo region) {
     try {
-      checkTable(region.getTable());
+      runGuarded(() -> checkTable(region.getTable()));
     } catch (IOException e) {
       // The hook declares no exception, and an unchecked one would abort the master.
       StandbyMasterObserver.<RuntimeException>throwUndeclared(e);
@@ -134,7 +139,7 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
       SnapshotDescription snapshot,
       TableDescriptor table)
       throws IOException {
-    checkTable(table.getTableName());
+    runGuarded(() -> checkTable(table.getTableName()));
   }
 
   @Override
@@ -143,13 +148,13 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
       SnapshotDescription snapshot,
       TableDescriptor table)
       throws IOException {
-    checkTable(table.getTableName());
+    runGuarded(() -> checkTable(table.getTableName()));
   }
 
   @Override
   public void preDeleteNamespace(
       ObserverContext<MasterCoprocessorEnvironment> context, String namespace) throws IOException {
-    Fence.checkCaller(namespace, admitCall(namespace));
+    runGuarded(() -> Fence.checkCaller(namespace, admitCall(namespace)));
   }
 
   @Override
@@ -158,6 +163,21 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
       NamespaceDescriptor current,
       NamespaceDescriptor modified)
       throws IOException {
+    runGuarded(() -> checkModification(modified));
+  }
+
+  /** Refuses the DDL if {@code check} fails. Anything but an IOException would abort the master. */
+  private static void runGuarded(FenceCheck check) throws IOException {
+    try {
+      check.run();
+    } catch (RuntimeException | Error e) {
+      String message = "the DDL is refused because Tallow's check of the standby fence failed: " + e;
+      LoggerFactory.getLogger(StandbyMasterObserver.class).error(message, e);
+      throw new IOException(message, e);
+    }
+  }
+
+  private void checkModification(NamespaceDescriptor modified) throws IOException {
     String namespace = modified.getName();
     Fence fence = admitCall(namespace);
     if (Fence.isTakeover(fence, Fence.find(modified))) {

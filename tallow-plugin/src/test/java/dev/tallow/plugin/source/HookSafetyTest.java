@@ -82,6 +82,17 @@ class HookSafetyTest {
   }
 
   @Test
+  void failedStandbyMasterHookRefusesTheDdl() {
+    StandbyMasterObserver observer = new StandbyMasterObserver();
+    observer.start(createMasterEnvironment());
+    assertThat(StandbyMasterObserver.class.getDeclaredMethods())
+        .filteredOn(method -> method.getName().startsWith("pre"))
+        .isNotEmpty()
+        .allSatisfy(hook -> assertThatCode(() -> hook.invoke(observer, createArguments(hook)))
+            .as(hook.getName()).hasCauseInstanceOf(IOException.class).hasRootCauseInstanceOf(NoSuchMethodError.class));
+  }
+
+  @Test
   void noRegionHookThrowsAnError(@TempDir File directory) throws Exception {
     Configuration configuration = HBaseConfiguration.create();
     Path root = new Path(directory.toURI());
@@ -129,13 +140,15 @@ class HookSafetyTest {
     for (Method hook : type.getMethods()) {
       if (hooks.getClass().getMethod(hook.getName(), hook.getParameterTypes()).getDeclaringClass()
           != type) {
-        Object[] arguments =
-            Stream.of(hook.getParameterTypes()).map(HookSafetyTest::createArgument).toArray();
-        assertThatCode(() -> hook.invoke(hooks, arguments))
+        assertThatCode(() -> hook.invoke(hooks, createArguments(hook)))
             .as(hook.getName())
             .doesNotThrowAnyException();
       }
     }
+  }
+
+  private static Object[] createArguments(Method hook) {
+    return Stream.of(hook.getParameterTypes()).map(HookSafetyTest::createArgument).toArray();
   }
 
   /** Returns a valid value for a name or descriptor, a failing proxy, or null. */

@@ -50,6 +50,14 @@ class GuardedObserverTest {
   }
 
   @Test
+  void errorInTheFailureHandlerFailsOnlyTheRequest() {
+    RegionObserver observer =
+        GuardedObserver.wrapObserver(new FailingObserver(), () -> { throw new NoSuchFieldError("missing"); }).orElseThrow();
+
+    assertThatThrownBy(() -> observer.preGetOp(null, null, null)).isInstanceOf(IOException.class);
+  }
+
+  @Test
   void standbyCoprocessorsLinkWithThisVersionOfHBase() {
     assertThat(new StandbyRegionObserver().getRegionObserver()).isPresent();
     assertThat(new StandbyMasterObserver().getMasterObserver()).isPresent();
