@@ -156,9 +156,6 @@ final class RegionHooks extends VersionLimitObserver {
     fileChanges.completeRecovery();
     runIfEnabled(
         () -> {
-          if (skipsWal(batch)) {
-            recordLoss("another coprocessor made a write skip the WAL");
-          }
           // The shared lock keeps a concurrent delete from changing the decision.
           acquireLock(batchLock.readLock());
           if (needsResets(batch)) {
@@ -200,6 +197,19 @@ final class RegionHooks extends VersionLimitObserver {
     }
     // Also with the hooks off, because the resets after their return depend on these writes.
     Hook.runGuarded(() -> orderedColumns.trackEdit(edit), this::recordLoss);
+  }
+
+  /** Runs after HBase has chosen what to log, and before the batch is visible or acknowledged. */
+  @Override
+  public void postBatchMutate(
+      ObserverContext<RegionCoprocessorEnvironment> context,
+      MiniBatchOperationInProgress<Mutation> batch) {
+    runIfEnabled(
+        () -> {
+          if (skipsWal(batch)) {
+            recordLoss("another coprocessor made a write skip the WAL");
+          }
+        });
   }
 
   @Override

@@ -130,6 +130,7 @@ class CaptureCompletenessIT {
       createTenant("plain"),
       createTenant("annotated"),
       createTenant("skipping"),
+      createTenant("batch_skipping"),
       new Tenant("reserved", WALEdit.METAFAMILY)
     };
     waitUntilCurrent(tenants);

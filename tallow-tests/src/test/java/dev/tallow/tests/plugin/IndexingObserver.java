@@ -1,5 +1,7 @@
 package dev.tallow.tests.plugin;
 
+import org.apache.hadoop.hbase.regionserver.MiniBatchOperationInProgress;
+import org.apache.hadoop.hbase.client.Mutation;
 import java.util.Optional;
 import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.client.Durability;
@@ -25,8 +27,17 @@ public final class IndexingObserver implements RegionCoprocessor, RegionObserver
   }
 
   @Override
+  public void preBatchMutate(ObserverContext<RegionCoprocessorEnvironment> context, MiniBatchOperationInProgress<Mutation> batch) {
+    if (getNamespace(context).equals("batch_skipping")) {
+      for (int index = 0; index < batch.size(); index++) {
+        batch.getOperation(index).setDurability(Durability.SKIP_WAL);
+      }
+    }
+  }
+
+  @Override
   public void prePut(ObserverContext<RegionCoprocessorEnvironment> context, Put put, WALEdit edit) {
-    String namespace = context.getEnvironment().getRegionInfo().getTable().getNamespaceAsString();
+    String namespace = getNamespace(context);
     if (namespace.equals("indexed")) {
       edit.add(IndexedKeyValue.newIndexedKeyValue(NAME, new Put(NAME).addColumn(NAME, NAME, NAME)));
     } else if (namespace.equals("annotated")) {
@@ -34,5 +45,9 @@ public final class IndexingObserver implements RegionCoprocessor, RegionObserver
     } else if (namespace.equals("skipping")) {
       put.setDurability(Durability.SKIP_WAL);
     }
+  }
+
+  private static String getNamespace(ObserverContext<RegionCoprocessorEnvironment> context) {
+    return context.getEnvironment().getRegionInfo().getTable().getNamespaceAsString();
   }
 }
