@@ -38,7 +38,9 @@ An extended attribute on the namespace's directory would end with the namespace,
 
 Calling it damage at once was the first idea, and is wrong. FSHLog samples its length while another thread appends, and the asynchronous WAL splits a large flush into packets. Such a stream now counts as backlogged, and as damaged only after HBase's own sync timeout.
 
-A crashed server's last file has no recorded length. The reader uses the last length that it sampled; if it sampled none, it accepts a partial last entry, as HBase's recovery does.
+A crashed server's last file has no recorded length. The reader uses the last length that it sampled; past that length, an incomplete entry is either a partial write or a damaged length.
+
+HBase's splitter stops at both, but the source still has the later entries that were flushed before the crash. A gap for every incomplete entry would re-baseline a server's tenants after an ordinary crash. The reader therefore searches the rest of the file for another entry's key. A flush syncs a marker before it writes a file, so a flushed entry always has a key after it, and that is a gap. Without one, the source has dropped the entry too. A partial value that itself contains a WAL key causes a needless gap. A file that is truncated after HBase has split it is not detected.
 
 ## Failed rolls
 

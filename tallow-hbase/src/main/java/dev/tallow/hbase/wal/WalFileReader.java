@@ -6,6 +6,7 @@ import dev.tallow.plugin.source.WalOffset;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
@@ -93,7 +94,9 @@ final class WalFileReader implements Closeable {
 
   /**
    * Requires that {@link #readEntry} has returned all that a closed file must hold. Only a writer
-   * that failed leaves a partial entry: after {@code syncedLength}, and without a trailer.
+   * that failed leaves a partial entry: after {@code syncedLength}, and with no entry or trailer
+   * after it. HBase's recovery drops that entry too, and no store file has its cells, because a
+   * flush first syncs a marker.
    */
   void requireParsed(long closedLength, long syncedLength) throws IOException {
     long requiredLength =
@@ -103,6 +106,16 @@ final class WalFileReader implements Closeable {
           "WAL %s has no complete entry after offset %d, but %d bytes were synced"
               .formatted(file, parsedLength, requiredLength),
           null);
+    }
+    if (!hasParsed(closedLength)) {
+      input.setLimit(closedLength);
+      OptionalLong laterKey = WalKeySearch.findKey(input, parsedLength + TRAILER_BYTES);
+      if (laterKey.isPresent()) {
+        throw new DamagedWalException(
+            "WAL %s has an incomplete entry after offset %d, but another entry at offset %d"
+                .formatted(file, parsedLength, laterKey.getAsLong()),
+            null);
+      }
     }
   }
 

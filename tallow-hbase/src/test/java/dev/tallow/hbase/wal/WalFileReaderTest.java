@@ -141,6 +141,33 @@ class WalFileReaderTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void damagedLengthBeforeAnotherEntryIsDamageWithoutASyncedLength(LocalWal.Encoding encoding)
+      throws IOException {
+    LocalWal wal = new LocalWal(directory, encoding);
+    List<Long> ends = wal.writeEntries(3, 1, 10);
+    byte[] bytes = Arrays.copyOf(Files.readAllBytes(wal.getFile()), ends.get(2).intValue());
+    ByteBuffer.wrap(bytes).put(ends.get(0).intValue(), HexFormat.of().parseHex("ffff03"));
+    Files.write(wal.getFile(), bytes);
+
+    assertThatThrownBy(() -> countEntries(wal, 0))
+        .isInstanceOf(WalFileReader.DamagedWalException.class)
+        .hasMessageContaining("another entry at offset " + ends.get(1));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void partialLastEntryIsNotDamage(LocalWal.Encoding encoding) throws IOException {
+    LocalWal wal = new LocalWal(directory, encoding);
+    List<Long> ends = wal.writeEntries(2, 2, 500_000);
+    byte[] bytes = Files.readAllBytes(wal.getFile());
+    for (int tailBytes = 1; ends.get(0) + tailBytes < ends.get(1); tailBytes *= 3) {
+      Files.write(wal.getFile(), Arrays.copyOf(bytes, ends.get(0).intValue() + tailBytes));
+      assertThat(countEntries(wal, 0)).isEqualTo(1);
+    }
+  }
+
   @Test
   void fileWithoutEntriesIsComplete() throws IOException {
     LocalWal wal = new LocalWal(directory, LocalWal.Encoding.PLAIN);

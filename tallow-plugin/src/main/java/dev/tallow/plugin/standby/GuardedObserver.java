@@ -44,7 +44,9 @@ record GuardedObserver(RegionObserver observer, Runnable onFailure) implements I
       try {
         onFailure.run();
       } catch (RuntimeException | Error handlerFailure) {
-        LoggerFactory.getLogger(GuardedObserver.class).error("The failure handler of Tallow's hook {} failed", hook.getName(), handlerFailure);
+        LoggerFactory.getLogger(GuardedObserver.class)
+            .error(
+                "The failure handler of Tallow's hook {} failed", hook.getName(), handlerFailure);
       }
       if (hook.getExceptionTypes().length > 0 && !hook.getName().contains("Flush")) {
         throw new IOException(message, e);

@@ -1,6 +1,5 @@
 package dev.tallow.plugin.standby;
 
-import org.slf4j.LoggerFactory;
 import com.google.protobuf.Service;
 import dev.tallow.plugin.PluginLinkage;
 import java.io.IOException;
@@ -31,6 +30,7 @@ import org.apache.hadoop.hbase.master.procedure.AbstractStateMachineNamespacePro
 import org.apache.hadoop.hbase.master.procedure.TableProcedureInterface;
 import org.apache.hadoop.hbase.procedure2.Procedure;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Restricts the DDL of a standby namespace to the holder of its {@link Fence}. A holder that
@@ -171,7 +171,8 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
     try {
       check.run();
     } catch (RuntimeException | Error e) {
-      String message = "the DDL is refused because Tallow's check of the standby fence failed: " + e;
+      String message =
+          "the DDL is refused because Tallow's check of the standby fence failed: " + e;
       LoggerFactory.getLogger(StandbyMasterObserver.class).error(message, e);
       throw new IOException(message, e);
     }

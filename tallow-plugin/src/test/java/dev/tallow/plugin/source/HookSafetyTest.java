@@ -88,8 +88,12 @@ class HookSafetyTest {
     assertThat(StandbyMasterObserver.class.getDeclaredMethods())
         .filteredOn(method -> method.getName().startsWith("pre"))
         .isNotEmpty()
-        .allSatisfy(hook -> assertThatCode(() -> hook.invoke(observer, createArguments(hook)))
-            .as(hook.getName()).hasCauseInstanceOf(IOException.class).hasRootCauseInstanceOf(NoSuchMethodError.class));
+        .allSatisfy(
+            hook ->
+                assertThatCode(() -> hook.invoke(observer, createArguments(hook)))
+                    .as(hook.getName())
+                    .hasCauseInstanceOf(IOException.class)
+                    .hasRootCauseInstanceOf(NoSuchMethodError.class));
   }
 
   @Test

@@ -52,7 +52,12 @@ class GuardedObserverTest {
   @Test
   void errorInTheFailureHandlerFailsOnlyTheRequest() {
     RegionObserver observer =
-        GuardedObserver.wrapObserver(new FailingObserver(), () -> { throw new NoSuchFieldError("missing"); }).orElseThrow();
+        GuardedObserver.wrapObserver(
+                new FailingObserver(),
+                () -> {
+                  throw new NoSuchFieldError("missing");
+                })
+            .orElseThrow();
 
     assertThatThrownBy(() -> observer.preGetOp(null, null, null)).isInstanceOf(IOException.class);
   }
