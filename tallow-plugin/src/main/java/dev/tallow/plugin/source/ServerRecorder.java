@@ -104,7 +104,8 @@ final class ServerRecorder {
     try {
       start = trackWal(region.getWAL()).getSyncedOffset();
     } catch (WalTracker.ClosedWalException e) {
-      if (services.isStopped() || services.isAborted()) {
+      WalTracker tracker = trackedWals.get(region.getWAL());
+      if (services.isStopped() || services.isAborted() || (tracker != null && tracker.isClosed())) {
         // The region can log nothing, so it can acknowledge nothing.
         return Optional.empty();
       }

@@ -24,6 +24,8 @@ final class WalTracker implements WALActionsListener {
   /** The file of the current writer. After a failed roll, HBase names one that was never in use. */
   private final AtomicReference<@Nullable WalFileName> activeFile = new AtomicReference<>();
 
+  private volatile boolean closed;
+
   static final class ClosedWalException extends IOException {
     private static final long serialVersionUID = 1L;
 
@@ -81,6 +83,12 @@ final class WalTracker implements WALActionsListener {
         lossRecorder);
   }
 
+  /** After a failed roll, HBase closes the WAL seconds before it aborts the server. */
+  @Override
+  public void logCloseRequested() {
+    closed = true;
+  }
+
   private void recordFile(WalLinks.Link link) {
     writer.write(
         control -> {
@@ -92,6 +100,11 @@ final class WalTracker implements WALActionsListener {
   /** Unlike {@link #getSyncedOffset}, does not wait for a roll, which waits for the writer. */
   WalFileName getCurrentFile() {
     return resolveFile(wal.getCurrentFileName());
+  }
+
+  /** Whether HBase refuses every further append. */
+  boolean isClosed() {
+    return closed;
   }
 
   private WalFileName resolveFile(Path currentPath) {

@@ -49,6 +49,9 @@ class WalTrackerTest {
       assertThat(links.listLinks())
           .containsExactly(
               new WalLinks.Link(first.file(), null), new WalLinks.Link(second.file(), first));
+      assertThat(tracker.isClosed()).isFalse();
+      wal.shutdown();
+      assertThat(tracker.isClosed()).isTrue();
     }
     assertThat(losses).isEmpty();
   }
