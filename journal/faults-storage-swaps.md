@@ -1,0 +1,29 @@
+# Swaps, offline regions and table changes in the fault campaign
+
+## Problem
+
+The campaign had passed 1,038 faults, and users still found wrong backups with an older spool, stalls
+with an offline region, and a healthy status with a dead standby. It injected none of these, and never
+read a tenant's state.
+
+## Changes
+
+Swaps run between rounds, with one daemon paused across them, because a swap justifies a loss and would
+hide a false one during overlapping faults. Bulk loads and schema changes got a table and a record of
+their own. Every `healthy` state is compared with the times beside it, which the restores prove.
+
+## Findings
+
+Three campaigns at a time ran on machines of eight cores while the fixes were written.
+
+| observation | cause | fix |
+| --- | --- | --- |
+| `capture_loss` for every tenant after plain kills, in 3 of 5 runs | A failed WAL roll leaves a file name that no link mentions, and the new continuity check took it for a released WAL. | The plugin tracks the writer's real file. |
+| `healthy` with a standby minutes behind, during a re-baseline and then on hold | The state followed the backup alone. | Both consumers count; a held tenant becomes `paused`. |
+| A row "changed at the source" without a write | The checker took a partly rejected `RowMutations` for a failed one. | Its outcome is unknown. |
+| A re-baseline never ended | HBase lost the wake-up of a snapshot's region procedure, which blocked later snapshots of the table. | The plugin retries the procedure. |
+| Four tables re-baselined for "a plugin hook failed" | After a failed roll, HBase closes its WALs 5 s before it aborts, and regions opened meanwhile. | A closed WAL acknowledges nothing, so no loss is recorded. |
+
+The campaign had faults of its own. It did not retry `release` or `assign` when another fault made them
+fail. Six DataNodes on a 22 GB disk refused all writes, because each open replica reserves a block of
+128 MB; the campaign now uses 8 MB, and Tallow fits the block size to each object.
