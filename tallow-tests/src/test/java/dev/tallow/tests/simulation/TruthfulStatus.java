@@ -152,15 +152,12 @@ final class TruthfulStatus extends Invariant {
   }
 
   private void checkHealth(Status.Tenant tenant, SpoolState queue) {
-    // A standby is healthy up to about twenty seconds behind the received log.
     long oldestTime = scheduler.getTime() - TimeUnit.SECONDS.toMillis(tenant.targetSeconds());
-    long oldestSyncTime = oldestTime - 25 * scheduler.scenario.tickMillis();
     require(
         tenant.restorableTo() != null
             && tenant.restorableTo().toEpochMilli() >= oldestTime
-            && (tenant.held()
-                || (tenant.syncPoint() != null
-                    && tenant.syncPoint().toEpochMilli() >= oldestSyncTime))
+            && tenant.syncPoint() != null
+            && tenant.syncPoint().toEpochMilli() >= oldestTime
             && tenant.backfill() == null
             && !queue.isDiscarding(),
         "%s is not healthy at %d",

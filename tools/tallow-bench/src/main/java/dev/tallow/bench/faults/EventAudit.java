@@ -109,7 +109,9 @@ final class EventAudit {
           event.type().equals("corruption") && event.tenant().equals(fault.target());
       case SPOOL_ROLLBACK, SPOOL_EMPTIED ->
           (event.type().equals("capture_loss") && fault.overlaps(event.gapFrom(), event.time()))
-              || (event.type().equals("rebaseline") && isConcurrent);
+              || (event.type().equals("rebaseline")
+                  && event.message().contains("from an older spool")
+                  && isConcurrent);
       case REPOSITORY_ROLLBACK, REPOSITORY_EMPTIED ->
           event.type().equals("repository_loss") && fault.overlaps(event.gapFrom(), event.time());
       default -> false;

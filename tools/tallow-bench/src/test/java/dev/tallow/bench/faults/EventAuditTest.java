@@ -43,6 +43,21 @@ class EventAuditTest {
   }
 
   @Test
+  void olderSpoolJustifiesOnlyTheRebaselinesThatItsRecordsCause() {
+    long time = log.addFault(FaultKind.SPOOL_ROLLBACK, "", "").startTime();
+    audit.addEvent(
+        new EventAudit.Reported(
+            time,
+            "rebaseline",
+            "acme",
+            time,
+            time,
+            "the records [a] are damaged or from an older spool"));
+    addLoss("rebaseline", "other", time, time);
+    assertThat(log.listFindings()).singleElement().asString().contains("other");
+  }
+
+  @Test
   void reportedGapEndsAtTheCutOfTheNextFull() {
     addLoss("capture_loss", "acme", 100, 200);
     List<TallowCli.BackupStatus> backups =
