@@ -51,7 +51,7 @@ Figures are those of run 3, with 14 tenants.
 | Promotion, failback | The copy had every write up to its sync point, and its fulls were exact. The failback took 47 s under load | Held |
 
 The former findings 4 to 7 recurred in no run. In run 1, loads that met a closing region invalidated two tables, as
-[documented](../docs/plugin.md#bulk-loads).
+[documented](../docs/internals/plugin.md#bulk-loads).
 
 ## Findings
 

@@ -60,7 +60,7 @@ Figures are those of runs 3, 4 and 5.
 | Raised limits | About 50 raises under load, some across a master's death | Held; none caused a re-baseline |
 
 In run 4, a RegionServer stopped while the NameNode was down. Every tenant had a reported gap, as
-[documented](../docs/plugin.md#failures).
+[documented](../docs/internals/plugin.md#failures).
 
 ## Findings
 

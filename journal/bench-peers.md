@@ -93,7 +93,7 @@ number of parts. Merging small queues down to three parts might halve it, for mo
 
 ## The three-run comparison
 
-The figures are in `docs/performance.md`. On a quiet machine tuned replication fills 95% of the link, so the
+The figures are in `measurements-0.2.0.md`. On a quiet machine tuned replication fills 95% of the link, so the
 factors of T6 fell from 14 and 5.5 to 11 and 4. Against the baseline, only the bytes of JSON, records and YCSB and the
 retained bytes improved by more than the spread of the runs. The baseline was built with the current `tallow-bench`,
 without its peers and faults.

@@ -2,7 +2,7 @@
 
 ## Agents
 
-docs/capture.md has the figures of `AgentScalingBenchmark`. With Zipf tenants, eight agents of one vCPU
+measurements-0.2.0.md has the figures of `AgentScalingBenchmark`. With Zipf tenants, eight agents of one vCPU
 sealed 6.2 times as much as one, and eight of four vCPUs 4.2 times. With one tenant at half of the log
 the factors were 2.7 and 2.3. The Zipf rows ran first, after a short warm-up, and their single-agent
 figure of 50 MB/s (against 77) probably includes compilation, which would overstate the 6.2.

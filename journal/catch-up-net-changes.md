@@ -38,7 +38,7 @@ is running and the log has passed a barrier that started after the read.
 
 ## Gains and costs
 
-The figures are in docs/catch-up.md.
+The figures are in docs/performance.md.
 
 - Counters cost 8% more link bytes in all on the long backlog and 18% more on the short one, probably because
   each division writes a small backfill part that compresses worse than a merged segment.

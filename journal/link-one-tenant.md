@@ -92,7 +92,7 @@ the last commits. On separate machines, with real snapshots, they were about 25 
 
 ## Servers
 
-docs/link.md has the figures. Fulls scale. Log does not scale well, because a tenant's parts go to one
+measurements-0.2.0.md has the figures. Fulls scale. Log does not scale well, because a tenant's parts go to one
 server, which remembers them until their append: the busiest server decides. Spreading them would need
 agents to cite stored objects, which link-scheduling.md rejects.
 

@@ -16,7 +16,7 @@ Overlapping consecutive steps was not built: it needs two pending targets in the
 
 ## Puts against HFiles
 
-docs/standby.md has the figures. One thread is the algorithm of 0.1.0, in the same build. Parallel
+measurements-0.2.0.md has the figures. One thread is the algorithm of 0.1.0, in the same build. Parallel
 ranges alone gave 2.8 to 4.5 times the rate from 16 MB of puts or 64 MB of HFiles on.
 
 The expectation was that HFiles win above the threshold of 32 MB. With 32 regions they do not: a step

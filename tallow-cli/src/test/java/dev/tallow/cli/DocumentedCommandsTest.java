@@ -22,7 +22,7 @@ class DocumentedCommandsTest {
   @Test
   void everyDocumentedCommandAndOptionExists() throws IOException {
     List<Path> pages = new ArrayList<>(List.of(Path.of("../README.md")));
-    try (Stream<Path> files = Files.list(Path.of("../docs"))) {
+    try (Stream<Path> files = Files.walk(Path.of("../docs"))) {
       files.filter(file -> file.toString().endsWith(".md")).forEach(pages::add);
     }
     CommandLine root = TallowCommand.buildCommandLine(new String[0]);

@@ -16,7 +16,7 @@ import dev.tallow.common.store.NewerFormatException;
 import java.io.IOException;
 import java.util.Arrays;
 
-/** Documents as CBOR; docs/formats.md has the layout. */
+/** Documents as CBOR; docs/internals/formats.md has the layout. */
 public final class CborDocumentFormat implements DocumentFormat {
   static final int MAX_BYTES = 256 << 20;
   private static final int MAX_NESTING_DEPTH = 64;

@@ -13,7 +13,7 @@ import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
-/** Runs as columnar blocks followed by an index; docs/formats.md has the layout. */
+/** Runs as columnar blocks followed by an index; docs/internals/formats.md has the layout. */
 public final class ColumnarRunFormat implements RunFormat {
   static final int VERSION = 2;
   static final int MAX_BLOCK_RAW_BYTES = 256 << 20;

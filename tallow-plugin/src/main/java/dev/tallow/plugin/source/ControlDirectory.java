@@ -15,7 +15,7 @@ import org.apache.hadoop.hbase.TableName;
 
 /**
  * The spool's {@code control/} directory, which the plugin shares with the agents. The layout is in
- * docs/plugin.md.
+ * docs/internals/plugin.md.
  */
 public final class ControlDirectory {
   /** Holds the time at which the spool was last found emptied or replaced. */

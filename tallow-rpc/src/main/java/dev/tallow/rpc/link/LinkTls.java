@@ -71,7 +71,7 @@ final class LinkTls {
           directory.resolve(role + ".pem").toFile(), directory.resolve(role + ".key").toFile());
     } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
       throw new IOException(
-          "%s is %s, which needs readable ca.pem, %s.pem and %s.key files (docs/link.md describes them): %s"
+          "%s is %s, which needs readable ca.pem, %s.pem and %s.key files (docs/security.md describes them): %s"
               .formatted(LinkSettings.TLS_DIRECTORY.key(), directory, role, role, e),
           e);
     }

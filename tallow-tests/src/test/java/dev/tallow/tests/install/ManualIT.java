@@ -75,7 +75,7 @@ class ManualIT {
     assertThat(guide.runPage("docs/security.md")).contains("prometheus");
     assertThat(guide.runPage("docs/monitoring.md")).contains(TENANT);
     assertThat(guide.runPage("docs/restore.md")).contains("_0930");
-    assertThat(guide.runPage("docs/fulls.md")).contains("complete");
+    assertThat(guide.runPage("docs/backups.md")).contains("complete", TENANT);
     assertThat(guide.runPage("docs/runbooks.md")).contains(TENANT);
     assertThat(guide.runPage("docs/standby.md")).contains(TENANT);
     assertThat(guide.runScript("tallow status --json", 0).parseJson().findValues("promoted"))

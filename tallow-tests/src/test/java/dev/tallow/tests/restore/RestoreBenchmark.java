@@ -58,7 +58,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /**
  * T9: restores a full plus 672 uncompacted log parts, and replays the same chain by puts. The
  * restore runs in this process, so that the process's CPU time is the server's. See
- * docs/restore.md.
+ * docs/performance.md.
  */
 class RestoreBenchmark {
   private static final int THREAD_COUNT = Integer.getInteger("benchmark.threads", 4);

@@ -1,0 +1,135 @@
+# Design journal
+
+Each entry records one decision: the problem, the options that were tried, their numbers and the choice. An entry describes the code as it was then;
+the [manual](../README.md#documentation) describes the present.
+
+## Capture and the cap
+
+- [Segments are contiguous by time, not by index](architecture-time-contiguity.md)
+- [Held WALs borrow the segments' unused share](cap-held-file-loan.md)
+- [The cap: fixed shares, and a quota ledger for segments](cap-quota-ledger.md)
+- [A backlog that filled the shards did not drain](capture-backlog.md)
+- [Commit times across servers](capture-commit-times.md)
+- [Capture took missing evidence for no change](capture-completeness.md)
+- [Capture's NameNode calls and parse time](capture-cost.md)
+- [A dead server retired with unread entries](capture-early-retirement.md)
+- [Tombstones that a flush loses](capture-lost-tombstones.md)
+- [Capture with more agents, and at ten times the reference size](capture-scaling.md)
+- [The seal interval](capture-seal-interval.md)
+- [A burst deadlocked a capture shard](capture-shard-deadlock.md)
+- [The seeded simulation](capture-simulation.md)
+- [A slow stream must still advance](capture-slow-reads.md)
+- [Capture fell behind under a small cap](capture-small-cap.md)
+- [Barriers behind a stream that never catches up](capture-trailing-streams.md)
+
+## Plugin and table changes
+
+- [Closing the known wrong results](plugin-exact-columns.md)
+- [The plugin aborted HBase 2.6.0](plugin-linkage.md)
+- [Writes during a bulk load](plugin-load-order.md)
+- [What the source plugin records, and where](plugin-records.md)
+- [Flushes and compactions that change a scan](plugin-version-limits.md)
+- [Tables with long names](tables-long-names.md)
+- [Raised limits and bulk loads without a re-baseline](tables-raised-limits.md)
+- [Re-baselining one table](tables-rebaseline.md)
+
+## Link and catch-up
+
+- [Net changes first](catch-up-net-changes.md)
+- [Encoding for the link](encoding-link-bytes.md)
+- [One tenant above the link's rate, among 400](isolation-400-tenants.md)
+- [One tenant, or one full, must fill the link](link-one-tenant.md)
+- [Filling a link that loses packets](link-packet-loss.md)
+- [Traffic towards the source](link-return-direction.md)
+- [One budget and one order across agents](link-scheduling.md)
+- [Ordering backlogs by target](link-target-order.md)
+
+## Fulls
+
+- [Fulls of millions of chunks](fulls-chunk-indexes.md)
+- [Finding the differences of a full](fulls-differential.md)
+- [A false mismatch for an expired tombstone](fulls-expired-tombstones.md)
+- [Snapshots of tables with an offline region](fulls-offline-regions.md)
+- [Comparing a full on all servers](fulls-parallel-comparison.md)
+- [A first full that outlives its snapshot, and seeds](fulls-renewed-snapshots.md)
+- [Sharing chunks between fulls](fulls-shared-chunks.md)
+- [DDL and breaks while a full runs](fulls-snapshot-window.md)
+
+## Catalog, storage and formats
+
+- [Deleting from the repository](catalog-collection.md)
+- [Reverting recorded damage](catalog-quarantine.md)
+- [What a disproved chain withdraws](catalog-suspect-cuts.md)
+- [An older release must not take newer formats for damage](formats-older-readers.md)
+- [What the released repository must restore to](released-fixture.md)
+- [The commit log](storage-commit-log.md)
+- [An old or empty store under running processes](storage-rollback.md)
+
+## Restore and revert
+
+- [Attributes that only the source accepts](restore-site-attributes.md)
+- [Restore speed](restore-speed.md)
+- [What a restore shows](restore-visibility.md)
+- [Reverting a time range in place](revert.md)
+
+## Standby, promotion and failback
+
+- [Exact fulls of a promoted copy](disaster-exact-cuts.md)
+- [Promoted copies and failback](disaster-failback.md)
+- [Making the standby show what the source shows](standby-exactness.md)
+- [Fencing the standby](standby-fencing.md)
+- [Large steps and loads on all servers](standby-jobs.md)
+- [The standby's lag at the reference load](standby-lag.md)
+- [What the source's compactions cost a step](standby-purge-cost.md)
+- [Applying one tenant's log in parallel](standby-throughput.md)
+- [Puts that a purge unmasks, and other listed differences](standby-unmasked-puts.md)
+
+## Installation and monitoring
+
+- [The distribution archive](install-archive.md)
+- [Rotating the master key](install-key-rotation.md)
+- [Excluding namespaces](install-namespace-patterns.md)
+- [The first rolling upgrade, and Kerberos on real clusters](install-rolling-upgrade.md)
+- [History of recovery points, and the remote link state](observe-history.md)
+- [API tokens](observe-tokens.md)
+- [The link emulator and the dev cluster](operator-link-emulator.md)
+- [Planning before enrolment](operator-plan.md)
+- [Status without reading every commit log](operator-status.md)
+- [Health needs evidence for both consumers](status-evidence.md)
+- [Status while a process is paused](status-paused-process.md)
+
+## Speed, cost and past runs
+
+- [The baseline commit](baseline.md)
+- [First figures of the `ci` profile](bench-first-figures.md)
+- [Running stock replication as a peer](bench-peers.md)
+- [Traffic with deletes, and its checker](bench-reference-traffic.md)
+- [Metadata calls and CPU time](cost-metadata-calls.md)
+- [Measurements of releases 0.1.0 and 0.2.0](measurements-0.2.0.md)
+- [A checked tamsin run on one machine](scale-one-machine.md)
+- [The tamsin profile on separate machines](scale-separate-machines.md)
+- [Agent cost and its effect on tenants](speed-agent.md)
+- [Catalog and command times](speed-catalog.md)
+- [Restore: second round](speed-restore.md)
+- [Tallow's effect on tenants' writes](speed-tenant-writes.md)
+
+## Tests
+
+- [The fault campaign](faults-campaign.md)
+- [Fuzzing the parsers](faults-fuzzing.md)
+- [Swaps, offline regions and table changes in the fault campaign](faults-storage-swaps.md)
+- [Judging restores from the clients' side](oracle-history-checker.md)
+- [Simulating replaced stores](simulation-store-swaps.md)
+- [The duration of the test suite, and two cores](tests-duration.md)
+- [Tests that failed without a fault in the product](tests-races.md)
+- [A restart of ZooKeeper that stopped HBase's master](tests-zookeeper-restart.md)
+
+## Audits and reviews
+
+- [Closing audit](audit-closing.md)
+- [Final audit](audit-final.md)
+- [Audit of the interface](audit-interface.md)
+- [Audit of the promises](audit-promises.md)
+- [Audit of the second release](audit-second-release.md)
+- [Audit of the assumptions about HDFS, ZooKeeper and S3](audit-storage-assumptions.md)
+- [Review of structure and vocabulary](style-review.md)
