@@ -17,15 +17,34 @@ the base and the later log hold. The agent sees neither.
 | Also defer excess versions. | Later version deletes and raised limits are safe, because the plugin logs what they expose. An earlier version tombstone with exactly the newer put's timestamp is not. |
 | Let the server check the base on arrival. | Scattered keys would read a whole table before the cut counts. Not built. |
 | Send a key-only placeholder for each column. | A counter's key is most of its bytes, and a version delete of the placeholder hides the evidence. Not built. |
-| **Defer excess versions only with timestamps inside the range, and check on each read.** | Only a future-dated tombstone can then interfere. `SupersededPutGuard` refuses that read and withdraws the cuts until the backfill. |
+| Defer excess versions only with timestamps inside the range, and check on each read. | Only a future-dated tombstone can then interfere. Built first (4f89d67a); the check came too late. |
 
 `SupersededPutsTest` compared 400,000 random histories without future timestamps (no difference, no
-refusal) and 400,000 with them (no difference in any read that was not refused). The price is that an
-incremental can be complete and later fail, if a client dated a delete into the future.
+refusal) and 400,000 with them (no difference in any read that was not refused). But an
+incremental could be complete and later fail, which violates P1: see "Proof before reporting".
 
 The schema was the second trap. HBase replaces a descriptor before the hook that journals the change, so
 a lowered limit can be read before the log shows it. A schema therefore counts only if no modification
 is running and the log has passed a barrier that started after the read.
+
+## Proof before reporting
+
+| option | result |
+| --- | --- |
+| The source records its greatest tombstone timestamp. | Unknown for tombstones from before enrolment or the upgrade, unless every store file is read. |
+| The agent scans the rows at the source. | It loads the source, and a compaction can purge the tombstone before the scan. |
+| Check before the segment is appended. | A long check would hold up all later log. |
+| **Append the segment, and report no later cut until the server has checked it.** | The repository has every tombstone, whichever version stored it, because tombstones are never deferred. |
+
+The agent lists the tables in which it deferred an excess version. Puts under a later tombstone need no
+proof, so a table with only queue traffic is restorable on arrival. For the listed tables, `NetSegmentProver` joins the segment's rows
+with the full and the log, and commits the outcome. Until it succeeds or the backfill arrives, the chain stays live but has no
+later window, incremental or complete full. The check on each read is gone: after a proof, it could only refuse an exact cut.
+
+The cost is one read of the 32 MB key ranges that hold the segment's rows, on one thread for each tenant. It was not measured.
+With hot rows scattered over a very large table, the backfill can arrive first, and the division then gains nothing. The
+greatest tombstone timestamp in each block index would avoid those reads; it is not built. The proof is also conservative: any
+future-dated tombstone in such a row with a timestamp after the range's start fails it.
 
 ## Protocol
 

@@ -60,6 +60,11 @@ public record Segment(
     return superseded != null && superseded.loss() == null;
   }
 
+  /** Whether this is a net segment whose omitted puts are not proven to be hidden at {@code to}. */
+  public boolean lacksProof() {
+    return superseded != null && !superseded.unprovenTables().isEmpty();
+  }
+
   /** Whether {@code cut} lies strictly inside a net segment, which cannot restore it. */
   public boolean omitsCut(long cut) {
     return isNet() && from < cut && cut < to;

@@ -1,6 +1,7 @@
 package dev.tallow.common.model;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,14 +11,39 @@ import org.jspecify.annotations.Nullable;
  * @param origin the start of the divided range, which precedes that of a trimmed segment
  * @param parts the runs that have yet to arrive, under their names at the source
  * @param loss set if they never will
- * @param required whether a tombstone that the source did not see may expose one of the puts, so
- *     that no cut after the segment's start is restorable without them
+ * @param unprovenTables the tables with omitted excess versions whose rows the remote site has not
+ *     yet found free of future-dated tombstones. While there is one, no cut after the segment's
+ *     start is restorable.
+ * @param required whether such a tombstone was found, so that the proof is not tried again
  */
-public record Superseded(long origin, List<ObjectRef> parts, @Nullable Gap loss, boolean required) {
+public record Superseded(
+    long origin,
+    List<ObjectRef> parts,
+    @Nullable Gap loss,
+    List<String> unprovenTables,
+    boolean required) {
   private static final long MAX_CLOCK_LEAD_MILLIS = 5_000;
 
-  public static Superseded ofPending(long origin, List<ObjectRef> parts) {
-    return new Superseded(origin, parts, null, false);
+  /** A stored record may lack {@code unprovenTables}. */
+  public Superseded {
+    unprovenTables = Objects.requireNonNullElse(unprovenTables, List.of());
+  }
+
+  public static Superseded ofPending(
+      long origin, List<ObjectRef> parts, List<String> unprovenTables) {
+    return new Superseded(origin, parts, null, unprovenTables, false);
+  }
+
+  /**
+   * Whether {@code cell} is a future-dated tombstone that can expose an excess version of a range
+   * after {@code origin}. It can mask exactly the newer version, or hide the excess version from a
+   * column reset and then be purged without it. A tombstone inside the range counts too, because a
+   * later part of the range may have been divided by itself first.
+   */
+  public static boolean canExposeVersion(Cell cell, long origin) {
+    return cell.type() != CellType.PUT
+        && cell.type() != CellType.COLUMN_RESET
+        && cell.timestamp() > Math.max(cell.commitTime(), origin);
   }
 
   /**
@@ -29,14 +55,18 @@ public record Superseded(long origin, List<ObjectRef> parts, @Nullable Gap loss,
   }
 
   public Superseded withParts(List<ObjectRef> remainingParts) {
-    return new Superseded(origin, remainingParts, loss, required);
+    return new Superseded(origin, remainingParts, loss, unprovenTables, required);
   }
 
   public Superseded withLoss(Gap cause) {
-    return new Superseded(origin, List.of(), cause, required);
+    return new Superseded(origin, List.of(), cause, unprovenTables, required);
   }
 
   public Superseded withRequired() {
-    return new Superseded(origin, parts, loss, true);
+    return new Superseded(origin, parts, loss, unprovenTables, true);
+  }
+
+  public Superseded withProof() {
+    return new Superseded(origin, parts, loss, List.of(), false);
   }
 }

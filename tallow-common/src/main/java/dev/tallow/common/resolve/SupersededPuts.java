@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>a put with the same key.
  *   <li>as many newer versions as the family keeps, if all have current timestamps and no tombstone
  *       of the range masks any of them. A later version delete logs the versions that it exposes,
- *       and so does a raised limit. {@link SupersededPutGuard} detects the one other way to expose
- *       such a put: an earlier, future-dated tombstone.
+ *       and so does a raised limit. The range alone cannot exclude the one other way to expose such
+ *       an excess version: see {@link Superseded#canExposeVersion}.
  * </ul>
  *
  * <p>Tombstones and column resets are never superseded, nor is any cell of a family with
@@ -39,6 +39,7 @@ public final class SupersededPuts {
   private @Nullable Cell versionTombstone;
   private @Nullable Cell previous;
   private boolean previousSuperseded;
+  private boolean hasExcessVersions;
 
   /** Zero for a family whose puts are never superseded. */
   private int maxVersions;
@@ -75,6 +76,11 @@ public final class SupersededPuts {
     return previousSuperseded;
   }
 
+  /** Whether any put so far was superseded only by the version limit, which requires a proof. */
+  public boolean hasExcessVersions() {
+    return hasExcessVersions;
+  }
+
   private boolean isCandidate(Cell cell) {
     return cell.type() == CellType.PUT && maxVersions > 0 && cell.commitTime() > origin;
   }
@@ -84,10 +90,13 @@ public final class SupersededPuts {
     if (tombstone != null) {
       return supersedes(tombstone, put);
     }
-    return versionCount == maxVersions
-        && put.timestamp() > origin
-        && put.commitTime() <= minVersionCommitTime
-        && put.sequenceId() <= minVersionSequenceId;
+    boolean isExcessVersion =
+        versionCount == maxVersions
+            && put.timestamp() > origin
+            && put.commitTime() <= minVersionCommitTime
+            && put.sequenceId() <= minVersionSequenceId;
+    hasExcessVersions |= isExcessVersion;
+    return isExcessVersion;
   }
 
   /** Snapshots and purges select by either position, and must never take {@code later} alone. */

@@ -9,8 +9,6 @@ import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.ColumnResets;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
-import dev.tallow.common.model.RefusedException;
-import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.Superseded;
 import dev.tallow.common.model.TableSchema;
 import java.io.IOException;
@@ -158,14 +156,18 @@ class SupersededPutsTest {
         .toList();
   }
 
-  private static Segment divideRange(List<Cell> cells, TableSchema schema, long from, long to) {
-    cells.removeAll(listSuperseded(cells, schema, from, to));
-    return Segment.ofIdle(from, to).withSuperseded(Superseded.ofPending(from, List.of()));
+  /** Removes the superseded puts, and returns whether the division needs a proof. */
+  private static boolean divideRange(List<Cell> cells, TableSchema schema, long from, long to) {
+    SupersededPuts classifier = new SupersededPuts(schema, from);
+    cells.removeIf(
+        cell ->
+            cell.commitTime() > from && cell.commitTime() <= to && classifier.isSuperseded(cell));
+    return classifier.hasExcessVersions();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 12})
-  void netCellsResolveAsTheWholeLogUnlessTheReadIsRefused(int maxLeadSeconds) throws IOException {
+  void provenNetCellsResolveAsTheWholeLog(int maxLeadSeconds) throws IOException {
     int omittedCount = 0;
     int refusalCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
@@ -175,12 +177,10 @@ class SupersededPutsTest {
       long middle = from + 1000L * random.nextInt(1, 10);
       long to = middle + 1000L * random.nextInt(1, 10);
       List<Cell> net = new ArrayList<>(history.cells);
-      List<Segment> segments =
-          List.of(
-              divideRange(net, history.schema, from, middle),
-              divideRange(net, history.schema, middle, to));
+      boolean needsProof = divideRange(net, history.schema, from, middle);
+      needsProof |= divideRange(net, history.schema, middle, to);
       if (random.nextBoolean()) {
-        segments = List.of(divideRange(net, history.schema, from, to));
+        needsProof |= divideRange(net, history.schema, from, to);
       }
       // Some of the backfill has arrived.
       List<Cell> received =
@@ -188,17 +188,15 @@ class SupersededPutsTest {
               .filter(cell -> net.contains(cell) || random.nextInt(8) == 0)
               .toList();
       omittedCount += history.cells.size() - received.size();
-      List<Segment> required = new ArrayList<>();
-      try {
-        assertThat(
-                history.resolveCells(
-                    new SupersededPutGuard(
-                        CellCursor.of(received), segments, history.purges, required::add)))
+      if (needsProof
+          && net.stream()
+              .anyMatch(
+                  cell -> cell.commitTime() <= to && Superseded.canExposeVersion(cell, from))) {
+        refusalCount++;
+      } else {
+        assertThat(history.resolveCells(CellCursor.of(received)))
             .as("seed %d", seed)
             .isEqualTo(history.resolveCells(CellCursor.of(history.cells)));
-      } catch (RefusedException e) {
-        assertThat(required).hasSize(1);
-        refusalCount++;
       }
     }
     assertThat(omittedCount).isGreaterThan(SEED_COUNT);

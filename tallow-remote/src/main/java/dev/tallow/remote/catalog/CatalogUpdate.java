@@ -202,10 +202,10 @@ final class CatalogUpdate {
       return;
     }
     appendIdleRange();
-    Segment omitting = NetSegments.findOmitting(state, stored.cut()).orElse(null);
-    if (omitting != null) {
-      if (!omitting.isPending()) {
-        abort(full, Backup.State.FAILED, "its cut lies in a range whose backfill was lost");
+    List<Segment> blocking = NetSegments.listBlocking(state, stored.logFrom(), stored.cut());
+    if (!blocking.isEmpty()) {
+      if (!blocking.stream().allMatch(Segment::isPending)) {
+        abort(full, Backup.State.FAILED, "its cut depends on a range whose backfill was lost");
       }
       return;
     }

@@ -172,7 +172,7 @@ public final class ChainScheduler {
   private void maybeAddIncremental(
       TenantId tenant, CatalogUpdate update, Chains.@Nullable Chain chain) {
     CatalogState state = update.getState();
-    if (chain == null || !chain.listInvalidTables(state.logEnd()).isEmpty()) {
+    if (chain == null || chain.lacksProof() || !chain.listInvalidTables(state.logEnd()).isEmpty()) {
       return;
     }
     long interval =

@@ -49,8 +49,13 @@ public final class Chains {
     public boolean restores(long cut, Predicate<String> selection) {
       return window.from() <= cut
           && cut <= window.to()
-          && netSegments.stream().noneMatch(segment -> segment.omitsCut(cut))
+          && netSegments.stream().noneMatch(segment -> NetSegments.blocksCut(segment, cut))
           && listInvalidTables(cut).stream().noneMatch(selection);
+    }
+
+    /** Whether the cuts at the end of {@code window} await a net segment's proof or backfill. */
+    public boolean lacksProof() {
+      return netSegments.stream().anyMatch(Segment::lacksProof);
     }
 
     /** Lists the ranges of cuts at which every table is restorable. */
@@ -173,7 +178,7 @@ public final class Chains {
       if (segment.to() <= from) {
         continue;
       }
-      if (segment.from() > end || segment.gap() != null || NetSegments.requiresBackfill(segment)) {
+      if (segment.from() > end || segment.gap() != null) {
         break;
       }
       end = segment.to();

@@ -26,6 +26,11 @@ final class Incrementals {
           "the tables %s of tenant %s need a new baseline; wait for it (see 'tallow backup list %2$s')"
               .formatted(invalidTables, tenant.name()));
     }
+    if (chain.lacksProof()) {
+      throw new RefusedException(
+          "the net changes of tenant %s are not yet restorable; wait until it has caught up (see 'tallow status %1$s')"
+              .formatted(tenant.name()));
+    }
     String anchor = chain.anchor().id();
     Backup parent = findNewestBackup(state, anchor);
     long cut = state.logEnd();

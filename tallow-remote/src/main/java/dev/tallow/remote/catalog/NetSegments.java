@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** What the net segments of a catalog mean for its chains and its standby. */
 public final class NetSegments {
@@ -33,14 +34,19 @@ public final class NetSegments {
     return listNet(state, from, to).stream().findFirst();
   }
 
-  /** Returns the net segment that has {@code cut} strictly inside it. */
-  static Optional<Segment> findOmitting(CatalogState state, long cut) {
-    return findFirst(state, cut, cut);
+  /**
+   * Lists the net segments whose backfill or proof {@code cut} needs, on a full from {@code
+   * logFrom}.
+   */
+  static List<Segment> listBlocking(CatalogState state, long logFrom, long cut) {
+    return listNet(state, logFrom, cut).stream()
+        .filter(segment -> blocksCut(segment, cut))
+        .toList();
   }
 
-  /** Whether no chain passes {@code segment} until it has its superseded puts. */
-  static boolean requiresBackfill(Segment segment) {
-    return segment.superseded() != null && segment.superseded().required();
+  /** Whether a chain whose log has {@code segment} cannot restore {@code cut}. */
+  static boolean blocksCut(Segment segment, long cut) {
+    return segment.omitsCut(cut) || (segment.lacksProof() && cut > segment.from());
   }
 
   /** Whether the chain's log has lost backfill, so that the tenant is due for a re-baseline. */
@@ -58,7 +64,7 @@ public final class NetSegments {
         if (from <= segment.from() && from <= window.to()) {
           remaining.add(new Window(from, Math.min(segment.from(), window.to())));
         }
-        from = Math.max(from, segment.to());
+        from = segment.lacksProof() ? Long.MAX_VALUE : Math.max(from, segment.to());
       }
       if (from <= window.to()) {
         remaining.add(new Window(from, window.to()));
@@ -68,7 +74,14 @@ public final class NetSegments {
   }
 
   static Optional<String> describeOmittedCut(CatalogState state, long cut) {
-    return findOmitting(state, cut)
+    return findFirst(state, cut, cut)
+        .or(
+            () ->
+                Chains.listChains(state).stream()
+                    .filter(chain -> cut <= chain.window().to())
+                    .flatMap(chain -> chain.netSegments().stream())
+                    .filter(segment -> blocksCut(segment, cut))
+                    .findFirst())
         .map(Segment::superseded)
         .map(
             superseded ->
@@ -77,19 +90,35 @@ public final class NetSegments {
                     : "lies in a gap (" + superseded.loss().message() + ")");
   }
 
-  /**
-   * Ends every chain at the start of the net segment that ends at {@code to}, until its backfill.
-   */
-  static void requireBackfill(CatalogUpdate update, long to) {
-    Segment segment = findFirst(update.getState(), to - 1, to).orElse(null);
-    if (segment == null || requiresBackfill(segment)) {
-      return;
+  static void recordProof(CatalogUpdate update, Segment checked) {
+    if (resolveProof(update, checked, Superseded::withProof)) {
+      update.settleRunningFull();
     }
-    Superseded required = Objects.requireNonNull(segment.superseded()).withRequired();
-    update.replaceLog(List.of(segment), List.of(segment.withSuperseded(required)));
-    update.addEvent(
-        Event.Type.BACKFILL_REQUIRED,
-        "a future-dated tombstone may expose a superseded put, so cuts after %s need the backfill or a new full; failed backups: %s"
-            .formatted(Instant.ofEpochMilli(segment.from()), update.failUnrestorableBackups()));
+  }
+
+  static void requireBackfill(CatalogUpdate update, Segment checked) {
+    if (resolveProof(update, checked, Superseded::withRequired)) {
+      update.addEvent(
+          Event.Type.BACKFILL_REQUIRED,
+          "a future-dated tombstone may expose a superseded put, so cuts after %s become restorable only with the backfill or a new full"
+              .formatted(Instant.ofEpochMilli(checked.from())));
+    }
+  }
+
+  /** Whether the proof of {@code segment} has neither succeeded nor failed. */
+  public static boolean awaitsProof(Segment segment) {
+    return segment.lacksProof() && !Objects.requireNonNull(segment.superseded()).required();
+  }
+
+  /** Applies {@code outcome} if {@code checked}, which may have gained parts, still awaits it. */
+  private static boolean resolveProof(
+      CatalogUpdate update, Segment checked, UnaryOperator<Superseded> outcome) {
+    Segment segment = findFirst(update.getState(), checked.to() - 1, checked.to()).orElse(null);
+    if (segment == null || !awaitsProof(segment) || !segment.parts().containsAll(checked.parts())) {
+      return false;
+    }
+    Superseded resolved = outcome.apply(Objects.requireNonNull(segment.superseded()));
+    update.replaceLog(List.of(segment), List.of(segment.withSuperseded(resolved)));
+    return true;
   }
 }

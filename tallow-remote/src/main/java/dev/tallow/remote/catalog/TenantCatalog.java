@@ -104,6 +104,9 @@ public interface TenantCatalog {
 
   void recordEvent(Event event) throws IOException;
 
+  /** Records that no tombstone can expose a put that {@code netSegment} omits. */
+  void recordProof(Segment netSegment) throws IOException;
+
   /** Records that no cut after the start of {@code netSegment} is exact without its backfill. */
   void requireBackfill(Segment netSegment) throws IOException;
 }

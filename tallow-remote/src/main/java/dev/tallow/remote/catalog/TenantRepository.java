@@ -427,8 +427,13 @@ public final class TenantRepository implements TenantCatalog {
   }
 
   @Override
+  public void recordProof(Segment netSegment) throws IOException {
+    commit(update -> NetSegments.recordProof(update, netSegment));
+  }
+
+  @Override
   public void requireBackfill(Segment netSegment) throws IOException {
-    commit(update -> NetSegments.requireBackfill(update, netSegment.to()));
+    commit(update -> NetSegments.requireBackfill(update, netSegment));
   }
 
   @Override

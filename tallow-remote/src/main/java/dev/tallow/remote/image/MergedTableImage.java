@@ -7,11 +7,9 @@ import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.RefusedException;
-import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.SourceFile;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.resolve.MaskedCells;
-import dev.tallow.common.resolve.SupersededPutGuard;
 import dev.tallow.common.store.LogPart;
 import dev.tallow.common.store.RunFormat;
 import dev.tallow.common.store.SortedRun;
@@ -43,15 +41,8 @@ final class MergedTableImage implements TenantImage.TableImage {
    * What the tables of one image share.
    *
    * @param exact whether reading an invalidated table is refused
-   * @param netSegments the net segments of the log, if the image must be exact
    */
-  record Inputs(
-      RunOpener opener,
-      LogIndex logIndex,
-      SpillFile spill,
-      boolean exact,
-      List<Segment> netSegments,
-      SupersededPutGuard.Listener guardListener) {}
+  record Inputs(RunOpener opener, LogIndex logIndex, SpillFile spill, boolean exact) {}
 
   MergedTableImage(TableHistory history, Inputs inputs) {
     this.history = history;
@@ -136,13 +127,7 @@ final class MergedTableImage implements TenantImage.TableImage {
 
   @Override
   public CellCursor read(KeyRange range, KeyRange span, long ttlTime) throws IOException {
-    CellCursor raw = readHistory(range, span);
-    if (!inputs.netSegments().isEmpty()) {
-      raw =
-          new SupersededPutGuard(
-              raw, inputs.netSegments(), history.listPurges(range), inputs.guardListener());
-    }
-    return history.resolve(raw, getSchema(), range, ttlTime);
+    return history.resolve(readHistory(range, span), getSchema(), range, ttlTime);
   }
 
   @Override

@@ -77,11 +77,7 @@ public final class TenantImages {
     applyOperations(history, plan, time, plan.cut());
     LogIndex logIndex =
         new LogIndex(opener, catalog.getDirectory(), plan.log(), plan.cut(), executor);
-    List<Segment> netSegments =
-        plan.log().stream().filter(segment -> exact && segment.isNet()).toList();
-    var inputs =
-        new MergedTableImage.Inputs(
-            opener, logIndex, new SpillFile(), exact, netSegments, catalog::requireBackfill);
+    var inputs = new MergedTableImage.Inputs(opener, logIndex, new SpillFile(), exact);
     List<TenantImage.TableImage> tables = new ArrayList<>();
     history.getTables().forEach(table -> tables.add(new MergedTableImage(table, inputs)));
     return new Image(history.getSettings(), List.copyOf(tables), inputs.spill());

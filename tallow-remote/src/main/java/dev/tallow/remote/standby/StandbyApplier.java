@@ -165,7 +165,9 @@ public final class StandbyApplier implements Closeable {
             || (!standby.hasPendingStep() && window.get().to() <= syncPoint))) {
       return Optional.of(() -> promoteCopy(standby, standby.watermark()));
     }
-    return (standby.promotionRequested() ? window.isEmpty() : Chains.findLiveChain(state).isEmpty())
+    return (standby.promotionRequested()
+            ? window.isEmpty()
+            : Chains.findLiveChain(state).filter(chain -> !chain.lacksProof()).isEmpty())
         ? Optional.empty()
         : Optional.of(() -> loader.startBaseline(standby));
   }
@@ -211,6 +213,7 @@ public final class StandbyApplier implements Closeable {
   private static boolean isPromotedThrough(CatalogState state, Segment net) {
     return state.standby().promotionRequested()
         && StandbyStatus.computeAppliedTime(state) == net.from()
+        && !net.lacksProof()
         && net.operations().isEmpty()
         && state.standby().replica().tombstones().maxTimestamp()
             <= Objects.requireNonNull(net.superseded()).origin();

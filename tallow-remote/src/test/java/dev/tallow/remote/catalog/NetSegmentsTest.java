@@ -3,23 +3,36 @@ package dev.tallow.remote.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallow.common.config.Settings;
 import dev.tallow.common.link.BackfillRemote;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.Superseded;
+import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.model.TimedOperation;
 import dev.tallow.common.store.Checksums;
+import dev.tallow.remote.image.NetSegmentProver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NetSegmentsTest {
   private static final TenantId TENANT = RepositoryFixture.TENANT;
+  private static final byte[] FAMILY = {'f'};
   private static final Gap BREACH = new Gap(Gap.Cause.CAP_BREACH, "cap reached");
 
   private RepositoryFixture fixture;
@@ -48,7 +61,7 @@ class NetSegmentsTest {
             List.of(fixture.storeRow(to)),
             List.of(),
             null,
-            Superseded.ofPending(from, awaited));
+            Superseded.ofPending(from, awaited, List.of()));
     fixture.catalog.appendSegments(List.of(segment), 0);
     return segment;
   }
@@ -117,16 +130,108 @@ class NetSegmentsTest {
     assertThat(fixture.catalog.refresh().log()).flatMap(Segment::parts).doesNotHaveDuplicates();
   }
 
-  @Test
-  void requiredBackfillWithdrawsLaterCutsUntilItArrives() throws IOException {
-    Segment segment = appendNetSegment(1);
-    String incremental = fixture.catalog.commitIncremental().id();
+  private ObjectRef storeCell(char row, CellType type, long timestamp, long commitTime)
+      throws IOException {
+    return fixture.storeCell(
+        new Cell(
+            new byte[] {(byte) row},
+            FAMILY,
+            Cell.EMPTY,
+            timestamp,
+            type,
+            Cell.EMPTY,
+            Cell.EMPTY,
+            commitTime,
+            commitTime));
+  }
 
-    fixture.catalog.requireBackfill(segment);
-    assertThat(listWindows()).containsExactly(new Window(from, from));
-    assertThat(fixture.getBackup(incremental).state()).isEqualTo(Backup.State.FAILED);
+  /** Logs a version tombstone, and then a net segment that omits an excess version of row 'r'. */
+  private Segment appendAfterTombstone(char tombstoneRow, long leadMillis) throws IOException {
+    long origin = fixture.time.addAndGet(1_000);
+    long to = fixture.time.addAndGet(10_000);
+    TableSchema schema =
+        new TableSchema(
+            RepositoryFixture.TABLE,
+            Cell.EMPTY,
+            List.of(
+                new TableSchema.Family(
+                    FAMILY, 1, 0, Integer.MAX_VALUE, TableSchema.KeepDeleted.FALSE, false)));
+    Segment earlier =
+        new Segment(
+            from,
+            origin,
+            List.of(storeCell(tombstoneRow, CellType.DELETE_VERSION, origin + leadMillis, origin)),
+            List.of(new TimedOperation(from + 1, new Operation.CreateTable(schema, List.of()))),
+            null);
+    Segment net =
+        new Segment(
+            origin,
+            to,
+            List.of(storeCell('r', CellType.PUT, to, to)),
+            List.of(),
+            null,
+            Superseded.ofPending(origin, List.of(describePart(1)), List.of(schema.name())));
+    fixture.catalog.appendSegments(List.of(earlier, net), 0);
+    return net;
+  }
+
+  private void runProver() throws IOException {
+    new NetSegmentProver(fixture.storage, fixture.repository, fixture.clock).runOnce(TENANT);
+  }
+
+  private void assertEndIsNotReported(Segment segment) throws IOException {
+    assertThat(listWindows()).containsExactly(new Window(from, segment.from()));
+    assertThatThrownBy(fixture.catalog::commitIncremental)
+        .hasMessageContaining("not yet restorable");
+    assertThatThrownBy(() -> Chains.planRestore(TENANT, fixture.catalog.refresh(), segment.to()))
+        .isInstanceOf(RefusedException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"r, 0", "a, 10000"})
+  void excessVersionsAreReportedOnlyAfterTheirProof(char tombstoneRow, long leadMillis)
+      throws IOException {
+    Segment segment = appendAfterTombstone(tombstoneRow, leadMillis);
+    String full = storeFullWithCut(segment.to());
+    assertEndIsNotReported(segment);
+    assertThat(fixture.getBackup(full).state()).isEqualTo(Backup.State.RUNNING);
+
+    runProver();
+
+    assertThat(fixture.getBackup(full).state()).isEqualTo(Backup.State.COMPLETE);
+    assertThat(fixture.catalog.commitIncremental().requireCut()).isEqualTo(segment.to());
+  }
+
+  @Test
+  void futureDatedTombstoneDefersLaterCutsUntilTheBackfill() throws IOException {
+    Segment segment = appendAfterTombstone('r', 10_000);
+
+    runProver();
+    runProver();
+    assertEndIsNotReported(segment);
+    assertThat(fixture.catalog.refresh().events())
+        .extracting(Event::type)
+        .containsOnlyOnce(Event.Type.BACKFILL_REQUIRED);
 
     sendPart(1);
     assertThat(listWindows()).containsExactly(new Window(from, segment.to()));
+  }
+
+  @Test
+  void lostBackfillAfterAFutureDatedTombstoneFailsNoCompleteBackup() throws IOException {
+    Segment segment = appendAfterTombstone('r', 10_000);
+    ChainScheduler scheduler =
+        new ChainScheduler(
+            fixture.repository, () -> new Settings(Map.of("policy.incremental-interval", "10s")));
+    scheduler.runOnce(TENANT);
+
+    runProver();
+    receiver.receiveWatermark(new BackfillRemote.Watermark(TENANT, segment.to(), BREACH));
+    scheduler.runOnce(TENANT);
+
+    assertEndIsNotReported(segment);
+    assertThat(fixture.catalog.refresh().backups())
+        .extracting(Backup::state)
+        .containsExactly(Backup.State.COMPLETE, Backup.State.RUNNING);
   }
 }

@@ -53,10 +53,8 @@ final class RepositoryFixture {
   }
 
   ObjectRef storeRow(long commitTime) throws IOException {
-    RunFormat.Writer writer = storage.getRunFormat(TENANT).newWriter(RunFormat.Effort.FAST);
     byte[] row = Long.toString(commitTime).getBytes(StandardCharsets.UTF_8);
-    writer.append(
-        TABLE,
+    return storeCell(
         new Cell(
             row,
             new byte[] {'f'},
@@ -67,6 +65,11 @@ final class RepositoryFixture {
             Cell.EMPTY,
             commitTime,
             commitTime));
+  }
+
+  ObjectRef storeCell(Cell cell) throws IOException {
+    RunFormat.Writer writer = storage.getRunFormat(TENANT).newWriter(RunFormat.Effort.FAST);
+    writer.append(TABLE, cell);
     RunFormat.Encoded part = writer.finish();
     return catalog.storePart(part.object(), part.content());
   }

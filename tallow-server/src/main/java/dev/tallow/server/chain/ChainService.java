@@ -6,14 +6,16 @@ import dev.tallow.remote.catalog.ChainScheduler;
 import dev.tallow.remote.catalog.Collector;
 import dev.tallow.remote.catalog.LogCompactor;
 import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.image.NetSegmentProver;
 import dev.tallow.server.ServerContext;
 import java.time.Duration;
 import java.util.function.Supplier;
 
-/** Runs the schedule, compaction and collection of the tenants that this server owns. */
+/** Runs the schedule, proofs, compaction and collection of the tenants that this server owns. */
 public final class ChainService {
   private static final Duration SCHEDULE_INTERVAL = Duration.ofSeconds(1);
   private static final int THREAD_COUNT = 8;
+  private static final int PROOF_THREAD_COUNT = 4;
 
   private ChainService() {}
 
@@ -27,6 +29,9 @@ public final class ChainService {
     TaskRunner tasks = context.tasks();
     context.repeatForOwnedTenants(
         "schedule", () -> SCHEDULE_INTERVAL, THREAD_COUNT, scheduler::runOnce);
+    NetSegmentProver prover = new NetSegmentProver(context.storage(), repository, context.clock());
+    context.repeatForOwnedTenants(
+        "net-proof", () -> SCHEDULE_INTERVAL, PROOF_THREAD_COUNT, prover::runOnce);
     tasks.repeatForEach(
         "collection", interval, THREAD_COUNT, context::listOwnedTenants, collector::runOnce);
     int compactionThreadCount = context.settings().get().get(CatalogSettings.COMPACTION_THREADS);

@@ -1,5 +1,6 @@
 package dev.tallow.source.spool;
 
+import com.google.common.collect.Maps;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.Superseded;
@@ -14,7 +15,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Divides consecutive queued segments into one net segment and its backfill. */
 final class Division {
@@ -67,17 +69,19 @@ final class Division {
   boolean divideSegments(List<Segment> segments) throws IOException {
     List<ObjectRef> storedParts = new ArrayList<>();
     Segment net;
-    List<ObjectRef> earlierBackfill =
-        segments.stream()
-            .map(Segment::superseded)
-            .filter(Objects::nonNull)
-            .flatMap(superseded -> superseded.parts().stream())
-            .toList();
-    List<ObjectRef> backfillParts = new ArrayList<>(earlierBackfill);
+    List<ObjectRef> backfillParts = new ArrayList<>();
+    Set<String> unprovenTables = new TreeSet<>();
+    for (Segment segment : segments) {
+      Superseded earlier = segment.superseded();
+      if (earlier != null) {
+        backfillParts.addAll(earlier.parts());
+        unprovenTables.addAll(earlier.unprovenTables());
+      }
+    }
     try {
       PartSplitter netSplitter = newSplitter(storedParts);
       PartSplitter backfillSplitter = newSplitter(storedParts);
-      classifyCells(segments, netSplitter::append, backfillSplitter::append);
+      unprovenTables.addAll(classifyCells(segments, netSplitter::append, backfillSplitter::append));
       net = SegmentMerger.joinSegments(segments, netSplitter.finish());
       backfillParts.addAll(backfillSplitter.finish());
     } catch (IOException | RuntimeException e) {
@@ -94,7 +98,9 @@ final class Division {
             new SpoolChange.Replace(
                 new SpoolState.Queued(
                     tenant,
-                    net.withSuperseded(Superseded.ofPending(net.from(), backfillParts)),
+                    net.withSuperseded(
+                        Superseded.ofPending(
+                            net.from(), backfillParts, List.copyOf(unprovenTables))),
                     1)),
             new SpoolChange.PutBackfill(
                 new Backfill(tenant, net.from(), net.to(), backfillParts, null)));
@@ -113,7 +119,8 @@ final class Division {
                 cap.hasSpareSpace(name, requiredBytes) && cap.tryReserve(name, requiredBytes)));
   }
 
-  private void classifyCells(
+  /** Returns the tables in which an excess version was superseded. */
+  private Set<String> classifyCells(
       List<Segment> segments, SegmentMerger.CellSink netSink, SegmentMerger.CellSink supersededSink)
       throws IOException {
     long from = segments.get(0).from();
@@ -130,5 +137,6 @@ final class Division {
               boolean superseded = classifier != null && classifier.isSuperseded(cell);
               (superseded ? supersededSink : netSink).accept(table, cell);
             });
+    return Maps.filterValues(classifiers, SupersededPuts::hasExcessVersions).keySet();
   }
 }

@@ -128,6 +128,7 @@ class BacklogDividerTest {
         .extracting(queued -> queued.segment().isNet())
         .containsExactly(false, true);
     assertThat(countBackfillPuts(state)).isEqualTo(37);
+    assertThat(state.queue().get(1).segment().superseded().unprovenTables()).containsExactly("t");
     assertThat(queue.measureUsedBytes()).isEqualTo(state.getRetainedBytes());
   }
 

@@ -33,7 +33,10 @@ final class ExactPromotion extends Invariant {
             .isPresent()
         && !state.dropped()) {
       promotedTenant = tenant;
-      recoveryPoint = state.logEnd();
+      recoveryPoint =
+          Chains.findLiveChain(state).orElseThrow().lacksProof()
+              ? Chains.findNewestWindow(state).orElseThrow().to()
+              : state.logEnd();
       simulation.loseSource();
       StandbyControl.requestPromotion(simulation.repository.open(tenant));
     }

@@ -12,6 +12,7 @@ import dev.tallow.remote.catalog.Collector;
 import dev.tallow.remote.catalog.LogCompactor;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.full.FullServer;
+import dev.tallow.remote.image.NetSegmentProver;
 import dev.tallow.remote.receive.LogReceiver;
 import dev.tallow.remote.restore.RestoreContext;
 import dev.tallow.remote.restore.RestoreRunner;
@@ -51,6 +52,7 @@ final class SimulatedServer {
     this.receiver = new LogReceiver(repository, process, Runnable::run);
     Supplier<Settings> settings = () -> simulation.settings;
     repeatForOwned(3, new ChainScheduler(repository, settings)::runOnce);
+    repeatForOwned(1, new NetSegmentProver(storage, repository, process)::runOnce);
     double maintenanceTicks = simulation.getMaintenanceTicks();
     this.fulls = new FullServer(storage, repository, process, settings, process, Runnable::run);
     process.repeat(
