@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The remote HBase cluster as a standby. */
 public final class HBaseStandby implements StandbyCluster, Closeable {
   /** The session of a fence that admits no writer. */
-  static final String FROZEN_SESSION = "frozen";
+  private static final String FROZEN_SESSION = "frozen";
 
   private final HBaseSite site;
   private final Map<String, Session> sessionsById = new MapMaker().weakValues().makeMap();

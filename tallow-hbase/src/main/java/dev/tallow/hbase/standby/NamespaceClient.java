@@ -8,7 +8,6 @@ import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ConnectionUtils;
-import org.apache.hadoop.hbase.exceptions.UnknownProtocolException;
 
 /** Modifies a standby's namespace through {@link NamespaceService}. */
 final class NamespaceClient {
@@ -24,20 +23,6 @@ final class NamespaceClient {
         NamespaceDescriptor.create(namespace)
             .addConfiguration(Fence.PROPERTY, fence.format())
             .build();
-    try {
-      requestWithRetries(admin, modified);
-    } catch (UnknownProtocolException e) {
-      // The master runs the plugin of release 0.1.0.
-      admin.modifyNamespace(modified);
-      if (!fence.promoted() && !fence.session().equals(HBaseStandby.FROZEN_SESSION)) {
-        // It answers the holder's own modification only after all earlier DDL has ended.
-        admin.modifyNamespace(modified);
-      }
-    }
-  }
-
-  private static void requestWithRetries(Admin admin, NamespaceDescriptor modified)
-      throws IOException {
     for (int retryCount = 0; ; retryCount++) {
       try {
         NamespaceService.requestModification(admin, modified);

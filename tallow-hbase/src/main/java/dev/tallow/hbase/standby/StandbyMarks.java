@@ -40,8 +40,6 @@ public final class StandbyMarks {
 
   static final byte[] FAMILY = Bytes.toBytes("m");
   private static final byte[] MARK_QUALIFIER = FAMILY;
-
-  /** Sorts after the mark, which release 0.1.0 reads as the row's first cell. */
   private static final byte[] TARGET_PREFIX = Bytes.toBytes("t");
 
   private static final byte[] EMPTY = new byte[0];

@@ -3,7 +3,6 @@ package dev.tallow.rpc.api;
 import dev.tallow.remote.catalog.Verifier;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 
 /** The outcome of verifying one tenant; {@code windows} are restorable afterwards. */
 public record VerifyResult(
@@ -13,11 +12,6 @@ public record VerifyResult(
     List<String> problems,
     List<String> quarantined,
     List<TimeRange> windows) {
-  /** A server of release 0.1.0 sends no {@code quarantined}. */
-  public VerifyResult {
-    quarantined = Objects.requireNonNullElse(quarantined, List.of());
-  }
-
   /** Both ends are included. */
   public record TimeRange(Instant from, Instant to) {}
 
