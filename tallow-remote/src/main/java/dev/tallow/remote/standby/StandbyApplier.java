@@ -39,6 +39,7 @@ public final class StandbyApplier implements Closeable {
   private final FencedCopy copy;
   private final LogFollower follower;
   private final BaselineLoader loader;
+  private final StagingCleaner cleaner;
   private long retryTime;
   private int failureCount;
 
@@ -58,6 +59,7 @@ public final class StandbyApplier implements Closeable {
     JobCoordinator jobs = new JobCoordinator(copy, worker);
     this.follower = new LogFollower(copy, worker, jobs);
     this.loader = new BaselineLoader(context, copy, jobs);
+    this.cleaner = new StagingCleaner(context, copy);
   }
 
   /** Takes at most one step, or one slice of a job, and returns whether another may be ready. */
@@ -99,6 +101,7 @@ public final class StandbyApplier implements Closeable {
     StandbyState standby = state.standby();
     copy.closeIfOutdated(standby);
     if (isStopped(state)) {
+      cleaner.dropTablesIfDisabled(state);
       if (standby.phase() != Phase.FOLLOWING || !verifier.isCheckDue(standby)) {
         return false;
       }

@@ -221,6 +221,33 @@ class StaleTableIT {
   }
 
   @Test
+  void disablingDuringARebaselineDropsTheStagingTable() throws Exception {
+    assertDisablingDropsStagingTable(startRebaseline("disabled"));
+  }
+
+  @Test
+  void disablingBetweenBatchesDropsTheStagingTable() throws Exception {
+    ScriptedTenant tenant = createInvalidatedTenant("disabled_partial");
+    tenant.completeTableFull("r1", "r2", "r3", "r4");
+    tenant.runApplierUntil(state -> state.replica().partialTable() != null);
+    assertDisablingDropsStagingTable(tenant);
+  }
+
+  private void assertDisablingDropsStagingTable(ScriptedTenant tenant) throws Exception {
+    assertThat(listTables(tenant)).hasSize(2);
+    StandbyControl.enforcePolicy(tenant.catalog, new Settings(Map.of("policy.standby", "false")), 1);
+    tenant.runApplier();
+
+    assertThat(listTables(tenant)).containsExactly(ScriptedTenant.TABLE);
+    assertThat(tenant.getState().phase()).isEqualTo(StandbyState.Phase.DISABLED);
+    assertThat(tenant.scanStandby()).singleElement().asString().startsWith("r1/d:old");
+
+    StandbyControl.enforcePolicy(tenant.catalog, new Settings(Map.of()), 2);
+    tenant.applyAndCompare();
+    assertThat(tenant.listEventTypes()).isEmpty();
+  }
+
+  @Test
   void promotionDuringARebaselineCanTakeThePresentCopy() throws Exception {
     ScriptedTenant tenant = startRebaseline("present");
 
