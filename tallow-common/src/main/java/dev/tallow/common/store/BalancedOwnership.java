@@ -79,8 +79,13 @@ public final class BalancedOwnership implements Ownership {
     return known.ownerCache().computeIfAbsent(key, absent -> current.selectOwner(members, key));
   }
 
+  /** Returns the placement that the members of {@code storage}'s site follow. */
+  public static Placement readStoredPlacement(Storage storage) throws IOException {
+    return findDocument(storage, OWNERS, Placement.class).orElse(Placement.NONE);
+  }
+
   synchronized void readPlacement() throws IOException {
-    Placement stored = findDocument(OWNERS, Placement.class).orElse(Placement.NONE);
+    Placement stored = readStoredPlacement(storage);
     if (!stored.equals(placement)) {
       // A new owner was not notified of the previous owner's commits.
       storage.notifications().invalidateAll();
@@ -99,7 +104,7 @@ public final class BalancedOwnership implements Ownership {
     }
     Map<String, Placement.Load> loads = new TreeMap<>();
     for (String member : members) {
-      findDocument(formatLoadName(member), Placement.Load.class)
+      findDocument(storage, formatLoadName(member), Placement.Load.class)
           .ifPresent(found -> loads.put(member, found));
     }
     readPlacement();
@@ -111,7 +116,7 @@ public final class BalancedOwnership implements Ownership {
     }
   }
 
-  private <T> Optional<T> findDocument(String name, Class<T> type) throws IOException {
+  private static <T> Optional<T> findDocument(Storage storage, String name, Class<T> type) throws IOException {
     try {
       return Optional.of(storage.readDocument(name, type));
     } catch (FileNotFoundException | CorruptObjectException e) {

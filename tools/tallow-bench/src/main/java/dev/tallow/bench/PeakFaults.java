@@ -1,8 +1,16 @@
 package dev.tallow.bench;
 
+import java.util.Map;
+import org.apache.hadoop.conf.Configuration;
+import dev.tallow.devcluster.DevCluster;
+import dev.tallow.hbase.store.RepositoryStore;
+import dev.tallow.hbase.store.ObjectStores;
+import dev.tallow.common.config.SettingsFile;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.BalancedOwnership;
+import dev.tallow.common.store.Storage;
 import com.google.common.collect.Iterables;
 import dev.tallow.common.config.ConfigException;
-import dev.tallow.common.work.Ownership;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Node;
 import dev.tallow.devcluster.Role;
@@ -82,11 +90,10 @@ public final class PeakFaults {
     recordRecovery(BURST_FACTOR + "x burst", sample -> sample.time() >= burstEnd);
     traffic.setBurst(tenant, 1);
 
-    Node agent = findLargeTenantOwner(Site.SOURCE, Role.AGENT);
-    pauseNode(agent);
+    pauseNode(findLargeTenantOwner(Site.SOURCE, Role.AGENT));
     pauseNode(findLargeTenantOwner(Site.REMOTE, Role.SERVER));
     killRegionServer(testbed.cluster().getSpec().listNodes(Site.SOURCE, Role.REGIONSERVER).get(0));
-    testbed.cluster().killNode(agent.getName());
+    testbed.cluster().killNode(findLargeTenantOwner(Site.SOURCE, Role.AGENT).getName());
     recordRecovery("agent killed", sample -> true);
     return new Result(hbaseRecoverySeconds, List.copyOf(timedOutPeriods));
   }
@@ -143,9 +150,21 @@ public final class PeakFaults {
     }
   }
 
-  private Node findLargeTenantOwner(Site site, Role role) {
+  private Node findLargeTenantOwner(Site site, Role role) throws IOException {
     List<String> names =
         testbed.cluster().getSpec().listNodes(site, role).stream().map(Node::getName).toList();
-    return testbed.cluster().getNode(Ownership.selectOwner(names, plan.getLargeTenant()));
+    return testbed.cluster().getNode(findOwner(openStorage(site), names, plan.getLargeTenant()));
+  }
+
+  static String findOwner(Storage storage, List<String> members, String tenant) throws IOException {
+    return BalancedOwnership.readStoredPlacement(storage).selectOwner(members, tenant);
+  }
+
+  private Storage openStorage(Site site) throws IOException {
+    DevCluster cluster = testbed.cluster();
+    Configuration configuration = cluster.loadConfiguration(site);
+    return site == Site.SOURCE
+        ? Storages.open(ObjectStores.open(cluster.getSpoolUri(), configuration))
+        : RepositoryStore.open(new SettingsFile(cluster.getConfigFile(), Map.of()).get(), configuration).storage();
   }
 }
