@@ -30,6 +30,17 @@ An agent that is paused across the swap had a view of the shards that never went
 
 Two consequences were found by reading, not by a test. Lost generations would order a reopened region before its predecessor, so the time of the reset is a floor for all of them. A pending bulk load that returns with the copy would be logged again after later writes, so it invalidates its table.
 
+## A pass that commits after the swap
+
+Found by reading, and open. Agent A starts a pass at sample time S and pauses. Agent B commits its own pass on the same revision, and log up to time X is shipped. The spool then returns to exactly that revision, and A commits a pass that has no loss. The swap's gap begins after S, or after another shard's progress in the copy if that is earlier.
+
+If the repository's log reaches the start of that gap, the server discards all of A's pass, and the gap covers the rest. Otherwise the server appends A's log after X. A write that A timed up to X and B timed after it is then missing from the cuts between X and the gap. That needs a write that became durable between the two samples, and a lost history whose shipped log ends inside A's pass.
+
+| option | verdict |
+| --- | --- |
+| Sample again before the commit, or limit the age of a pass | The pause can follow the check, and the copy then equals the spool that A expects. |
+| Seal a pass only after the next one has committed | Closes it, at one more capture interval of lag for every tenant. Not built. |
+
 ## Tenant ids
 
 An extended attribute on the namespace's directory would end with the namespace, but agents may only read that directory. A marker file in it makes HBase refuse the drop. The id is therefore stored beside the directory's inode id. The master compares inode ids after a reset, and ends a tenant whose drop the spool has lost.

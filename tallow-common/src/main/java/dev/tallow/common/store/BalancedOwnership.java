@@ -116,7 +116,8 @@ public final class BalancedOwnership implements Ownership {
     }
   }
 
-  private static <T> Optional<T> findDocument(Storage storage, String name, Class<T> type) throws IOException {
+  private static <T> Optional<T> findDocument(Storage storage, String name, Class<T> type)
+      throws IOException {
     try {
       return Optional.of(storage.readDocument(name, type));
     } catch (FileNotFoundException | CorruptObjectException e) {

@@ -33,9 +33,14 @@ final class StagingCleaner {
         cleanEpoch = state.standby().epoch();
       }
     } catch (IOException e) {
-      retryTime = context.clock().millis() + context.settings().get().get(StandbySettings.CHECK_INTERVAL).toMillis();
+      retryTime =
+          context.clock().millis()
+              + context.settings().get().get(StandbySettings.CHECK_INTERVAL).toMillis();
       LoggerFactory.getLogger(StagingCleaner.class)
-          .warn("cannot drop the staging tables of the disabled standby of {}: {}", context.catalog().getTenant(), e.toString());
+          .warn(
+              "cannot drop the staging tables of the disabled standby of {}: {}",
+              context.catalog().getTenant(),
+              e.toString());
     } finally {
       copy.close();
     }

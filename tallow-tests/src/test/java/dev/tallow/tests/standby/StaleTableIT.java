@@ -235,7 +235,8 @@ class StaleTableIT {
 
   private void assertDisablingDropsStagingTable(ScriptedTenant tenant) throws Exception {
     assertThat(listTables(tenant)).hasSize(2);
-    StandbyControl.enforcePolicy(tenant.catalog, new Settings(Map.of("policy.standby", "false")), 1);
+    StandbyControl.enforcePolicy(
+        tenant.catalog, new Settings(Map.of("policy.standby", "false")), 1);
     tenant.runApplier();
 
     assertThat(listTables(tenant)).containsExactly(ScriptedTenant.TABLE);

@@ -1,27 +1,27 @@
 package dev.tallow.bench;
 
-import java.util.Map;
-import org.apache.hadoop.conf.Configuration;
-import dev.tallow.devcluster.DevCluster;
-import dev.tallow.hbase.store.RepositoryStore;
-import dev.tallow.hbase.store.ObjectStores;
+import com.google.common.collect.Iterables;
+import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.SettingsFile;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.BalancedOwnership;
 import dev.tallow.common.store.Storage;
-import com.google.common.collect.Iterables;
-import dev.tallow.common.config.ConfigException;
 import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Node;
 import dev.tallow.devcluster.Role;
 import dev.tallow.devcluster.Site;
+import dev.tallow.hbase.store.ObjectStores;
+import dev.tallow.hbase.store.RepositoryStore;
 import dev.tallow.workload.traffic.TrafficWorkload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.RegionInfo;
@@ -165,6 +165,8 @@ public final class PeakFaults {
     Configuration configuration = cluster.loadConfiguration(site);
     return site == Site.SOURCE
         ? Storages.open(ObjectStores.open(cluster.getSpoolUri(), configuration))
-        : RepositoryStore.open(new SettingsFile(cluster.getConfigFile(), Map.of()).get(), configuration).storage();
+        : RepositoryStore.open(
+                new SettingsFile(cluster.getConfigFile(), Map.of()).get(), configuration)
+            .storage();
   }
 }

@@ -20,7 +20,8 @@ class PeakFaultsTest {
   void ownerFollowsTheStoredPlacement(@TempDir Path directory) throws IOException {
     Storage storage = Storages.open(new FileObjectStore(directory));
     List<String> members = List.of("a", "b");
-    assertThat(PeakFaults.findOwner(storage, members, "large")).isEqualTo(Ownership.selectOwner(members, "large"));
+    assertThat(PeakFaults.findOwner(storage, members, "large"))
+        .isEqualTo(Ownership.selectOwner(members, "large"));
 
     for (String owner : members) {
       byte[] placement = storage.documents().encode(new Placement(Map.of("large", owner)));
