@@ -24,3 +24,17 @@ nothing while `SnapshotManager` lists any procedure.
   Retries now check the regions outside the gate.
 - A waiting full's size counted towards `full.admission-size`, so one of 4 GiB kept all larger fulls of its server queued.
   Agents now report such tenants in their polls.
+
+## A region that is open only in the master's view
+
+In the fault campaign a RegionServer did not serve a region for 3 minutes while the master had it `OPEN`. Its
+`SnapshotRegionProcedure` retried about 900 times, logged "procedure event for 422 is null" and never ran again. That
+blocked the cleaner and the table's later snapshots permanently, and no check for offline regions saw it.
+
+| option | verdict |
+| --- | --- |
+| Unlist a snapshot by its cause | Replaced: each new cause is a new stall. The test is now that no child procedure was created or finished for 30 s. |
+| Unlist it permanently | Replaced: the list also prevents splits, and a region procedure waits forever for a split parent. A snapshot is now unlisted for one cleaner pass at a time. A split that starts within such a pass is still possible. |
+| Retry through `remoteCallFailed` alone | Insufficient, by reading. `complete` wakes the procedure before it clears `event`, so it can clear the retry's event, and every later call is then dropped. |
+| Enqueue the procedure directly | Chosen as the second step, when `remoteCallFailed` had no effect. As the first step it could race with a reply and enqueue the procedure twice. |
+| Ask each of the table's RegionServers for its regions before a snapshot | Chosen, at one call per server. Status names the region, and no snapshots accumulate behind the first. |

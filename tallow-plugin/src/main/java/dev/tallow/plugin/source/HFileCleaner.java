@@ -1,5 +1,6 @@
 package dev.tallow.plugin.source;
 
+import dev.tallow.plugin.PluginLinkage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,7 @@ public final class HFileCleaner extends BaseHFileCleanerDelegate implements Hold
   /** The holds as of the start of the pass, so that other files cost no call to the spool. */
   private volatile Set<String> heldNames = Set.of();
 
-  private volatile @Nullable MasterServices master;
+  private volatile @Nullable StuckSnapshots stuckSnapshots;
 
   public HFileCleaner() {
     HeldFiles.markLoaded(HFileCleaner.class);
@@ -28,27 +29,20 @@ public final class HFileCleaner extends BaseHFileCleanerDelegate implements Hold
 
   @Override
   public void init(Map<String, Object> parameters) {
-    if (parameters != null && parameters.get(HMaster.MASTER) instanceof MasterServices services) {
-      master = services;
-    }
-  }
-
-  private void unregisterStuckSnapshots() {
-    MasterServices services = master;
-    try {
-      if (services != null) {
-        StuckSnapshots.unregisterProcedures(services);
-      }
-    } catch (IOException | RuntimeException | LinkageError e) {
-      LoggerFactory.getLogger(HFileCleaner.class)
-          .warn("Tallow cannot check its running snapshots: {}", e.toString());
+    if (parameters != null
+        && parameters.get(HMaster.MASTER) instanceof MasterServices services
+        && PluginLinkage.findSourceFault().isEmpty()) {
+      stuckSnapshots = new StuckSnapshots(services);
     }
   }
 
   @Override
   public void preClean() {
     HoldingCleaner.super.preClean();
-    unregisterStuckSnapshots();
+    StuckSnapshots snapshots = stuckSnapshots;
+    if (snapshots != null) {
+      Hook.runGuarded(snapshots::beginCleanerPass, cause -> {});
+    }
     try {
       if (!new ClusterFlags(getConf()).isDisabled()) {
         heldNames = ControlDirectory.open(getConf()).listHeldStoreFiles();
@@ -57,6 +51,15 @@ public final class HFileCleaner extends BaseHFileCleanerDelegate implements Hold
       LoggerFactory.getLogger(HFileCleaner.class)
           .warn("Tallow cannot list the held store files: {}", e.toString());
     }
+  }
+
+  @Override
+  public void postClean() {
+    StuckSnapshots snapshots = stuckSnapshots;
+    if (snapshots != null) {
+      Hook.runGuarded(snapshots::endCleanerPass, cause -> {});
+    }
+    HoldingCleaner.super.postClean();
   }
 
   @Override

@@ -1,64 +1,87 @@
 package dev.tallow.plugin.source;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
-import org.apache.hadoop.hbase.TableName;
+import java.util.stream.Collectors;
 import org.apache.hadoop.hbase.master.MasterServices;
-import org.apache.hadoop.hbase.master.RegionState;
 import org.apache.hadoop.hbase.master.procedure.SnapshotProcedure;
 import org.apache.hadoop.hbase.procedure2.Procedure;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets HBase clean archived files while one of Tallow's snapshots waits for an offline region.
+ * Lets HBase clean archived files while snapshots of Tallow make no progress.
  *
  * <p>Such a procedure cannot be aborted, and HBase's snapshot cleaner deletes nothing while its
  * manager lists any procedure. An unlisted procedure's files are still kept through its working
- * directory, and the agent has abandoned it.
+ * directory, and an agent replaces a snapshot that lacks a file. The list also prevents splits and
+ * merges of the table, so a procedure is unlisted only for the duration of a cleaner pass.
  */
 final class StuckSnapshots {
   private static final Logger LOG = LoggerFactory.getLogger(StuckSnapshots.class);
   private static final Pattern TALLOW_SNAPSHOT = Pattern.compile("tallow-[a-z]+-[0-9a-f]{16}");
 
   /** Longer than an agent waits for an offline region. */
-  private static final long MIN_OFFLINE_MILLIS = 30_000;
+  private static final long PROGRESS_TIMEOUT_MILLIS = 30_000;
 
-  private StuckSnapshots() {}
+  private final MasterServices master;
+  private final List<SnapshotProcedure> unregistered = new ArrayList<>();
 
-  static void unregisterProcedures(MasterServices master) throws IOException {
+  StuckSnapshots(MasterServices master) {
+    this.master = master;
+  }
+
+  /** Unlists the snapshots without progress, and retries their idle region procedures. */
+  synchronized void beginCleanerPass() throws IOException {
     if (!master.isInitialized() || !master.getSnapshotManager().isTakingAnySnapshot()) {
       return;
     }
-    long deadline = System.currentTimeMillis() - MIN_OFFLINE_MILLIS;
-    for (Procedure<?> procedure : master.getProcedures()) {
+    long deadline = System.currentTimeMillis() - PROGRESS_TIMEOUT_MILLIS;
+    List<Procedure<?>> procedures = master.getProcedures();
+    Map<Long, List<Procedure<?>>> childrenByParentId =
+        procedures.stream().collect(Collectors.groupingBy(Procedure::getParentProcId));
+    List<Procedure<?>> stuckChildren = new ArrayList<>();
+    for (Procedure<?> procedure : procedures) {
+      List<Procedure<?>> children =
+          childrenByParentId.getOrDefault(procedure.getProcId(), List.of());
       if (procedure instanceof SnapshotProcedure snapshot
           && !snapshot.isFinished()
           && snapshot.getSubmittedTime() < deadline
           && TALLOW_SNAPSHOT.matcher(snapshot.getSnapshotDesc().getName()).matches()
-          && hasOfflineRegion(master, snapshot.getTableName(), deadline)) {
+          && children.stream().allMatch(child -> getProgressTime(child) < deadline)) {
         LOG.warn(
-            "snapshot {} waits for an offline region of table {}; it no longer blocks the HFile cleaner",
+            "snapshot {} of table {} makes no progress; it does not block this pass of the HFile cleaner",
             snapshot.getSnapshotDesc().getName(),
             snapshot.getTableName());
+        unregistered.add(snapshot);
         master
             .getSnapshotManager()
             .unregisterSnapshotProcedure(snapshot.getSnapshotDesc(), snapshot.getProcId());
+        stuckChildren.addAll(children);
       }
     }
+    SnapshotRegionRetry.retryIdleProcedures(master, stuckChildren, deadline);
   }
 
-  private static boolean hasOfflineRegion(MasterServices master, TableName table, long deadline) {
-    return master.getAssignmentManager().getRegionStates().getRegionStateNodes().stream()
-        .filter(
-            node ->
-                node.getTable().equals(table)
-                    && !node.isSplit()
-                    && !node.isInState(RegionState.State.MERGED))
-        .anyMatch(
-            node ->
-                node.isInState(RegionState.State.OPEN)
-                    ? !master.getServerManager().isServerOnline(node.getRegionLocation())
-                    : node.getLastUpdate() < deadline);
+  /**
+   * Lists the snapshots again. HBase itself removes the entry of one that finishes concurrently.
+   */
+  synchronized void endCleanerPass() {
+    for (SnapshotProcedure snapshot : unregistered) {
+      if (!snapshot.isFinished()) {
+        master
+            .getSnapshotManager()
+            .registerSnapshotProcedure(snapshot.getSnapshotDesc(), snapshot.getProcId());
+      }
+    }
+    unregistered.clear();
+  }
+
+  /** A retry updates a procedure, but is no progress. */
+  private static long getProgressTime(Procedure<?> child) {
+    return child.isFinished() ? child.getLastUpdate() : child.getSubmittedTime();
   }
 }

@@ -6,17 +6,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.Resources;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.DevCluster;
+import dev.tallow.devcluster.Role;
 import dev.tallow.devcluster.Site;
+import dev.tallow.plugin.source.SourceMasterObserver;
+import dev.tallow.plugin.source.SourceRegionServerObserver;
 import dev.tallow.tests.Compactions;
 import dev.tallow.tests.harness.ClusterFixture;
 import dev.tallow.tests.harness.CommandResult;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.RegionInfo;
@@ -33,6 +46,19 @@ class SnapshotPinIT {
       new ClusterFixture(
           new ClusterSpec()
               .withAgents(2)
+              .withHBaseJar(createInjectorJar())
+              .withSiteProperty(
+                  Site.SOURCE,
+                  "hbase.coprocessor.master.classes",
+                  SourceMasterObserver.class.getName()
+                      + ","
+                      + SnapshotFaultInjector.class.getName())
+              .withSiteProperty(
+                  Site.SOURCE,
+                  "hbase.coprocessor.regionserver.classes",
+                  SourceRegionServerObserver.class.getName()
+                      + ","
+                      + SnapshotFaultInjector.class.getName())
               .withSetting("full.concurrency", "1")
               .withSiteProperty(Site.SOURCE, "hbase.master.cleaner.interval", "1000")
               .withSiteProperty(Site.SOURCE, "hbase.master.hfilecleaner.ttl", "1")
@@ -40,32 +66,34 @@ class SnapshotPinIT {
               .withSetting("full.chunk-size", "256KiB")
               .withSetting("policy.standby", "false"));
 
-  @Test
-  void offlineRegionsAreNamedAndBlockNeitherTheCleanerNorOtherFulls() throws Exception {
-    FullTestTenant offline = new FullTestTenant(FIXTURE, "offline");
-    TableName table = offline.createTable("t", ColumnFamilyDescriptorBuilder.of(FAMILY));
-    offline.putRows(table, IntStream.range(0, 100), 50);
-    offline.waitUntilBackedUp();
-    RegionInfo region = offline.admin.getRegions(table).get(0);
-    offline.admin.unassign(region.getRegionName());
-    String id = FIXTURE.runJson("backup", "start", offline.name, "--full").get("id").asText();
+  private static java.nio.file.Path createInjectorJar() {
+    String name = SnapshotFaultInjector.class.getName().replace('.', '/') + ".class";
+    try {
+      java.nio.file.Path path = Files.createTempFile("snapshot-fault-injector", ".jar");
+      path.toFile().deleteOnExit();
+      try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(path))) {
+        jar.putNextEntry(new JarEntry(name));
+        Resources.copy(Resources.getResource(name), jar);
+      }
+      return path;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
+  private static void waitUntilStatusReports(String problem) {
     await()
         .atMost(TIMEOUT)
         .untilAsserted(
             () -> {
               CommandResult status = FIXTURE.runCommand("status");
-              assertThat(status.stdout())
-                  .as(status.stderr())
-                  .contains("region " + region.getEncodedName() + " of table offline:t is CLOSED");
+              assertThat(status.stdout()).as(status.stderr()).contains(problem);
               assertThat(FIXTURE.runCommand("status", "--check").exitCode()).isEqualTo(1);
             });
-    assertThat(offline.admin.getLocks()).doesNotContain("SnapshotProcedure");
-    // This is what remains of a snapshot whose region went offline after the agent's check.
-    Future<Void> stuck =
-        offline.admin.snapshotAsync(
-            new SnapshotDescription("tallow-full-0123456789abcdef", table, SnapshotType.FLUSH));
-    FullTestTenant online = new FullTestTenant(FIXTURE, "online");
+  }
+
+  private static void assertFullAndCleanerRun(String tenantName) throws Exception {
+    FullTestTenant online = new FullTestTenant(FIXTURE, tenantName);
     TableName dropped = online.createTable("t", ColumnFamilyDescriptorBuilder.of(FAMILY));
     online.putRows(dropped, IntStream.range(0, 100), 50);
     assertThat(online.runFull().get("state").asText()).isEqualTo("complete");
@@ -78,6 +106,71 @@ class SnapshotPinIT {
         .atMost(TIMEOUT)
         .until(
             () -> archivedFiles.getFileSystem(configuration).globStatus(archivedFiles).length == 0);
+  }
+
+  private static void toggleRegionServing(Admin admin) throws Exception {
+    for (ServerName server : admin.getRegionServers()) {
+      admin.clearCompactionQueues(server, Set.of("long"));
+    }
+  }
+
+  @Test
+  void snapshotOfAnUnservedRegionBlocksNoCleanerAndSurvivesALostWakeUp() throws Exception {
+    FullTestTenant tenant = new FullTestTenant(FIXTURE, SnapshotFaultInjector.TENANT);
+    TableName table = tenant.createTable("t", ColumnFamilyDescriptorBuilder.of(FAMILY));
+    tenant.putRows(table, IntStream.range(0, 100), 50);
+    tenant.waitUntilBackedUp();
+    String region = tenant.admin.getRegions(table).get(0).getEncodedName();
+    toggleRegionServing(tenant.admin);
+    Future<Void> stuck =
+        tenant.admin.snapshotAsync(
+            new SnapshotDescription("tallow-full-0000000000000001", table, SnapshotType.FLUSH));
+    Future<Void> queued =
+        tenant.admin.snapshotAsync(
+            new SnapshotDescription("tallow-full-0000000000000002", table, SnapshotType.FLUSH));
+    String id = FIXTURE.runJson("backup", "start", tenant.name, "--full").get("id").asText();
+
+    waitUntilStatusReports("region " + region + " of table unserved:t is OPEN, but not served by");
+    assertFullAndCleanerRun("served");
+
+    // Triggers the lost wake-up in SnapshotFaultInjector.
+    tenant.admin.listDecommissionedRegionServers();
+    assertThat(
+            FIXTURE
+                .getCluster()
+                .getLogFile(
+                    FIXTURE
+                        .getCluster()
+                        .getSpec()
+                        .listNodes(Site.SOURCE, Role.MASTER)
+                        .get(0)
+                        .getName()))
+        .content()
+        .containsPattern("procedure event for \\d+ is null");
+    toggleRegionServing(tenant.admin);
+    stuck.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    queued.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    tenant.assertRestores(tenant.waitUntilComplete(id));
+    await().atMost(TIMEOUT).until(() -> tenant.countSnapshots() == 0);
+  }
+
+  @Test
+  void offlineRegionsAreNamedAndBlockNeitherTheCleanerNorOtherFulls() throws Exception {
+    FullTestTenant offline = new FullTestTenant(FIXTURE, "offline");
+    TableName table = offline.createTable("t", ColumnFamilyDescriptorBuilder.of(FAMILY));
+    offline.putRows(table, IntStream.range(0, 100), 50);
+    offline.waitUntilBackedUp();
+    RegionInfo region = offline.admin.getRegions(table).get(0);
+    offline.admin.unassign(region.getRegionName());
+    String id = FIXTURE.runJson("backup", "start", offline.name, "--full").get("id").asText();
+
+    waitUntilStatusReports("region " + region.getEncodedName() + " of table offline:t is CLOSED");
+    assertThat(offline.admin.getLocks()).doesNotContain("SnapshotProcedure");
+    // This is what remains of a snapshot whose region went offline after the agent's check.
+    Future<Void> stuck =
+        offline.admin.snapshotAsync(
+            new SnapshotDescription("tallow-full-0123456789abcdef", table, SnapshotType.FLUSH));
+    assertFullAndCleanerRun("online");
 
     offline.admin.assign(region.getRegionName());
     stuck.get();
