@@ -147,18 +147,20 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
         CatalogState state, RemoteTenant.@Nullable Standby previous, long now) {
       StandbyState standby = state.standby();
       StandbyStatus status = StandbyStatus.compute(state);
+// A table is missing while its replacement is swapped in.
+long syncPoint = standby.hasJob(StandbyState.Activity.SWAP) ? 0 : status.syncPoint();
       long progressedAt =
           previous == null
                   || previous.phase() != standby.phase()
-                  || previous.watermark().time() != status.syncPoint()
+                  || previous.watermark().time() != syncPoint
                   || !Objects.equals(previous.progress(), standby.progress())
-                  || !hasStandbyWork(state, status.syncPoint())
+                  || !hasStandbyWork(state, syncPoint)
               ? now
               : previous.getProgressTime();
       return new RemoteTenant.Standby(
           standby.phase(),
           RemoteTenant.Position.of(
-              status.syncPoint(), previous == null ? null : previous.watermark(), now),
+              syncPoint, previous == null ? null : previous.watermark(), now),
           status.retainedBytes(),
           standby.error(),
           standby.progress(),

@@ -35,7 +35,7 @@ record StandbyView(
             && lag.toMillis() <= maxLagMillis
             && (backup.state() != State.HEALTHY
                 || now - standby.watermark().time() <= target.toMillis());
-    boolean isFollowing = standby.phase() == StandbyState.Phase.FOLLOWING;
+    boolean isFollowing = standby.phase() == StandbyState.Phase.FOLLOWING && !isLoadingTable();
     // A table that awaits its full holds the sync point too.
     if (isFollowing && (isCurrent || backup.state() == State.BASELINING)) {
       return backup;
@@ -61,7 +61,10 @@ record StandbyView(
             State.BASELINING, "the standby has no copy until it is loaded from the repository");
   }
 
-  private boolean hasCopy() {
+  private boolean isLoadingTable() { StandbyState.Progress progress = standby.progress();
+return progress != null && (progress.activity() == StandbyState.Activity.LOAD || progress.activity() == StandbyState.Activity.SWAP); }
+
+private boolean hasCopy() {
     return standby.watermark().time() > 0;
   }
 

@@ -44,10 +44,6 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
     long epoch;
     long mark;
     boolean promoted;
-
-    /** Set for a staging table once its swap has begun; a promotion then completes the swap. */
-    boolean replacesTable;
-
     Target target = Target.NONE;
     boolean hasTable;
     TableSchema schema = NamespaceHistory.SCHEMA;
@@ -232,7 +228,6 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
     public void replaceTable(TableSchema schema, String stagingTable) throws IOException {
       standby.scheduler.count("standby swap");
       Copy staging = copy.getTable(stagingTable);
-      staging.replacesTable = true;
       createTable(schema, List.of());
       apply(() -> copy.cells.putAll(staging.cells));
     }

@@ -123,12 +123,6 @@ final class TruthfulStatus extends Invariant {
    */
   private void checkSyncPoint(Status.Tenant tenant) {
     SimulatedStandby.Copy copy = simulation.standbyCopies.get(tenant.name());
-    if (copy != null
-        && copy.staging != null
-        && copy.staging.replacesTable
-        && tenant.state() != Status.State.HEALTHY) {
-      copy = copy.staging;
-    }
     NamespaceHistory history = simulation.cluster.findNamespace(tenant.name()).orElse(null);
     long dueTime = tenant.syncPoint().toEpochMilli() - scheduler.scenario.getUncertaintyMillis();
     Set<Cell> applied =
