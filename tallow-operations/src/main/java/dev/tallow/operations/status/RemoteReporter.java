@@ -147,8 +147,8 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
         CatalogState state, RemoteTenant.@Nullable Standby previous, long now) {
       StandbyState standby = state.standby();
       StandbyStatus status = StandbyStatus.compute(state);
-// A table is missing while its replacement is swapped in.
-long syncPoint = standby.hasJob(StandbyState.Activity.SWAP) ? 0 : status.syncPoint();
+      // A table is missing while its replacement is swapped in.
+      long syncPoint = standby.hasJob(StandbyState.Activity.SWAP) ? 0 : status.syncPoint();
       long progressedAt =
           previous == null
                   || previous.phase() != standby.phase()
@@ -159,8 +159,7 @@ long syncPoint = standby.hasJob(StandbyState.Activity.SWAP) ? 0 : status.syncPoi
               : previous.getProgressTime();
       return new RemoteTenant.Standby(
           standby.phase(),
-          RemoteTenant.Position.of(
-              syncPoint, previous == null ? null : previous.watermark(), now),
+          RemoteTenant.Position.of(syncPoint, previous == null ? null : previous.watermark(), now),
           status.retainedBytes(),
           standby.error(),
           standby.progress(),

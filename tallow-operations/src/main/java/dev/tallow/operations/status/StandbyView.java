@@ -61,10 +61,14 @@ record StandbyView(
             State.BASELINING, "the standby has no copy until it is loaded from the repository");
   }
 
-  private boolean isLoadingTable() { StandbyState.Progress progress = standby.progress();
-return progress != null && (progress.activity() == StandbyState.Activity.LOAD || progress.activity() == StandbyState.Activity.SWAP); }
+  private boolean isLoadingTable() {
+    StandbyState.Progress progress = standby.progress();
+    return progress != null
+        && (progress.activity() == StandbyState.Activity.LOAD
+            || progress.activity() == StandbyState.Activity.SWAP);
+  }
 
-private boolean hasCopy() {
+  private boolean hasCopy() {
     return standby.watermark().time() > 0;
   }
 

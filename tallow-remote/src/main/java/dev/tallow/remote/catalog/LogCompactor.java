@@ -1,5 +1,4 @@
 package dev.tallow.remote.catalog;
-import java.util.Optional;
 
 import com.google.common.collect.Lists;
 import dev.tallow.common.config.CatalogSettings;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -27,7 +27,7 @@ import java.util.function.Supplier;
 public final class LogCompactor {
   private static final int MIN_GROUP_SIZE = 12;
   private static final int MAX_GROUP_SIZE = 48;
-private static final long FULL_START_MARGIN_MILLIS = 60_000;
+  private static final long FULL_START_MARGIN_MILLIS = 60_000;
   private static final long MAX_PART_BYTES = 64 << 20;
   private static final long MAX_UNAPPLIED_BYTES = 512 << 20;
 
@@ -116,7 +116,7 @@ private static final long FULL_START_MARGIN_MILLIS = 60_000;
     }
     boundaries.add(state.standby().watermark());
     Optional<Backup> running = state.findRunningFull();
-List<Segment> candidates = new ArrayList<>();
+    List<Segment> candidates = new ArrayList<>();
     for (Segment segment : state.log().subList(0, Math.max(0, state.log().size() - 1))) {
       if (!candidates.isEmpty() && candidates.get(candidates.size() - 1).to() != segment.from()) {
         // The log between two kept fulls has expired.
@@ -125,7 +125,8 @@ List<Segment> candidates = new ArrayList<>();
       boolean mergeable =
           segment.gap() == null
               && !segment.isNet()
-              && !containsStartOfFull(fullStarts, segment) && !precedesRunningFull(running, segment)
+              && !containsStartOfFull(fullStarts, segment)
+              && !precedesRunningFull(running, segment)
               && !isBeingApplied(state, segment)
               && segment.getRawBytes() < getGroupLimit(state, segment, maxBytes) / MIN_GROUP_SIZE;
       if (mergeable) {
@@ -148,9 +149,16 @@ List<Segment> candidates = new ArrayList<>();
   }
 
   /** The log of a running full may start shortly before the time at which a server recorded it. */
-private static boolean precedesRunningFull(Optional<Backup> running, Segment segment) { return running.filter(full -> segment.from() < full.started() && segment.to() > full.started() - FULL_START_MARGIN_MILLIS).isPresent(); }
+  private static boolean precedesRunningFull(Optional<Backup> running, Segment segment) {
+    return running
+        .filter(
+            full ->
+                segment.from() < full.started()
+                    && segment.to() > full.started() - FULL_START_MARGIN_MILLIS)
+        .isPresent();
+  }
 
-/** A step of the standby pins nothing, and also reads the segment that ends at its start. */
+  /** A step of the standby pins nothing, and also reads the segment that ends at its start. */
   private static boolean isBeingApplied(CatalogState state, Segment segment) {
     StandbyState standby = state.standby();
     if (standby.phase() != StandbyState.Phase.FOLLOWING || segment.to() < standby.watermark()) {

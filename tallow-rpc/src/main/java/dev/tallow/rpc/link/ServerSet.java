@@ -5,7 +5,9 @@ import dev.tallow.common.config.LinkSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SiteSettings;
 import dev.tallow.common.link.LinkDownException;
+import dev.tallow.common.link.RateMeter;
 import dev.tallow.common.work.Placement;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Collection;
 import java.util.HashMap;
@@ -31,6 +33,13 @@ final class ServerSet {
   /** The limit of an agent's data connections to all servers. */
   private static final int MAX_CONNECTION_COUNT = 1024;
 
+  private static final int GUARANTEED_CONNECTIONS_PER_SERVER = 32;
+
+  /** A third of what one CUBIC connection carries at 1% loss and 60 ms. */
+  private static final long BYTES_PER_SECOND_PER_CONNECTION = 90_000;
+
+  private static final Duration RATE_DECAY = Duration.ofSeconds(2);
+
   private final Supplier<Settings> settings;
   private final InstantSource clock;
   private final Executor executor;
@@ -40,6 +49,8 @@ final class ServerSet {
   private final Map<String, Long> connectTimes = new HashMap<>();
   private final Map<String, String> serverNames = new HashMap<>();
   private final Map<String, String> failureCauses = new HashMap<>();
+  private final RateMeter deliveryRate = new RateMeter(RATE_DECAY);
+  private long meteredBytes;
   private long downTime;
   private boolean stopping;
   private volatile Placement placement = Placement.NONE;
@@ -60,9 +71,10 @@ final class ServerSet {
   /** Closes silent sessions, replaces closed ones, and keeps idle ones alive. */
   void maintainSessions() {
     List<String> addresses = settings.get().get(LinkSettings.SERVERS);
+    int connectionLimit = updateConnectionLimit(addresses.size());
     for (ServerSession session : sessions.values()) {
       if (addresses.contains(session.getAddress())) {
-        session.maintainSession(settings.get(), MAX_CONNECTION_COUNT - getConnectionCount());
+        session.maintainSession(settings.get(), connectionLimit - getConnectionCount());
       } else {
         session.close("it was removed from " + LinkSettings.SERVERS.key());
       }
@@ -80,6 +92,21 @@ final class ServerSet {
         connect(address);
       }
     }
+  }
+
+  /**
+   * An agent can raise its rate with more connections at the other agents' expense. A limit that
+   * follows each agent's rate bounds the connections of all agents by the link's rate.
+   */
+  private int updateConnectionLimit(int serverCount) {
+    deliveryRate.add(counters.totalSliceBytes - meteredBytes, clock.millis());
+    meteredBytes = counters.totalSliceBytes;
+    long earnedCount =
+        deliveryRate.getBytesPerSecond(clock.millis()) / BYTES_PER_SECOND_PER_CONNECTION;
+    return (int)
+        Math.min(
+            MAX_CONNECTION_COUNT,
+            Math.max(earnedCount, (long) GUARANTEED_CONNECTIONS_PER_SERVER * serverCount));
   }
 
   /** Returns the number of data connections to all servers. */

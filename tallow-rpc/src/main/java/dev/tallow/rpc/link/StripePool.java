@@ -26,13 +26,12 @@ final class StripePool {
 
   private static final long IDLE_MILLIS = 30_000;
 
-  /** The idle time when the agent is near its limit of connections to all servers. */
+  /** The idle time when the agent is at its limit of connections to all servers. */
   private static final long SCARCE_IDLE_MILLIS = 1000;
 
   /** The idle time of a connection above the limit, which the next probe may use. */
   private static final long SURPLUS_IDLE_MILLIS = 6000;
 
-  private static final int SCARCE_SPARE_COUNT = 256;
   private static final int MAX_CONNECTING_COUNT = 64;
   private static final int MAX_OPENS_PER_PASS = 16;
   private static final long REOPEN_MILLIS = 1000;
@@ -217,9 +216,7 @@ final class StripePool {
       openStripes(1);
     } else if (pending.isEmpty()) {
       long idleTime =
-          Math.min(
-              oldestCallTime,
-              now - (spareCount < SCARCE_SPARE_COUNT ? SCARCE_IDLE_MILLIS : IDLE_MILLIS));
+          Math.min(oldestCallTime, now - (spareCount <= 0 ? SCARCE_IDLE_MILLIS : IDLE_MILLIS));
       stripes.stream()
           .skip(1)
           .filter(stripe -> stripe.isIdle() && stripe.getSendTime() < idleTime)
