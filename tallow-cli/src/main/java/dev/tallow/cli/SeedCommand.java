@@ -102,7 +102,11 @@ final class SeedCommand {
       }
       print(result, table::toString);
       result.problems().forEach(problem -> System.err.println("tallow: " + problem));
-      return result.tenants().size() == tenants.size() ? 0 : TallowCommand.FAILURE;
+      if (result.tenants().stream().anyMatch(summary -> !summary.problems().isEmpty())) {
+        System.err.println(
+            "tallow: damaged files were skipped; the rest of the seed is usable, and rows that it lacks cross the link");
+      }
+      return result.problems().isEmpty() ? 0 : TallowCommand.FAILURE;
     }
   }
 

@@ -11,6 +11,9 @@ import com.google.common.collect.Iterables;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.tests.Compactions;
 import dev.tallow.tests.harness.ClusterFixture;
+import dev.tallow.tests.harness.CommandResult;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +107,17 @@ class DifferentialFullIT {
     tenant.putRows(table, IntStream.range(0, 1000), VALUE_LENGTH);
     FIXTURE.runJson("seed", "export", "--all", "--to", disk.toString());
     JsonNode imported = FIXTURE.runJson("seed", "import", disk.toString());
+    try (DirectoryStream<Path> directories = Files.newDirectoryStream(disk, tenant.name + "@*")) {
+      Path directory = Files.createDirectory(Iterables.getOnlyElement(directories).resolve("00x"));
+      Files.writeString(directory.resolve("damaged.entry"), "x".repeat(200));
+    }
+    for (CommandResult result :
+        List.of(
+            FIXTURE.runCommand("seed", "export", tenant.name, "--to", disk.toString()),
+            FIXTURE.runCommand("seed", "import", disk.toString()))) {
+      assertThat(result.stderr()).contains("damaged.entry", "skipped");
+      assertThat(result.exitCode()).isEqualTo(1);
+    }
     FIXTURE.runJson("tenant", "rebaseline", tenant.name);
     FIXTURE.runJson("tenant", "resume", tenant.name);
     tenant.waitUntilBackedUp();
