@@ -22,6 +22,5 @@ lacked that. The check was dropped.
 The checker allows three things only after a repository swap: a catalog that does not know of a drop, an
 idle range at the end of the log that shrinks, and a failed restore job.
 
-One stall remains. A process that is paused while it trims a commit log deletes the objects of the copy, and
-no store has a conditional delete. The log is then reported corrupt (3 of 600 seeds), and the simulated
-operator puts the copy back again.
+At first the simulated operator repeated a swap that left a commit log corrupt. That hid a defect, which
+`log-trimming-after-rollback.md` describes.

@@ -25,7 +25,8 @@ before it trims, and deletes it. That costs one listing for each checkpoint.
 Three cases still need an operator. Each is a reported stall:
 
 - A rollback by exactly one commit, whose writer dies before its next listing, looks like one lost object.
-- A writer that is paused inside the trimming deletes objects of a copy that is less than one checkpoint old.
+- A writer deletes an object of the copy while it trims, and every process that could repair the hole dies
+  first (see `log-trimming-after-rollback.md`).
 - A writer dies after a commit into an emptied repository, and no other server has that tenant's key.
 
 ## Keys

@@ -2,14 +2,15 @@ package dev.tallow.common.log;
 
 import dev.tallow.common.store.ObjectStore;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,15 @@ record LogListing(
     return commits.tailMap(getFloor(), false).size() == getHeadVersion() - getFloor();
   }
 
+  /** Returns the versions of the commits that follow the first missing one above the floor. */
+  NavigableSet<Long> listVersionsAfterHole() {
+    long version = getFloor() + 1;
+    while (commits.containsKey(version)) {
+      version++;
+    }
+    return commits.navigableKeySet().tailSet(version, false);
+  }
+
   /** Returns the entry whose size and modification time identify the history up to a version. */
   ObjectStore.@Nullable Entry findFingerprint(long version) {
     return commits.getOrDefault(version, checkpoints.get(version));
@@ -86,11 +96,16 @@ record LogListing(
   /**
    * Returns the entries that a durable checkpoint at {@code floor} makes obsolete. Two commits
    * stay, so that the loss of the checkpoint does not look like a stray commit in an emptied store.
+   *
+   * <p>The batches are the even commits, the odd commits and the checkpoints. An older copy that
+   * loses one batch still has one of its last two commits, which identifies its state.
    */
-  List<ObjectStore.Entry> listObsolete(long floor) {
-    return Stream.concat(
-            commits.headMap(floor - 1).values().stream(),
-            checkpoints.headMap(floor).values().stream())
-        .toList();
+  List<List<ObjectStore.Entry>> listObsoleteBatches(long floor) {
+    List<ObjectStore.Entry> evenCommits = new ArrayList<>();
+    List<ObjectStore.Entry> oddCommits = new ArrayList<>();
+    commits
+        .headMap(floor - 1)
+        .forEach((version, entry) -> (version % 2 == 0 ? evenCommits : oddCommits).add(entry));
+    return List.of(evenCommits, oddCommits, List.copyOf(checkpoints.headMap(floor).values()));
   }
 }

@@ -8,6 +8,7 @@ import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.UnknownOutcomeException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +31,10 @@ import org.slf4j.LoggerFactory;
  * the store. Nobody acknowledges it or builds on it. Whoever finds it supersedes it by a checkpoint
  * of the history before it. A deletion instead could remove a valid commit that reused its name.
  *
+ * <p>A writer that trims across a rollback deletes objects of the older state (see {@link
+ * LogTrimmer}). Any process that has applied a commit after such a hole, including this writer,
+ * repairs the log with a checkpoint of that commit's state.
+ *
  * <p>A log's format version never decreases, and covers the objects that the log refers to. A
  * release that cannot read those cannot commit either, so it cannot record them as damaged.
  */
@@ -47,6 +52,9 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   private final StateMachine<S, C> machine;
   private final JavaType commitType;
   private final JavaType checkpointType;
+  private final InstantSource clock;
+  private final LogTrimmer trimmer;
+  private final LogHistory<S, C> history;
 
   private volatile @Nullable Checkpoint<S> cached;
   private ObjectStore.@Nullable Entry cachedFingerprint;
@@ -76,18 +84,24 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     }
   }
 
+  /** The {@code commits} that lead from {@code start} to {@code head}. */
+  private record Replay<S, C>(Checkpoint<S> start, List<Commit<C>> commits, Checkpoint<S> head) {}
+
   public ObjectCommitLog(
       ObjectStore store,
       CborDocumentFormat documents,
       String directory,
-      StateMachine<S, C> machine) {
-
+      StateMachine<S, C> machine,
+      InstantSource clock) {
     this.store = store;
     this.documents = documents;
     this.directory = directory;
     this.machine = machine;
     this.commitType = documents.getGenericType(Commit.class, machine.getChangeType());
     this.checkpointType = documents.getGenericType(Checkpoint.class, machine.getStateType());
+    this.clock = clock;
+    this.trimmer = new LogTrimmer(store, directory, clock);
+    this.history = new LogHistory<>(createInitialCheckpoint(), this::applyCommit);
   }
 
   @Override
@@ -116,15 +130,17 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
       Commit<C> commit = new Commit<>(version, id, head.getHeadId(), changes);
       byte[] content = documents.encode(commit, commitType);
       // Applying the decoded form rejects a change that other processes could not replay.
-      Checkpoint<S> next = applyCommit(head, documents.decode(name, content, commitType));
+      Commit<C> decoded = documents.decode(name, content, commitType);
+      Checkpoint<S> next = applyCommit(head, decoded);
       boolean created;
       try {
         // A create that fails may still take effect.
         unconfirmedVersion = version;
+        PauseDetector pauseDetector = new PauseDetector(clock);
         created = store.create(name, content);
         if (!created) {
           unconfirmedVersion = null;
-        } else if (confirmCommit(next)) {
+        } else if (confirmCommit(new Replay<>(head, List.of(decoded), next), pauseDetector)) {
           return next.toVersioned();
         }
         head = readHead();
@@ -141,8 +157,9 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   }
 
   /** Whether a listing shows that the commit just created follows the cached head. */
-  private boolean confirmCommit(Checkpoint<S> next) throws IOException {
-    long version = next.version();
+  private boolean confirmCommit(Replay<S, C> replay, PauseDetector pauseDetector)
+      throws IOException {
+    long version = replay.head().version();
     LogListing listing = LogListing.read(store, directory);
     if (listing.getFloor() >= version
         || !listing.commits().containsKey(version)
@@ -150,36 +167,46 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
         || !Objects.equals(cachedFingerprint, listing.findFingerprint(version - 1))) {
       return false;
     }
-    updateCache(next, listing);
-    maybeWriteCheckpoint(next, listing);
+    // After a rollback during a pause, the listed commit may be another writer's.
+    if (pauseDetector.hasPaused() && !isHeadCommitStored(replay.head())) {
+      return false;
+    }
+    updateCache(replay, listing);
+    maybeWriteCheckpoint(replay.head(), listing);
     return true;
   }
 
   private Checkpoint<S> readHead() throws IOException {
     LogListing listing = LogListing.read(store, directory);
+    boolean useCache = true;
     while (true) {
-      Checkpoint<S> start = findUsableCache(listing);
+      Checkpoint<S> start = useCache ? findUsableCache(listing) : null;
       if (start != null && start.version() == listing.getHeadVersion() && listing.isContiguous()) {
         return start;
       }
-      Checkpoint<S> head = null;
+      Replay<S, C> replay = null;
       IOException failure = null;
       try {
-        head = replayCommits(start == null ? readCheckpoint(listing) : start, listing);
+        replay = replayCommits(start == null ? readCheckpoint(listing) : start, listing);
       } catch (FileNotFoundException e) {
         failure = new CorruptObjectException(directory, "the log is incomplete: " + e.getMessage());
       } catch (CorruptObjectException e) {
         failure = e;
       }
       LogListing later = LogListing.read(store, directory);
-      if (head != null && later.getFloor() == listing.getFloor()) {
-        warnIfRolledBack(head);
-        updateCache(head, listing);
-        return head;
+      if (replay != null && later.getFloor() == listing.getFloor()) {
+        warnIfRolledBack(replay.head());
+        updateCache(replay, listing);
+        return replay.head();
       }
       // A concurrent checkpoint, or a listing that was not atomic, can explain a failure.
-      if (failure != null && later.equals(listing) && !supersedeStrayCommits(listing)) {
-        throw failure;
+      if (failure != null && later.equals(listing)) {
+        if (start != null && listing.isContiguous()) {
+          // The cached head may be a commit that a rollback replaced before it was listed.
+          useCache = false;
+        } else if (!repairHole(listing) && !supersedeStrayCommits(listing)) {
+          throw failure;
+        }
       }
       listing = later;
     }
@@ -196,9 +223,13 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
         : null;
   }
 
+  private Checkpoint<S> createInitialCheckpoint() {
+    return new Checkpoint<>(0, List.of(), machine.getInitialState());
+  }
+
   private Checkpoint<S> readCheckpoint(LogListing listing) throws IOException {
     if (listing.getFloor() == 0) {
-      return new Checkpoint<>(0, List.of(), machine.getInitialState());
+      return createInitialCheckpoint();
     }
     String name = LogListing.formatName(directory, listing.getFloor(), LogListing.CHECKPOINT);
     Checkpoint<S> checkpoint = readDocument(name, checkpointType);
@@ -208,25 +239,27 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     return checkpoint;
   }
 
-  private Checkpoint<S> replayCommits(Checkpoint<S> start, LogListing listing) throws IOException {
+  private Replay<S, C> replayCommits(Checkpoint<S> start, LogListing listing) throws IOException {
     if (!listing.isContiguous()) {
       throw new CorruptObjectException(
           directory,
           "a commit between checkpoint %d and version %d is missing; put it back from a copy, or move the later commits away to continue from the state before it"
               .formatted(listing.getFloor(), listing.getHeadVersion()));
     }
-    Checkpoint<S> head = replayLinkedCommits(start, listing);
+    Replay<S, C> replay = replayLinkedCommits(start, listing);
+    Checkpoint<S> head = replay.head();
     if (head.version() < listing.getHeadVersion()) {
       throw new CorruptObjectException(
           getCommitName(head.version() + 1), "it does not follow version " + head.version());
     }
-    return head;
+    return replay;
   }
 
   /** Applies commits up to the first that is missing or has another parent. */
-  private Checkpoint<S> replayLinkedCommits(Checkpoint<S> start, LogListing listing)
+  private Replay<S, C> replayLinkedCommits(Checkpoint<S> start, LogListing listing)
       throws IOException {
     Checkpoint<S> head = start;
+    List<Commit<C>> commits = new ArrayList<>();
     while (listing.commits().containsKey(head.version() + 1)) {
       long version = head.version() + 1;
       String name = getCommitName(version);
@@ -246,15 +279,48 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
         throw new CorruptObjectException(
             name, "it does not apply to version " + head.version() + ": " + e);
       }
+      commits.add(commit);
     }
-    return head;
+    return new Replay<>(start, commits, head);
+  }
+
+  /**
+   * Writes a checkpoint at the newest stored commit that follows a missing object and is in {@code
+   * history}. A stray commit is in no process's history. Returns false if there is no such commit.
+   */
+  private boolean repairHole(LogListing listing) throws IOException {
+    for (long version : listing.listVersionsAfterHole().descendingSet()) {
+      if (!history.containsVersion(version)) {
+        continue;
+      }
+      Checkpoint<S> checkpoint = history.computeCheckpoint(version);
+      if (isHeadCommitStored(checkpoint)) {
+        LOG.warn(
+            "commit log {} lacks an object before version {}; writing a checkpoint of that version",
+            directory,
+            version);
+        writeCheckpoint(checkpoint);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isHeadCommitStored(Checkpoint<S> checkpoint) throws IOException {
+    try {
+      return findCommit(checkpoint.version())
+          .filter(commit -> commit.id() == checkpoint.getHeadId())
+          .isPresent();
+    } catch (FileNotFoundException e) {
+      return false;
+    }
   }
 
   /** Writes a checkpoint above the stray commits. Returns false if the log is damaged instead. */
   private boolean supersedeStrayCommits(LogListing listing) throws IOException {
     Checkpoint<S> valid;
     try {
-      valid = replayLinkedCommits(readCheckpoint(listing), listing);
+      valid = replayLinkedCommits(readCheckpoint(listing), listing).head();
       if (!endsWithStrayCommits(listing, valid.version())) {
         return false;
       }
@@ -349,7 +415,9 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     }
   }
 
-  private void updateCache(Checkpoint<S> head, LogListing listing) {
+  private void updateCache(Replay<S, C> replay, LogListing listing) {
+    Checkpoint<S> head = replay.head();
+    history.addCommits(replay.start(), replay.commits(), listing.getFloor());
     cachedFingerprint = listing.findFingerprint(head.version());
     cached = head;
   }
@@ -362,15 +430,8 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     String name = LogListing.formatName(directory, head.version(), LogListing.CHECKPOINT);
     try {
       writeCheckpoint(head);
-      LogListing later = LogListing.read(store, directory);
-      if (Objects.equals(cachedFingerprint, later.commits().get(head.version()))) {
-        for (ObjectStore.Entry entry : later.listObsolete(head.version())) {
-          store.deleteObject(directory + "/" + entry.name());
-        }
-      } else if (later.getHeadVersion() == head.version()
-          && !later.commits().containsKey(head.version())) {
-        // The store went back before the create, so the checkpoint refers to objects that are gone.
-        store.deleteObject(name);
+      if (!trimmer.trimLog(head.version(), cachedFingerprint)) {
+        repairHole(LogListing.read(store, directory));
       }
     } catch (IOException | IllegalArgumentException e) {
       LOG.warn("cannot write {} and trim the log before it: {}", name, e.toString());

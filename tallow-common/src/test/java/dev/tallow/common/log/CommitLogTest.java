@@ -19,6 +19,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -28,6 +29,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,7 +77,7 @@ class CommitLogTest {
   }
 
   private static CommitLog<State, Operation> openLog(ObjectStore objects) {
-    return Storages.open(objects).logs().open("log", new Machine());
+    return Storages.open(objects, () -> Instant.EPOCH).logs().open("log", new Machine());
   }
 
   private static void append(CommitLog<State, Operation> log, String table) throws IOException {
@@ -318,6 +320,110 @@ class CommitLogTest {
     append(openLog(pauseBefore("create", 2, rollback)), "sixteenth");
 
     assertThat(readTables()).containsExactly("kept0", "kept1", "kept2");
+  }
+
+  /** As {@link #pauseBefore}, for a log whose clock advances by {@code pauseMillis} meanwhile. */
+  private CommitLog<State, Operation> openPausedLog(
+      String methodName, int callNumber, long pauseMillis, Task pause) {
+    AtomicLong time = new AtomicLong();
+    Task timedPause =
+        () -> {
+          pause.run();
+          time.addAndGet(pauseMillis);
+        };
+    return Storages.open(
+            pauseBefore(methodName, callNumber, timedPause), () -> Instant.ofEpochMilli(time.get()))
+        .logs()
+        .open("log", new Machine());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 60_000})
+  void writerWhoseCommitWasReplacedBeforeItsListingFollowsTheStore(long pauseMillis)
+      throws IOException {
+    appendMany("kept", 1);
+    Task pause =
+        () -> {
+          assertThat(store.read(getCommitName(2))).isNotEmpty();
+          store.delete(getCommitName(2));
+          appendMany("diverged", 1);
+        };
+    CommitLog<State, Operation> paused = openPausedLog("list", 3, pauseMillis, pause);
+
+    append(paused, "replaced");
+    // A writer that detects its pause commits again, so it can also build on the result.
+    append(pauseMillis > 0 ? paused : openLog(store), "later");
+
+    assertThat(paused.refresh().state().tables())
+        .isEqualTo(readTables())
+        .startsWith("kept0", "diverged0")
+        .endsWith("later");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"21,1,21", "20,9,20", "20,1,19", "21,9,20"})
+  void rollbackDuringTrimmingWithoutAPauseLosesAtMostTheLastCommit(
+      int keptCount, int callNumber, int expectedCount) throws IOException {
+    appendMany("kept", keptCount);
+    List<String> expected = readTables().subList(0, expectedCount);
+    Task rollback = copyLog();
+    appendMany("lost", 31 - keptCount);
+
+    append(openPausedLog("deleteObject", callNumber, 0, rollback), "trimming");
+
+    assertThat(readTables()).isEqualTo(expected);
+  }
+
+  /**
+   * The checkpoint at version 32 deletes commits 16, 18 to 30, then 15, 17 to 29, then checkpoint
+   * 16.
+   */
+  @ParameterizedTest
+  @CsvSource({"16,1", "20,1", "20,2", "20,5", "20,10", "31,16", "16,17", "20,17"})
+  void writerPausedInTrimmingAcrossARollbackPreservesTheOlderState(int keptCount, int callNumber)
+      throws IOException {
+    appendMany("kept", keptCount);
+    List<String> expected = readTables();
+    Task rollback = copyLog();
+    appendMany("lost", 31 - keptCount);
+
+    append(openPausedLog("deleteObject", callNumber, 60_000, rollback), "trimming");
+
+    assertThat(readTables()).isEqualTo(expected);
+    appendMany("later", 40);
+    assertThat(readTables()).hasSize(keptCount + 40);
+  }
+
+  @Test
+  void lateDeletionFromADivergedHistoryIsRepairedByAProcessThatAppliedIt() throws IOException {
+    appendMany("kept", 3);
+    Task rollback = copyLog();
+    appendMany("lost", 12);
+    CommitLog<State, Operation> survivor = openLog(store);
+
+    Task pause =
+        () -> {
+          rollback.run();
+          append(survivor, "deleted");
+          append(survivor, "last");
+        };
+    append(openPausedLog("deleteObject", 2, 60_000, pause), "trimming");
+
+    assertThatThrownBy(this::readTables).isInstanceOf(CorruptObjectException.class);
+    survivor.refresh();
+    assertThat(readTables()).containsExactly("kept0", "kept1", "kept2", "deleted", "last");
+  }
+
+  @Test
+  void cachedParentOfAStrayCommitDoesNotReviveTheLostState() throws IOException {
+    appendMany("t", 4);
+    CommitLog<State, Operation> reader = openLog(store);
+    reader.refresh();
+    appendMany("stray", 1);
+    store.delete(getCommitName(3));
+    store.delete(getCommitName(4));
+
+    assertThat(reader.refresh().state().tables()).containsExactly("t0", "t1");
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.tallow.tests.fuzz.SelectingFuzzTarget;
 import dev.tallow.tests.simulation.MemoryObjectStore;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -76,6 +77,6 @@ public final class CommitLogFuzzTarget extends SelectingFuzzTarget {
       throws IOException {
     ObjectStore store = new RedundantLogStore(new MemoryObjectStore());
     store.create(LogListing.formatName("log", 1, kind), FormatFuzzTargets.wrapDocument(cbor));
-    new ObjectCommitLog<>(store, documents, "log", machine).refresh();
+    new ObjectCommitLog<>(store, documents, "log", machine, InstantSource.system()).refresh();
   }
 }

@@ -190,7 +190,7 @@ final class SimulatedProcess implements Ownership, InstantSource {
 
   /** Returns this process's access to {@code disk}, with the production formats. */
   Storage connect(ObjectStore disk) {
-    Storage storage = Storages.open(new Connection(disk));
+    Storage storage = Storages.open(new Connection(disk), this);
     return new Storage(
         storage.objects(),
         storage.logs(),

@@ -7,12 +7,8 @@ import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.Storage;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Repository;
-import dev.tallow.source.capture.Shards;
-import dev.tallow.source.spool.CappedSpool;
-import dev.tallow.source.spool.Spool;
 import java.io.IOException;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -114,31 +110,15 @@ final class Simulation {
 
   private void scheduleSwaps() {
     if (scenario.hasFeature(Scenario.Feature.SPOOL_SWAP)) {
-      spoolSwap.scheduleSwap(agentProcesses, this::readSpoolLogs, cluster::restoreServerRecords);
+      spoolSwap.scheduleSwap(agentProcesses, cluster::restoreServerRecords);
     }
     if (scenario.hasFeature(Scenario.Feature.REPOSITORY_SWAP)) {
       repositorySwap.scheduleSwap(
           serverProcesses,
-          this::readCatalogs,
           copyTime -> {
             repository = openRepository();
             invariants.forEach(Invariant::forgetRepository);
           });
-    }
-  }
-
-  private void readSpoolLogs() throws IOException {
-    Storage storage = Storages.open(spoolDisk);
-    Shards.open(storage, () -> settings).refresh();
-    Spool spool = new CappedSpool(storage, () -> settings, InstantSource.system());
-    for (String tenant : spool.listTenants()) {
-      spool.open(tenant).refresh();
-    }
-  }
-
-  private void readCatalogs() throws IOException {
-    for (TenantId tenant : repository.listTenants()) {
-      peekCatalog(tenant);
     }
   }
 

@@ -1,8 +1,5 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.common.store.CorruptObjectException;
-import dev.tallow.common.work.Task;
-import java.io.IOException;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -13,8 +10,6 @@ import org.slf4j.LoggerFactory;
  */
 final class StoreSwap {
   private static final Logger LOG = LoggerFactory.getLogger(StoreSwap.class);
-
-  private static final int MAX_PAUSE_TICKS = 6;
 
   private final Scheduler scheduler;
   private final String name;
@@ -37,7 +32,7 @@ final class StoreSwap {
    * Schedules the swap within the period of faults; {@code listener} then gets the time of the
    * copy, or zero for an empty store.
    */
-  void scheduleSwap(List<SimulatedProcess> processes, Task logReader, LongConsumer listener) {
+  void scheduleSwap(List<SimulatedProcess> processes, LongConsumer listener) {
     Scenario scenario = scheduler.scenario;
     long swapMillis =
         scenario.faultTicks() * scenario.tickMillis() / 2
@@ -54,10 +49,6 @@ final class StoreSwap {
         () -> {
           if (!done) {
             done = true;
-            scheduler.schedule(
-                scheduler.getTimeOfTick(scenario.faultTicks() + MAX_PAUSE_TICKS)
-                    - scheduler.getTime(),
-                () -> repeatIfCorrupt(logReader, listener));
             store.copyFrom(copy);
             scheduler.count((copyTime > 0 ? "old " : "empty ") + name);
             LOG.warn(
@@ -74,20 +65,5 @@ final class StoreSwap {
           // The process may crash first.
           scheduler.schedule(4 * scenario.tickMillis(), swap::run);
         });
-  }
-
-  /**
-   * A process that was paused while it trimmed a commit log deletes the copy's objects. The
-   * operator then does what the error says, and puts the copy back again.
-   */
-  private void repeatIfCorrupt(Task logReader, LongConsumer listener)
-      throws IOException, InterruptedException {
-    try {
-      logReader.run();
-    } catch (CorruptObjectException e) {
-      store.copyFrom(copy);
-      scheduler.count("repeated swap");
-      listener.accept(copyTime);
-    }
   }
 }

@@ -1,0 +1,48 @@
+package dev.tallow.common.log;
+
+import dev.tallow.common.store.ObjectStore;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes the objects that a new checkpoint makes obsolete.
+ *
+ * <p>An older copy of the store needs those objects, and no store has a conditional delete. This
+ * class therefore checks for a rollback after a pause and after each batch of {@link
+ * LogListing#listObsoleteBatches}. A copy loses one object to a paused process, and never two
+ * consecutive commits.
+ */
+record LogTrimmer(ObjectStore store, String directory, InstantSource clock) {
+  /**
+   * Trims the log below the checkpoint at {@code version}, whose commit has {@code fingerprint}.
+   *
+   * @return false if that commit is no longer stored
+   */
+  boolean trimLog(long version, ObjectStore.@Nullable Entry fingerprint) throws IOException {
+    PauseDetector pauseDetector = new PauseDetector(clock);
+    LogListing listing = LogListing.read(store, directory);
+    if (!Objects.equals(fingerprint, listing.commits().get(version))) {
+      if (listing.getHeadVersion() == version && !listing.commits().containsKey(version)) {
+        // The store went back before the create, so the checkpoint refers to objects that are gone.
+        store.deleteObject(LogListing.formatName(directory, version, LogListing.CHECKPOINT));
+      }
+      return false;
+    }
+    for (List<ObjectStore.Entry> batch : listing.listObsoleteBatches(version)) {
+      for (int index = 0; index < batch.size(); index++) {
+        store.deleteObject(directory + "/" + batch.get(index).name());
+        if (index == batch.size() - 1 || pauseDetector.hasPaused()) {
+          pauseDetector = new PauseDetector(clock);
+          LogListing later = LogListing.read(store, directory);
+          if (!Objects.equals(fingerprint, later.commits().get(version))) {
+            return false;
+          }
+        }
+      }
+    }
+    return true;
+  }
+}
