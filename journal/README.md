@@ -64,6 +64,7 @@ the [manual](../README.md#documentation) describes the present.
 - [What the released repository must restore to](released-fixture.md)
 - [The commit log](storage-commit-log.md)
 - [An old or empty store under running processes](storage-rollback.md)
+- [Trimming a commit log across a rollback](log-trimming-after-rollback.md)
 
 ## Restore and revert
 
