@@ -54,6 +54,8 @@ future-dated tombstone in such a row with a timestamp after the range's start fa
   costs only the parts in flight.
 - The loss of a backfill was first reported by the job that sends parts. On a 2 Mbps link it waited over
   3 min behind the evicted parts in flight, so it has its own job.
+- A division in the first seconds of an outage skips the segments that are about to be shipped. It also moved the
+  window's start past them, so they stayed undivided: 16 MB in a cluster test. Only a full window moves the start now.
 
 ## Gains and costs
 

@@ -56,10 +56,12 @@ public final class BacklogDivider {
    * The outcome of the last measurement. Losing it only repeats one.
    *
    * @param windowFrom earlier segments are not measured again
+   * @param measuredFrom segments between {@code windowFrom} and this time were about to be shipped,
+   *     and join the window if the queue stalls
    * @param growth the ratio of new to measured bytes at which the window is measured again
    */
-  private record Progress(long windowFrom, long measuredTo, double growth) {
-    static final Progress NONE = new Progress(0, 0, 0);
+  private record Progress(long windowFrom, long measuredFrom, long measuredTo, double growth) {
+    static final Progress NONE = new Progress(0, 0, 0, 0);
   }
 
   /** An upper bound on commit times, which is empty until capture has passed its start. */
@@ -127,31 +129,39 @@ public final class BacklogDivider {
     progressByTenant.put(
         name,
         computeProgress(
-            window, queue.getState(), divided ? GROWTH_AFTER_GAIN : GROWTH_AFTER_NO_GAIN));
+            progress,
+            window,
+            queue.getState(),
+            divided ? GROWTH_AFTER_GAIN : GROWTH_AFTER_NO_GAIN));
     return true;
   }
 
   /** The next window keeps the newest segments of a closed one, up to half of each limit. */
-  private Progress computeProgress(Window window, SpoolState state, double growth) {
+  private Progress computeProgress(
+      Progress previous, Window window, SpoolState state, double growth) {
     long from = window.segments().get(0).from();
     long to = window.segments().get(window.segments().size() - 1).to();
+    if (!window.closed()) {
+      return new Progress(previous.windowFrom(), from, to, growth);
+    }
     List<Segment> kept =
         state.queue().stream()
             .map(SpoolState.Queued::segment)
             .filter(segment -> segment.from() >= from && segment.to() <= to)
             .toList();
     double maxFill = growth == GROWTH_AFTER_GAIN ? 0.5 : 0;
-    while (window.closed() && computeFill(kept) > maxFill) {
+    while (computeFill(kept) > maxFill) {
       kept = kept.subList(1, kept.size());
     }
-    return new Progress(kept.isEmpty() ? to : kept.get(0).from(), to, growth);
+    long keptFrom = kept.isEmpty() ? to : kept.get(0).from();
+    return new Progress(keptFrom, keptFrom, to, growth);
   }
 
   private boolean isDue(Window window, Progress progress) {
     long newBytes = 0;
     long measuredBytes = 0;
     for (Segment segment : window.segments()) {
-      if (segment.to() > progress.measuredTo()) {
+      if (segment.to() > progress.measuredTo() || segment.from() < progress.measuredFrom()) {
         newBytes += segment.getStoredBytes();
       } else {
         measuredBytes += segment.getStoredBytes();

@@ -133,6 +133,16 @@ class BacklogDividerTest {
   }
 
   @Test
+  void segmentsInsideTheShippingHorizonAreDividedOnceTheQueueStalls() throws IOException {
+    texts.put("link.bandwidth", "8Kbps");
+    sealPuts(22, 1);
+    merger.runOnce(TENANT);
+    assertThat(countBackfillPuts(queue.refresh())).isBetween(1L, 10L);
+
+    assertThat(countBackfillPuts(mergeQueue())).isEqualTo(20);
+  }
+
+  @Test
   void logWithLittleSupersededIsNotDivided() throws IOException {
     sealPuts(40, 35);
 
