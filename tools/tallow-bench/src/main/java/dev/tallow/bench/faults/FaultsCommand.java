@@ -226,6 +226,7 @@ public final class FaultsCommand implements Callable<Integer> {
           .withNodes(site, Role.REGIONSERVER, 3)
           // DataNodes reserve a block for each open replica, and six of them share one disk.
           .withSiteProperty(site, "dfs.blocksize", "8388608")
+          .withSiteProperty(site, "hbase.master.store.region.flush.size", "8388608")
           // Namespace calls hold master handlers until hbase:namespace is online again, and regions
           // need a free handler to report that they are.
           .withSiteProperty(site, HConstants.REGION_SERVER_HANDLER_COUNT, "60");
