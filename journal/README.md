@@ -129,6 +129,7 @@ the [manual](../README.md#documentation) describes the present.
 
 - [Closing audit](audit-closing.md)
 - [Final audit](audit-final.md)
+- [Audit of format 3](audit-format-3.md)
 - [Audit of the interface](audit-interface.md)
 - [Audit of the promises](audit-promises.md)
 - [Audit of the second release](audit-second-release.md)
