@@ -81,9 +81,13 @@ final class SliceRunner implements Closeable {
         writer.getTombstones());
   }
 
-  private synchronized StepInput openInput(long from, long to) {
-    return inputsByEnd.computeIfAbsent(
-        to, key -> resources.register(new StepInput(context, state, Step.of(state, from, to))));
+  private synchronized StepInput openInput(long from, long to) throws IOException {
+    StepInput input = inputsByEnd.get(to);
+    if (input == null) {
+      input = resources.register(new StepInput(context, state, Step.of(state, from, to)));
+      inputsByEnd.put(to, input);
+    }
+    return input;
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.tallow.remote.standby;
 
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.remote.catalog.Chains;
+import java.time.Instant;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
@@ -46,6 +49,20 @@ record Step(long from, long to, List<Operation> operations) {
   static Step of(CatalogState state, long from, long to) {
     return new Step(
         from, to, listOperations(state, from, to).map(TimedOperation::operation).toList());
+  }
+
+  /**
+   * Fails unless {@code state} has this step's whole log. An older copy may have replaced the
+   * repository since the step was planned, and a missing range would be read as one without writes.
+   */
+  void requireLog(CatalogState state) throws PinnedImage.UnavailableException {
+    long end = Chains.findContiguousEnd(state, from);
+    if (end < to) {
+      throw new PinnedImage.UnavailableException(
+          new RefusedException(
+              "the repository lacks the log after %s, which the step to %s needs"
+                  .formatted(Instant.ofEpochMilli(end), Instant.ofEpochMilli(to))));
+    }
   }
 
   /**

@@ -23,7 +23,8 @@ final class StepInput implements Closeable {
   private final Map<String, PinnedImage> images = new HashMap<>();
 
   /** {@code state} has the step's target, which keeps compaction away from its segments. */
-  StepInput(StandbyContext context, CatalogState state, Step step) {
+  StepInput(StandbyContext context, CatalogState state, Step step) throws IOException {
+    step.requireLog(state);
     this.context = context;
     this.step = step;
     this.precedingStep = step.findPreceding(state);

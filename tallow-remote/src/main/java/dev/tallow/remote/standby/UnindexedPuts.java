@@ -64,6 +64,7 @@ final class UnindexedPuts {
     }
     try (PinLease lease = PinnedImage.createLease(context)) {
       CatalogState state = lease.acquire();
+      step.requireLog(state);
       Start start = findStart(state, earliest, purge, rows);
       AtomicBoolean found = new AtomicBoolean(start.logged());
       if (start.logged() || start.truncated()) {
