@@ -122,10 +122,7 @@ final class StreamRead {
   private void add(WalEntry entry) {
     EpochKeys keys = getKeys(entry);
     String epochKey = keys.sliceKey();
-    if (entry.payload() instanceof WalEntry.Cells
-        && entry.epoch() != null
-        && hasMark(LOSS_MARK)
-        && !hasMark(keys.markKey())) {
+    if (followsOpening(entry) && hasMark(LOSS_MARK) && !hasMark(keys.markKey())) {
       // The opening may be among the lost entries, and without one no predecessor is ordered first.
       add(
           new WalEntry(
@@ -161,6 +158,15 @@ final class StreamRead {
               entry.payload() instanceof WalEntry.Change change ? change.operation() : null,
               entry.payload() instanceof WalEntry.BulkLoad load ? load.reference() : null));
     }
+  }
+
+  /** Whether a region wrote {@code entry} after it opened. The master's epochs have no opening. */
+  private static boolean followsOpening(WalEntry entry) {
+    RegionEpoch epoch = entry.epoch();
+    if (epoch == null || entry.payload() instanceof WalEntry.RegionOpen) {
+      return false;
+    }
+    return entry.payload() instanceof WalEntry.Cells || epoch.openSequenceId() > 0;
   }
 
   /**

@@ -56,12 +56,14 @@ final class Timeline {
 
     void run() {
       Map<String, Slice.Span> epochs = new TreeMap<>();
+      Map<String, Long> firstTimes = new HashMap<>();
       Consumer<Slice.Span> addSpan =
-          span ->
-              epochs.merge(
-                  span.getEpochKey(),
-                  span,
-                  (left, right) -> left.lastTime() >= right.lastTime() ? left : right);
+          span -> {
+            String key = span.getEpochKey();
+            epochs.merge(
+                key, span, (left, right) -> left.lastTime() >= right.lastTime() ? left : right);
+            firstTimes.merge(key, span.firstTime(), Math::min);
+          };
       slices.forEach(slice -> slice.spans().forEach(addSpan));
       for (Slice.Marker marker : markers) {
         if (!marker.isJournaled()) {
@@ -69,7 +71,8 @@ final class Timeline {
               new Slice.Span(marker.table(), marker.epoch(), marker.time(), marker.time()));
         }
         if (marker.opensRegion()) {
-          openTimes.putIfAbsent(marker.getEpochKey(), marker.time());
+          // An opening that capture inserts after a loss must not raise its epoch's earlier entries.
+          openTimes.computeIfAbsent(marker.getEpochKey(), firstTimes::get);
         }
       }
       epochs.forEach(

@@ -12,18 +12,19 @@ import org.junit.jupiter.api.Test;
 
 class StreamReadTest {
   private static final RegionEpoch EPOCH = new RegionEpoch("region", 1, 7, KeyRange.ALL);
+  private static final byte[] KEY = {'k'};
+  private static final WalEntry.Payload CELLS =
+      new WalEntry.Cells(List.of(new Cell(KEY, KEY, KEY, 1, CellType.PUT, KEY, Cell.EMPTY, 0, 0)));
+  private static final WalSource.Loss LOSS =
+      new WalSource.Loss("id", Set.of("acme"), new Gap(Gap.Cause.CAPTURE_LOSS, "a WAL was deleted"));
 
-  private static List<Slice.Marker> readMarkers(List<WalSource.Loss> losses) {
-    byte[] key = {'k'};
-    WalEntry.Payload cells =
-        new WalEntry.Cells(
-            List.of(new Cell(key, key, key, 1, CellType.PUT, key, Cell.EMPTY, 0, 0)));
+  private static List<Slice.Marker> readMarkers(WalEntry.Payload first, List<WalSource.Loss> losses) {
     StreamRead read = new StreamRead(ShardState.EMPTY, new StreamId("server", "wal"), 1_000);
     read.append(
         new WalSource.Read(
             List.of(
-                new WalEntry("acme", "t", EPOCH, 8, 100, cells),
-                new WalEntry("acme", "t", EPOCH, 9, 200, cells)),
+                new WalEntry("acme", "t", EPOCH, 8, 100, first),
+                new WalEntry("acme", "t", EPOCH, 9, 200, CELLS)),
             new WalPosition("wal", 2),
             true,
             2,
@@ -33,11 +34,16 @@ class StreamReadTest {
 
   @Test
   void epochThatAppearsAfterLostEntriesGetsOneOpening() {
-    WalSource.Loss loss =
-        new WalSource.Loss(
-            "id", Set.of("acme"), new Gap(Gap.Cause.CAPTURE_LOSS, "a WAL was deleted"));
-    assertThat(readMarkers(List.of(loss)))
+    assertThat(readMarkers(CELLS, List.of(LOSS)))
         .containsExactly(new Slice.Marker("t", EPOCH, 100, 0, null, null));
-    assertThat(readMarkers(List.of())).isEmpty();
+    assertThat(readMarkers(CELLS, List.of())).isEmpty();
+  }
+
+  @Test
+  void insertedOpeningPrecedesABulkLoad() {
+    assertThat(readMarkers(new WalEntry.BulkLoad("load"), List.of(LOSS)))
+        .containsExactly(
+            new Slice.Marker("t", EPOCH, 100, 0, null, null),
+            new Slice.Marker("t", EPOCH, 100, 1, null, "load"));
   }
 }
