@@ -31,6 +31,7 @@ final class CapturePass {
   private final ServerCalls calls;
 
   private final long sampleTime;
+  private final long minLossEndTime;
   private final BatchBuilder batch;
   private Map<StreamId, StreamRead> reads = Map.of();
   private Map<String, WalSource.Sample> samples = Map.of();
@@ -39,12 +40,13 @@ final class CapturePass {
   private boolean outOfSpace;
 
   CapturePass(
-      ShardState base, WalSource source, ServerCalls calls, BatchBuilder batch, long sampleTime) {
+      ShardState base, WalSource source, ServerCalls calls, BatchBuilder batch, long sampleTime, long minLossEndTime) {
     this.base = base;
     this.source = source;
     this.calls = calls;
     this.batch = batch;
     this.sampleTime = sampleTime;
+    this.minLossEndTime = minLossEndTime;
   }
 
   /** Samples and reads {@code servers}, which were listed after the sample time was taken. */
@@ -193,7 +195,7 @@ final class CapturePass {
         progress = progress.limitTo(new Progress(cursor.nextTime() - 1, 0, scannedPass, server));
       }
     }
-    losses.forEach(loss -> batch.addLoss(loss, latestTime));
+    losses.forEach(loss -> batch.addLoss(loss, Math.max(latestTime, minLossEndTime)));
     // A backlogged stream whose entries are newer than sampleTime does not limit the progress time.
     boolean backlogged =
         sample.ends().keySet().stream()

@@ -20,6 +20,7 @@ public final class ShardCapture {
 
   /**
    * Keeps entries that are read again inside the loss, also once epochs have raised their times.
+   * It extends only the loss: a sample time ahead of the clock would resolve future writes.
    */
   private static final long ROLLBACK_MARGIN_MILLIS = 1_000;
 
@@ -35,6 +36,7 @@ public final class ShardCapture {
   private final Map<String, Map<String, WalPosition>> released = new ConcurrentHashMap<>();
 
   private long lastPass;
+  private long minLossEndTime;
 
   /** How a pass ended. */
   public enum Outcome {
@@ -79,7 +81,8 @@ public final class ShardCapture {
       // The spool has gone back, but snapshots and watermarks of its lost times may still exist.
       long unusedTime =
           1 + shards.listShards().stream().mapToLong(Shard::getMaxSampleTime).max().orElseThrow();
-      sampleTime = Math.max(sampleTime, unusedTime + ROLLBACK_MARGIN_MILLIS);
+      sampleTime = Math.max(sampleTime, unusedTime);
+      minLossEndTime = unusedTime + ROLLBACK_MARGIN_MILLIS;
       base = base.withMinCommitTime(unusedTime);
     }
     List<String> servers =
@@ -93,7 +96,7 @@ public final class ShardCapture {
     ShardChange.Capture change;
     try (BatchBuilder batches =
         new BatchBuilder(base, shard, ownership, budget, usedBytes, executor)) {
-      pass = new CapturePass(base, source, calls, batches, sampleTime);
+      pass = new CapturePass(base, source, calls, batches, sampleTime, minLossEndTime);
       pass.read(servers, clock, budget, usedBytes, window);
       if (shards.getView().needsLookahead(budget)) {
         pass.scanBacklog(clock);
