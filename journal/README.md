@@ -122,6 +122,7 @@ the [manual](../README.md#documentation) describes the present.
 - [Judging restores from the clients' side](oracle-history-checker.md)
 - [Simulating replaced stores](simulation-store-swaps.md)
 - [The duration of the test suite, and two cores](tests-duration.md)
+- [Failures in 2,000 seeds of the store-swap scenario](simulation-swap-failures.md)
 - [Tests that failed without a fault in the product](tests-races.md)
 - [A restart of ZooKeeper that stopped HBase's master](tests-zookeeper-restart.md)
 

@@ -1,5 +1,9 @@
 package dev.tallow.tests.simulation;
 
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.TimedOperation;
+import java.util.Set;
+import java.util.HashSet;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.ObjectRef;
@@ -23,6 +27,10 @@ final class OrderedSync extends Invariant {
 
   private static final class Follower {
     final int[] nextChanges = new int[NamespaceHistory.ROW_COUNT];
+
+    /** The writes of the bulk loads that the log reports as unreadable. */
+    final Set<Integer> lostWriteIds = new HashSet<>();
+
     NamespaceHistory history;
     long syncPoint;
     long gapEnd;
@@ -61,6 +69,7 @@ final class OrderedSync extends Invariant {
       if (lost || segment.from() > follower.syncPoint) {
         follower.gapEnd = lost ? segment.to() : segment.from();
       }
+      recordLostBulkLoads(follower, segment);
       for (Cell cell : readWrites(tenant, segment.trimTo(follower.syncPoint))) {
         apply(tenant, follower, cell);
       }
@@ -80,6 +89,19 @@ final class OrderedSync extends Invariant {
             tenant,
             change.id(),
             follower.syncPoint);
+      }
+    }
+  }
+
+  private void recordLostBulkLoads(Follower follower, Segment segment) {
+    for (TimedOperation timed : segment.operations()) {
+      if (timed.operation() instanceof Operation.InvalidateTable invalidation) {
+        simulation.cluster.writeIdsByBulkLoad.forEach(
+            (reference, writeId) -> {
+              if (invalidation.cause().endsWith(" " + reference) && simulation.spoolSwap.isDone()) {
+                follower.lostWriteIds.add(writeId);
+              }
+            });
       }
     }
   }
@@ -134,6 +156,7 @@ final class OrderedSync extends Invariant {
 
   private boolean maySkip(Follower follower, NamespaceHistory.Change change) {
     return change.id() < 0
+        || follower.lostWriteIds.contains(change.id())
         || change.startTime() <= follower.gapEnd + scheduler.scenario.getUncertaintyMillis();
   }
 }

@@ -24,6 +24,7 @@ final class SimulatedCluster {
 
   final Map<String, SimulatedRegionServer> unretiredServers = new TreeMap<>();
   final Map<String, List<Cell>> bulkLoads = new HashMap<>();
+  final Map<String, Integer> writeIdsByBulkLoad = new HashMap<>();
   final Map<String, SimulatedSnapshots.Content> snapshots = new TreeMap<>();
   final List<NamespaceHistory> histories = new ArrayList<>();
 
@@ -237,6 +238,9 @@ final class SimulatedCluster {
     if (scheduler.drawBoolean(0.03)) {
       String reference = "load" + nextId++;
       bulkLoads.put(reference, cells);
+      cells.stream()
+          .filter(NamespaceHistory::isOwnColumn)
+          .forEach(cell -> writeIdsByBulkLoad.put(reference, NamespaceHistory.parseWriteId(cell)));
       payload = new WalEntry.BulkLoad(reference);
       scheduler.count("bulk load");
     }

@@ -1,0 +1,38 @@
+# Failures in 2,000 seeds of the store-swap scenario
+
+The scenario runs 250 seeds by default. With 2,000 it showed failures outside the commit log. A trace
+of every commit of each failing seed gave the causes. Seed numbers refer to ca6103fa, because any
+change to the order of storage calls changes what a seed does.
+
+## A standby step without its log (seed 1887)
+
+A server planned a step from its cached catalog after an older copy had replaced the repository. The
+copy had the same standby epoch and target, so the commit succeeded. The step then read the current
+catalog, found no segment in its range, wrote nothing, and advanced the watermark: a wrong sync point.
+
+A step now requires contiguous log in the state that it reads, or the standby gets a new baseline.
+Comparing the target with the log's end at the commit was rejected: a gap also moves that end, and a
+short step commits no target. `UnindexedPuts` reads the catalog again and failed with an index error
+if the repository was emptied in between. It makes the same check; treating the empty log as one
+without puts would have skipped a repair.
+
+## A bulk load sealed twice (seed 307)
+
+After a loss of WAL, capture inserts an opening for an epoch that it has not seen. It did so only
+before cells. If the epoch's first entry was a bulk load, the later opening raised the load's final
+time, and the sequencer sealed it again. This needs a lost WAL, and no swap.
+
+The opening now precedes any entry of a region. `Timeline` also limits an opening's time to its
+epoch's first entry, which covers an epoch whose entries precede the loss and left no mark.
+
+## Sync points ahead of the clock (seed 595)
+
+After a spool rollback, each shard added a margin of 1 s to the greatest sample time of all shards, so
+the margins accumulated. A sync point 2 s after the swap lacked a write that was acknowledged 77 ms
+before it, because the pass had run before that write. The margin now extends only the reported loss.
+
+## An unreadable bulk load (seed 679)
+
+The checker was wrong. The older spool referred to a bulk load that had been released, and the log
+correctly invalidated the table. `OrderedSync` knew only gaps. After a spool swap it now accepts the
+absence of the one write whose bulk load an invalidation names.
