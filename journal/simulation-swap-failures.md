@@ -36,3 +36,10 @@ before it, because the pass had run before that write. The margin now extends on
 The checker was wrong. The older spool referred to a bulk load that had been released, and the log
 correctly invalidated the table. `OrderedSync` knew only gaps. After a spool swap it now accepts the
 absence of the one write whose bulk load an invalidation names.
+
+## A lost namespace drop (seed 1752)
+
+The batch collector read a queue's sealed time before a spool rollback, and applied it to the older
+shard. It removed a namespace drop that the older queue had not sealed. That queue kept the dropped
+tenant's id, and the remote site refused its log for ever. The collector now reads the queue again
+before it removes a drop. Other slices need no such read: their removal becomes a reported gap.

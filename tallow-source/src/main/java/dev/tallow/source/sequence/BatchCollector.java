@@ -171,7 +171,7 @@ public final class BatchCollector {
       long waitTime = view.getProgress(tenant).time();
       for (Slice slice : entry.getValue()) {
         waitTime = Math.min(waitTime, timeline.getFirstTimeAfter(slice, sealedTo));
-        if (timeline.getLastTime(slice) <= collectableTime && releaseBulkLoads(slice)) {
+        if (timeline.getLastTime(slice) <= collectableTime && !hasUnsealedDrop(slice, timeline) && releaseBulkLoads(slice)) {
           removedIds.add(slice.id());
           collectedTo.put(tenant, Math.min(collectableTime, sealed.sealedTo()));
         }
@@ -184,6 +184,22 @@ public final class BatchCollector {
     return removedIds.isEmpty()
         ? state
         : shard.commit(state, new ShardChange.Replace(removedIds, List.of(), collectedTo));
+  }
+
+  /**
+   * Reads the queue again for a slice that drops its namespace. The sealed time may precede a
+   * rollback of the spool, and without the drop the older queue would keep its tenant id for ever.
+   */
+  private boolean hasUnsealedDrop(Slice slice, Timeline timeline) throws IOException {
+    for (Slice.Marker marker : slice.markers()) {
+      if (marker.operation() instanceof Operation.DropNamespace) {
+        SpoolState queue = spool.open(slice.tenant()).refresh();
+        if (queue.tenant() != null && queue.sealedTo() < timeline.getTime(marker)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns a time up to which the tenant needs no slice; zero if its queue cannot be read. */
