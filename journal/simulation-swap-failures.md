@@ -43,3 +43,9 @@ The batch collector read a queue's sealed time before a spool rollback, and appl
 shard. It removed a namespace drop that the older queue had not sealed. That queue kept the dropped
 tenant's id, and the remote site refused its log for ever. The collector now reads the queue again
 before it removes a drop. Other slices need no such read: their removal becomes a reported gap.
+
+## Open: a checkpoint written after the rollback (seed 1191, with these fixes)
+
+A writer was paused between confirming a commit and creating its checkpoint. Meanwhile the repository
+returned to an earlier version. All processes adopted the checkpoint, so the catalog referred to parts
+that the copy lacks, and reported their cuts as restorable until a read found the damage.

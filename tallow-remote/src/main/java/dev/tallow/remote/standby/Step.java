@@ -1,14 +1,14 @@
 package dev.tallow.remote.standby;
 
-import dev.tallow.common.model.RefusedException;
-import dev.tallow.remote.catalog.Chains;
-import java.time.Instant;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TimedOperation;
 import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.StandbyState;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;

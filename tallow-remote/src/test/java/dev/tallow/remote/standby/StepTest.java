@@ -23,7 +23,8 @@ class StepTest {
     Segment gap = Segment.ofGap(200, 300, new Gap(Gap.Cause.REPOSITORY_LOSS, "rollback"));
 
     step.requireLog(appendSegment(truncated, Segment.ofIdle(200, 300)));
-    for (CatalogState state : List.of(CatalogState.EMPTY, truncated, appendSegment(truncated, gap))) {
+    for (CatalogState state :
+        List.of(CatalogState.EMPTY, truncated, appendSegment(truncated, gap))) {
       assertThatThrownBy(() -> step.requireLog(state))
           .isInstanceOf(PinnedImage.UnavailableException.class)
           .hasMessageContaining("lacks the log after");

@@ -40,7 +40,12 @@ final class CapturePass {
   private boolean outOfSpace;
 
   CapturePass(
-      ShardState base, WalSource source, ServerCalls calls, BatchBuilder batch, long sampleTime, long minLossEndTime) {
+      ShardState base,
+      WalSource source,
+      ServerCalls calls,
+      BatchBuilder batch,
+      long sampleTime,
+      long minLossEndTime) {
     this.base = base;
     this.source = source;
     this.calls = calls;

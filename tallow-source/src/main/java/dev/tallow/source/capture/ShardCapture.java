@@ -19,8 +19,8 @@ public final class ShardCapture {
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(5);
 
   /**
-   * Keeps entries that are read again inside the loss, also once epochs have raised their times.
-   * It extends only the loss: a sample time ahead of the clock would resolve future writes.
+   * Keeps entries that are read again inside the loss, also once epochs have raised their times. It
+   * extends only the loss: a sample time ahead of the clock would resolve future writes.
    */
   private static final long ROLLBACK_MARGIN_MILLIS = 1_000;
 

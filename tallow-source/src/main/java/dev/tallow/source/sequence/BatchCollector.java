@@ -171,7 +171,9 @@ public final class BatchCollector {
       long waitTime = view.getProgress(tenant).time();
       for (Slice slice : entry.getValue()) {
         waitTime = Math.min(waitTime, timeline.getFirstTimeAfter(slice, sealedTo));
-        if (timeline.getLastTime(slice) <= collectableTime && !hasUnsealedDrop(slice, timeline) && releaseBulkLoads(slice)) {
+        if (timeline.getLastTime(slice) <= collectableTime
+            && !hasUnsealedDrop(slice, timeline)
+            && releaseBulkLoads(slice)) {
           removedIds.add(slice.id());
           collectedTo.put(tenant, Math.min(collectableTime, sealed.sealedTo()));
         }

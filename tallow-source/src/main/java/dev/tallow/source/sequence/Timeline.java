@@ -71,7 +71,8 @@ final class Timeline {
               new Slice.Span(marker.table(), marker.epoch(), marker.time(), marker.time()));
         }
         if (marker.opensRegion()) {
-          // An opening that capture inserts after a loss must not raise its epoch's earlier entries.
+          // An opening that capture inserts after a loss must not raise its epoch's earlier
+          // entries.
           openTimes.computeIfAbsent(marker.getEpochKey(), firstTimes::get);
         }
       }

@@ -16,9 +16,11 @@ class StreamReadTest {
   private static final WalEntry.Payload CELLS =
       new WalEntry.Cells(List.of(new Cell(KEY, KEY, KEY, 1, CellType.PUT, KEY, Cell.EMPTY, 0, 0)));
   private static final WalSource.Loss LOSS =
-      new WalSource.Loss("id", Set.of("acme"), new Gap(Gap.Cause.CAPTURE_LOSS, "a WAL was deleted"));
+      new WalSource.Loss(
+          "id", Set.of("acme"), new Gap(Gap.Cause.CAPTURE_LOSS, "a WAL was deleted"));
 
-  private static List<Slice.Marker> readMarkers(WalEntry.Payload first, List<WalSource.Loss> losses) {
+  private static List<Slice.Marker> readMarkers(
+      WalEntry.Payload first, List<WalSource.Loss> losses) {
     StreamRead read = new StreamRead(ShardState.EMPTY, new StreamId("server", "wal"), 1_000);
     read.append(
         new WalSource.Read(

@@ -2,21 +2,20 @@ package dev.tallow.source.sequence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallow.source.spool.CappedSpool;
-import dev.tallow.source.capture.ShardCapture;
 import dev.tallow.common.config.Settings;
-import dev.tallow.common.store.Storage;
-import dev.tallow.common.storage.Storages;
-import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
-import dev.tallow.source.spool.Spool;
-import dev.tallow.source.spool.TenantSpool;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.Storage;
 import dev.tallow.source.capture.Shard;
-import dev.tallow.source.capture.Shards;
 import dev.tallow.source.capture.ShardCapture;
 import dev.tallow.source.capture.ShardChange;
+import dev.tallow.source.capture.Shards;
 import dev.tallow.source.capture.Slice;
-import dev.tallow.common.model.Operation;
+import dev.tallow.source.spool.CappedSpool;
+import dev.tallow.source.spool.Spool;
+import dev.tallow.source.spool.TenantSpool;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -31,17 +30,21 @@ class BatchCollectorTest {
   private static final Settings SETTINGS = new Settings(Map.of("log.cap", "10GB"));
   private static final InstantSource CLOCK = InstantSource.system();
 
-  private static void collectSlices(Storage storage, Shards shards, Spool spool) throws IOException {
+  private static void collectSlices(Storage storage, Shards shards, Spool spool)
+      throws IOException {
     Shard shard = shards.listShards().get(0);
-    new BatchCollector(shards, shard, storage.objects(), spool, null, () -> SETTINGS, CLOCK, Runnable::run)
+    new BatchCollector(
+            shards, shard, storage.objects(), spool, null, () -> SETTINGS, CLOCK, Runnable::run)
         .runOnce(ShardCapture.Outcome.WAITING);
   }
 
   @Test
-  void dropStaysIfTheQueueRollsBackAfterItsSealedTimeIsRead(@TempDir Path olderDirectory, @TempDir Path newerDirectory) throws IOException {
+  void dropStaysIfTheQueueRollsBackAfterItsSealedTimeIsRead(
+      @TempDir Path olderDirectory, @TempDir Path newerDirectory) throws IOException {
     Storage storage = Storages.open(new FileObjectStore(olderDirectory));
     Spool older = new CappedSpool(storage, () -> SETTINGS, CLOCK);
-    Spool newer = new CappedSpool(Storages.open(new FileObjectStore(newerDirectory)), () -> SETTINGS, CLOCK);
+    Spool newer =
+        new CappedSpool(Storages.open(new FileObjectStore(newerDirectory)), () -> SETTINGS, CLOCK);
     older.open("acme").register();
     newer.open("acme").register();
     newer.open("acme").append(Segment.ofIdle(0, 200));

@@ -1,21 +1,21 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.common.model.Operation;
-import dev.tallow.common.model.TimedOperation;
-import java.util.Set;
-import java.util.HashSet;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.model.TimedOperation;
 import dev.tallow.common.store.RunFormat;
 import dev.tallow.remote.catalog.CatalogState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * P4: a consumer that follows a tenant's log, as the standby does, receives each row's writes once,
