@@ -44,8 +44,16 @@ shard. It removed a namespace drop that the older queue had not sealed. That que
 tenant's id, and the remote site refused its log for ever. The collector now reads the queue again
 before it removes a drop. Other slices need no such read: their removal becomes a reported gap.
 
+## A namespace created inside its predecessor's gap (seed 189 on 9acdae5e)
+
+The checker was wrong. The master journals a lost drop again after the rollback, so the first writes of
+the next namespace of that name lay in the gap of the dropped tenant. They precede the new tenant id,
+and its first full holds them. After a spool swap, `OrderedSync` applies that gap to such writes.
+
 ## Open: a checkpoint written after the rollback (seed 1191, with these fixes)
 
 A writer was paused between confirming a commit and creating its checkpoint. Meanwhile the repository
 returned to an earlier version. All processes adopted the checkpoint, so the catalog referred to parts
 that the copy lacks, and reported their cuts as restorable until a read found the damage.
+The writer deletes such a checkpoint only if its create succeeds, and here the outcome was unknown.
+Making the same check after a failed create did not fix the seed, and was not kept.
