@@ -57,3 +57,16 @@ returned to an earlier version. All processes adopted the checkpoint, so the cat
 that the copy lacks, and reported their cuts as restorable until a read found the damage.
 The writer deletes such a checkpoint only if its create succeeds, and here the outcome was unknown.
 Making the same check after a failed create did not fix the seed, and was not kept.
+
+## Open: five of 2,000 seeds on 3a208e83
+
+All follow a swap of the repository, and none is among the default 250. The causes come from one
+reading of the commit traces, and no fix has confirmed them.
+
+- 1751 and 1982: a full was recorded as stored just after a rollback had removed its manifest or a
+  run. Commits of log parts check that their objects exist; this commit needs such a check too.
+- 604: the catalog refers to a log part that the copy lacks. The cause is unknown.
+- 1659: a table was invalidated before the watermark, and `ExactStandby` compares it at the watermark
+  instead of the limited sync point. The checker is probably wrong.
+- 1444: after an older spool and an emptied repository, a namespace stays unprotected. The cause is
+  unknown.
