@@ -1,4 +1,7 @@
 package dev.tallow.plugin.source;
+import java.util.Optional;
+import org.apache.hadoop.hbase.ipc.RpcCall;
+import org.apache.hadoop.hbase.ipc.RpcServer;
 
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -114,10 +117,15 @@ public record ColumnReset(byte[] row, byte[] family, byte[] qualifier, List<Cell
       return List.of(delete);
     }
     Get get = new Get(CellUtil.cloneRow(delete)).addFamily(CellUtil.cloneFamily(delete));
-    return region.get(get.setTimestamp(delete.getTimestamp()), false);
+    return readCells(region, get.setTimestamp(delete.getTimestamp()));
   }
 
-  private static ColumnReset readColumn(HRegion region, Cell column, int deleteCount)
+  /** HBase aborts the reads of a call whose client has disconnected, but still applies its write. */
+private static List<Cell> readCells(HRegion region, Get get) throws IOException {
+Optional<RpcCall> call = RpcServer.unsetCurrentCall();
+try { return region.get(get, false); } finally { call.ifPresent(RpcServer::setCurrentCall); } }
+
+private static ColumnReset readColumn(HRegion region, Cell column, int deleteCount)
       throws IOException {
     byte[] row = CellUtil.cloneRow(column);
     byte[] family = CellUtil.cloneFamily(column);
@@ -133,7 +141,7 @@ public record ColumnReset(byte[] row, byte[] family, byte[] qualifier, List<Cell
       Get get = new Get(row).addColumn(family, qualifier).readAllVersions();
       int pageSize = Math.max(MIN_PAGE_SIZE, survivors.size());
       get.setMaxResultsPerColumnFamily(pageSize);
-      List<Cell> versions = region.get(get.setTimeRange(0, endTimestamp), false);
+      List<Cell> versions = readCells(region, get.setTimeRange(0, endTimestamp));
       survivors.addAll(versions);
       byteCount += versions.stream().mapToLong(Cell::getSerializedSize).sum();
       if (byteCount > MAX_ATTRIBUTE_BYTES) {
