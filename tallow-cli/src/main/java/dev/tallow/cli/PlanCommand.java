@@ -1,4 +1,5 @@
 package dev.tallow.cli;
+import java.util.Objects;
 
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.LinkSettings;
@@ -89,7 +90,7 @@ final class PlanCommand extends Subcommand {
         .addRow("Required log.cap", Units.formatSize(plan.requiredCapBytes()))
         .addRow(
             "Current log.cap",
-            TextTable.formatSize(plan.currentCapBytes())
+            Objects.requireNonNullElse(TextTable.formatSize(plan.currentCapBytes()), "not set")
                 + (plan.survivableSeconds() == null
                     ? ""
                     : ", enough for " + TextTable.formatSeconds(plan.survivableSeconds())))
