@@ -1,5 +1,4 @@
 package dev.tallow.cli;
-import java.util.Objects;
 
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.LinkSettings;

@@ -1,7 +1,4 @@
 package dev.tallow.plugin.source;
-import java.util.Optional;
-import org.apache.hadoop.hbase.ipc.RpcCall;
-import org.apache.hadoop.hbase.ipc.RpcServer;
 
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -9,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
@@ -20,6 +18,8 @@ import org.apache.hadoop.hbase.TagUtil;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.ipc.RpcCall;
+import org.apache.hadoop.hbase.ipc.RpcServer;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.wal.WALEdit;
 import org.apache.hadoop.hbase.wal.WALKey;
@@ -120,12 +120,19 @@ public record ColumnReset(byte[] row, byte[] family, byte[] qualifier, List<Cell
     return readCells(region, get.setTimestamp(delete.getTimestamp()));
   }
 
-  /** HBase aborts the reads of a call whose client has disconnected, but still applies its write. */
-private static List<Cell> readCells(HRegion region, Get get) throws IOException {
-Optional<RpcCall> call = RpcServer.unsetCurrentCall();
-try { return region.get(get, false); } finally { call.ifPresent(RpcServer::setCurrentCall); } }
+  /**
+   * HBase aborts the reads of a call whose client has disconnected, but still applies its write.
+   */
+  private static List<Cell> readCells(HRegion region, Get get) throws IOException {
+    Optional<RpcCall> call = RpcServer.unsetCurrentCall();
+    try {
+      return region.get(get, false);
+    } finally {
+      call.ifPresent(RpcServer::setCurrentCall);
+    }
+  }
 
-private static ColumnReset readColumn(HRegion region, Cell column, int deleteCount)
+  private static ColumnReset readColumn(HRegion region, Cell column, int deleteCount)
       throws IOException {
     byte[] row = CellUtil.cloneRow(column);
     byte[] family = CellUtil.cloneFamily(column);

@@ -80,6 +80,9 @@ final class ExactRestore extends Invariant {
       if (segment.isNet() && isRestorable(state, segment.to())) {
         ranges.add(new Window(segment.from(), segment.to()));
         checkCut(tenant, state, segment.to());
+        if (segment.isPending()) {
+          simulation.maybeLowerTenantCap();
+        }
         scheduler.count(
             segment.isPending() ? "restored net cut" : "restored net cut after backfill loss");
       }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * The parameters of one run. Everything else follows from the seed.
@@ -49,6 +50,8 @@ record Scenario(
     LINK_OUTAGES,
     /** The source site is lost during a backfill, and the tenant is promoted. */
     SOURCE_LOSS,
+    /** The cap per tenant is lowered once a backfill is pending. */
+    BACKFILL_BREACH,
     /** Regions stay unassigned for a while. */
     OFFLINE_REGIONS,
     /** Hosts die without closing connections, so only timeouts reveal it. */
@@ -138,6 +141,19 @@ record Scenario(
             Feature.SPARSE_FAULTS,
             Feature.LINK_OUTAGES,
             Feature.SCHEMA_CHANGES));
+  }
+
+  /** As {@link #createBacklogged}, until a lowered cap evicts a pending backfill. */
+  static Scenario createBackfillBreach(long seed) {
+    Scenario scenario =
+        LongStream.iterate(seed * 100, next -> next + 1)
+            .mapToObj(next -> createBacklogged(next, PlantedBug.NONE))
+            .filter(Scenario::tightCap)
+            .findFirst()
+            .orElseThrow();
+    scenario.settings().put("log.cap", "2MB");
+    scenario.settings().remove("policy.log-cap");
+    return scenario.withFeatures(Feature.BACKFILL_BREACH);
   }
 
   /** As {@link #createBacklogged}, until the source site is lost during a backfill. */

@@ -228,6 +228,14 @@ final class Simulation {
     }
   }
 
+  void maybeLowerTenantCap() {
+    if (scenario.hasFeature(Scenario.Feature.BACKFILL_BREACH) && scheduler.injectsFaults()) {
+      Map<String, String> values = new HashMap<>(scenario.settings());
+      values.put("policy.log-cap", "8KB");
+      settings = new Settings(values);
+    }
+  }
+
   /** The recovery-point target needs more than a tight cap or a slow link. */
   private void raiseLimits() {
     Map<String, String> values = new HashMap<>(scenario.settings());

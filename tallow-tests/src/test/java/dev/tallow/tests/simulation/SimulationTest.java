@@ -50,8 +50,15 @@ class SimulationTest {
               "schema change",
               "backfill part",
               "restored net cut",
-              "restored net cut after backfill loss",
               "restored backfilled cut");
+    }
+  }
+
+  @Test
+  void promisesHoldWhenTheCapEvictsBackfills() {
+    Map<String, Long> counts = runSeeds(SEED_COUNT / 8, Scenario::createBackfillBreach);
+    if (SEED == null) {
+      assertThat(counts).containsKey("restored net cut after backfill loss");
     }
   }
 
