@@ -23,6 +23,7 @@ Three campaigns at a time ran on machines of eight cores while the fixes were wr
 | A row "changed at the source" without a write | The checker took a partly rejected `RowMutations` for a failed one. | Its outcome is unknown. |
 | A re-baseline never ended | HBase lost the wake-up of a snapshot's region procedure, which blocked later snapshots of the table. | The plugin retries the procedure. |
 | Four tables re-baselined for "a plugin hook failed" | After a failed roll, HBase closes its WALs 5 s before it aborts, and regions opened meanwhile. | A closed WAL acknowledges nothing, so no loss is recorded. |
+| A standby table was missing at its reported sync point | The table was being swapped for its reloaded copy. | Status reports no sync point during a swap. |
 
 The campaign had faults of its own. It did not retry `release` or `assign` when another fault made them
 fail. Six DataNodes on a 22 GB disk refused all writes, because each open replica reserves a block of

@@ -46,7 +46,8 @@ Judging a doubling before its handshakes had ended reverted doublings that were 
 
 The 742 is 94.9% of lossless TCP, just under the target of 95%. Six agents still open about 700 connections each, and use 3.1 cores
 together, because one agent's doubling succeeds at the others' expense. A limit of one connection per 0.7 Mbps that an agent sends
-left about 900 in all, but gave 612 at 1% and 716 at 0.01% with 6 + 6 on the busy host, so it is not used.
+left about 900 in all, but gave 612 at 1% and 716 at 0.01% with 6 + 6 on the busy host. On separate machines it gave 765, 774 and 761 at
+0.01%, 0.1% and 1%, with 781, 797 and 1,213 connections and 2.4 to 2.9 cores (one run each), so it is used.
 
 ## Costs
 

@@ -48,7 +48,7 @@ arbiter divides its estimate by 8, and transfers resume in priority order.
 
 ## The ramp after an outage
 
-In docs/data/tamsin.csv the link needs 2.6 s to fill after it returns. An outage looks like a sharp slowdown: each
+In data/tamsin.csv the link needs 2.6 s to fill after it returns. An outage looks like a sharp slowdown: each
 silent agent divided the estimate by 8 again, and behind a queue the empty samples had already averaged it to zero.
 Now the estimate becomes an eighth of the last one that deliveries confirmed, however many agents fall silent.
 

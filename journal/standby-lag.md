@@ -7,7 +7,7 @@ run remained. None of the changes below has run on separate machines.
 
 ## Renewals of the fence
 
-In docs/data/tamsin.csv the median tenant's lag exceeds the median age by about 1 s. It does so by 4, 8, 6 and 13 s
+In data/tamsin.csv the median tenant's lag exceeds the median age by about 1 s. It does so by 4, 8, 6 and 13 s
 near seconds 580, 900, 1,260 and 1,540, and the last three peaks hold the worst lags, 35, 48 and 47 s. So the cause was
 not the largest tenant, as first assumed, but something that hits all tenants every five minutes:
 `standby.epoch-interval`. Tenants that were onboarded together renewed together, and each renewal held an applier

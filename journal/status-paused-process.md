@@ -3,7 +3,7 @@
 ## Problem
 
 With a server paused for 45 s, the `tamsin` run showed a worst age of 85 s. It was put down to a status
-request that waited 39 s. That was wrong: the samples of docs/data/tamsin.csv are under 4 s apart there. During the
+request that waited 39 s. That was wrong: the samples of data/tamsin.csv are under 4 s apart there. During the
 pause the worst age was 24 s and the worst lag 34 s, so shipping moved after `link.timeout`, as designed.
 
 The 85 s are one sample, taken as the server resumed. A process published its cached tenant states with the current

@@ -31,7 +31,7 @@
     <copy todir="${home}">
       <fileset dir="${checkout}"
           includes="bin/tallow config/** docs/** LICENSE README.md CHANGELOG.md"
-          excludes="config/checkstyle.xml config/prometheus/*-test.yaml docs/data/**"/>
+          excludes="config/checkstyle.xml config/prometheus/*-test.yaml"/>
       <fileset dir="." includes="systemd/**"/>
     </copy>
     <mkdir dir="${home}/completion"/>
