@@ -4,6 +4,7 @@ import dev.tallow.common.config.ApiSettings;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.Setting;
 import dev.tallow.common.config.Settings;
+import dev.tallow.common.store.DocumentFormat;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.operations.access.Tokens;
 import java.io.IOException;
@@ -146,40 +147,54 @@ public final class ApiClient {
 
   /**
    * Probes the processes at staggered times, starting with the selected one, because a paused one
-   * accepts connections.
+   * accepts connections. A process of an older format may be stalled, so it is selected only if no
+   * other answers.
    */
   private String selectUrl() throws IOException, InterruptedException {
     if (urls.isEmpty()) {
       throw new IOException(key + " lists no URL; add one to the configuration");
     }
-    CompletionService<String> probes = new ExecutorCompletionService<>(THREADS);
+    CompletionService<Probe> probes = new ExecutorCompletionService<>(THREADS);
     int firstIndex = Math.max(0, urls.indexOf(Objects.toString(selectedUrl, "")));
     int startedCount = 0;
-    for (int failureCount = 0; ; ) {
+    String answeringUrl = null;
+    Throwable failure = null;
+    for (int finishedCount = 0; finishedCount < urls.size(); ) {
       if (startedCount < urls.size()) {
         String url = urls.get((firstIndex + startedCount++) % urls.size());
-        probes.submit(
-            () -> {
-              send(url + ApiServer.HEALTH_PATH, null, PROBE_TIMEOUT);
-              return url;
-            });
+        probes.submit(() -> probeProcess(url));
       }
-      Future<String> probe = probes.poll(PROBE_STAGGER_MILLIS, TimeUnit.MILLISECONDS);
+      Future<Probe> future = probes.poll(PROBE_STAGGER_MILLIS, TimeUnit.MILLISECONDS);
+      if (future == null) {
+        continue;
+      }
+      finishedCount++;
       try {
-        if (probe != null) {
-          String url = probe.get();
-          selectedUrl = url;
-          return url;
+        Probe probe = future.get();
+        answeringUrl = probe.url();
+        if (probe.format() >= DocumentFormat.VERSION) {
+          break;
         }
       } catch (ExecutionException e) {
-        if (++failureCount == urls.size()) {
-          throw new IOException(
-              "no process in %s %s answers (%s); check that one is running"
-                  .formatted(key, urls, Objects.requireNonNullElse(e.getCause(), e).getMessage()),
-              e);
-        }
+        failure = e.getCause();
       }
     }
+    if (answeringUrl == null) {
+      throw new IOException(
+          "no process in %s %s answers (%s); check that one is running"
+              .formatted(key, urls, Objects.requireNonNull(failure).getMessage()),
+          failure);
+    }
+    selectedUrl = answeringUrl;
+    return answeringUrl;
+  }
+
+  /** {@code format} is the storage format of the process, or 0 if it reports none. */
+  private record Probe(String url, int format) {}
+
+  private Probe probeProcess(String url) throws IOException {
+    byte[] health = send(url + ApiServer.HEALTH_PATH, null, PROBE_TIMEOUT);
+    return new Probe(url, ApiJson.MAPPER.readTree(health).path("format").asInt());
   }
 
   private byte[] send(String url, byte @Nullable [] body, Duration timeout) throws IOException {

@@ -11,6 +11,7 @@ import dev.tallow.common.config.ApiSettings;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.store.DocumentFormat;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.operations.access.AccessDeniedException;
 import dev.tallow.operations.access.Actor;
@@ -54,7 +55,8 @@ public final class ApiServer implements Closeable {
       throws IOException {
     this.access = access;
     routes.add(
-        Route.ofGet(HEALTH_PATH, request -> Map.of("ok", true)).withAccess(Route.Access.PUBLIC));
+        Route.ofGet(HEALTH_PATH, request -> Map.of("ok", true, "format", DocumentFormat.VERSION))
+            .withAccess(Route.Access.PUBLIC));
     routes.addAll(access.listRoutes());
     routes.addAll(siteRoutes);
     server = createServer(settings, tasks);

@@ -10,6 +10,7 @@ import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.DocumentFormat;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.operations.access.Actor;
@@ -126,7 +127,10 @@ class ApiServerTest {
           try (exchange) {
             exchange.sendResponseHeaders(200, 0);
             ApiJson.MAPPER.writeValue(
-                exchange.getResponseBody(), new Change("first", Instant.EPOCH));
+                exchange.getResponseBody(),
+                exchange.getRequestURI().getPath().equals("/v1/health")
+                    ? Map.of("format", DocumentFormat.VERSION)
+                    : new Change("first", Instant.EPOCH));
           }
         });
     first.start();
@@ -139,6 +143,31 @@ class ApiServerTest {
     } finally {
       responsePermits.release(Short.MAX_VALUE);
       first.stop(0);
+    }
+  }
+
+  @Test
+  void processOfAnOlderFormatIsSelectedOnlyIfNoOtherAnswers() throws Exception {
+    HttpServer older = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    older.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, 0);
+            ApiJson.MAPPER.writeValue(
+                exchange.getResponseBody(), new Change("older", Instant.EPOCH));
+          }
+        });
+    older.start();
+    try {
+      String olderUrl = "http://127.0.0.1:" + older.getAddress().getPort();
+
+      assertThat(newClient(olderUrl + "," + url).get("/v1/echo/current", Change.class).tenantName())
+          .isEqualTo("current");
+      assertThat(newClient(olderUrl).get("/v1/echo/current", Change.class).tenantName())
+          .isEqualTo("older");
+    } finally {
+      older.stop(0);
     }
   }
 
