@@ -173,8 +173,12 @@ class ManyTenantsIT {
         .isCloseTo(3 * plan.get("required_cap_bytes").asDouble(), withinPercentage(1));
     assertThat(plan.get("repository_bytes").asDouble())
         .isGreaterThan(storedRate * Duration.ofDays(30).toSeconds());
-    assertThat(plan.get("catch_up_seconds").asDouble())
-        .isCloseTo(backlogBytes / (FAST_MBPS * 1e6 / Byte.SIZE - storedRate), withinPercentage(1));
+    // The plan uses the capacity that the previous test's backlog measured, if that is lower.
+    double linkRate = plan.get("link_bytes_per_second").asDouble();
+    double bandwidth = FAST_MBPS * 1e6 / Byte.SIZE;
+    assertThat(linkRate).isBetween(storedRate, bandwidth);
+    assertThat(plan.get("link_limited").asBoolean()).isEqualTo(linkRate < bandwidth);
+    assertThat(plan.get("catch_up_seconds").asDouble()).isCloseTo(backlogBytes / (linkRate - storedRate), withinPercentage(1));
   }
 
   private static boolean isFull(TallowCli.BackupStatus backup) {
