@@ -40,11 +40,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one WAL stream of a RegionServer, file after file. Calls are serialized. */
 final class StreamReader implements Closeable {
+  /** Each request restarts a running lease recovery, so requests are this far apart. */
+  private static final Duration LEASE_RECOVERY_INTERVAL = Duration.ofSeconds(64);
+
   private final SourceCluster cluster;
   private final String server;
   private final RegionEpochs epochs;
   private @Nullable WalFileReader reader;
   private final IncompleteEntryTimer incompleteEntry;
+  private long nextLeaseRecoveryNanos = System.nanoTime();
 
   /** The newest sampled end in an open file. If the server dies, no link has that file's length. */
   private @Nullable WalOffset sampledEnd;
@@ -220,6 +224,10 @@ final class StreamReader implements Closeable {
       }
       com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly(
           Duration.ofMillis(50));
+    }
+    if (System.nanoTime() - nextLeaseRecoveryNanos >= 0) {
+      cluster.wals().recoverAbandonedFile(file);
+      nextLeaseRecoveryNanos = System.nanoTime() + LEASE_RECOVERY_INTERVAL.toNanos();
     }
     throw new IOException("WAL " + file + " was rolled, but HBase has not closed it yet");
   }

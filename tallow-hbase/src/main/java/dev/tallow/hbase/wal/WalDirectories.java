@@ -1,4 +1,5 @@
 package dev.tallow.hbase.wal;
+import org.apache.hadoop.fs.LeaseRecoverable;
 
 import dev.tallow.hbase.store.HdfsClients;
 import dev.tallow.plugin.source.WalFileName;
@@ -132,10 +133,22 @@ final class WalDirectories implements Closeable {
     return applyToFile(
         file,
         (system, path) ->
-            system instanceof org.apache.hadoop.fs.LeaseRecoverable recoverable
+            system instanceof LeaseRecoverable recoverable
                     && !recoverable.isFileClosed(path)
                 ? OptionalLong.empty()
                 : OptionalLong.of(system.getFileStatus(path).getLen()));
+  }
+
+  /**
+   * Starts lease recovery of an archived file of a dead server. An aborting RegionServer archives a
+   * WAL that it could not close, and HBase never recovers such a file.
+   */
+  void recoverAbandonedFile(WalFileName file) throws IOException {
+    if (!isLive(file.server()) && !isSplitting(file.server())) {
+      applyToFile(
+          file,
+          (system, path) -> system instanceof LeaseRecoverable recoverable && recoverable.recoverLease(path));
+    }
   }
 
   private List<FileStatus> listDirectory(Path directory) throws IOException {

@@ -1,4 +1,7 @@
 package dev.tallow.tests.plugin;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.io.IOUtils;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -164,6 +167,30 @@ class CaptureCompletenessIT {
 
     assertRecoversAfterGap(tenant);
     assertRestoreIsRefused(tenant, lostTime);
+  }
+
+  @Test
+  void archivedWalThatWasLeftOpenIsCaptured() throws Exception {
+    Tenant tenant = createTenant("unclosed");
+    waitUntilCurrent(tenant);
+    FIXTURE.getCluster().killNode(AGENT);
+    tenant.putRows();
+    long startCode = Iterables.getOnlyElement(admin.getRegionServers()).getStartCode();
+    FIXTURE.getCluster().killNode(REGION_SERVER);
+    FIXTURE.getCluster().startNode(REGION_SERVER);
+    assertThat(countRows(source, tenant.name)).isEqualTo(tenant.rowCount);
+    FileStatus[] wals = fileSystem.globStatus(new Path("/hbase/oldWALs/*" + startCode + ".[0-9]*"));
+
+    // This client holds the lease, as a RegionServer does that aborts without closing its WAL.
+    FSDataOutputStream output = fileSystem.append(wals[wals.length - 1].getPath());
+    try {
+      FIXTURE.getCluster().startNode(AGENT);
+
+      assertCopiesAreComplete(tenant);
+      assertThat(listLosses(tenant.name)).isEmpty();
+    } finally {
+      IOUtils.closeStream(output);
+    }
   }
 
   @Test
