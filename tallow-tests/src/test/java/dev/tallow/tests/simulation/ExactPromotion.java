@@ -16,6 +16,7 @@ import java.util.List;
 final class ExactPromotion extends Invariant {
   private TenantId promotedTenant;
   private long recoveryPoint;
+  private long logEnd;
 
   ExactPromotion(Simulation simulation) {
     super("P4", simulation);
@@ -33,10 +34,11 @@ final class ExactPromotion extends Invariant {
             .isPresent()
         && !state.dropped()) {
       promotedTenant = tenant;
+      logEnd = state.logEnd();
       recoveryPoint =
           Chains.findLiveChain(state).orElseThrow().lacksProof()
               ? Chains.findNewestWindow(state).orElseThrow().to()
-              : state.logEnd();
+              : logEnd;
       simulation.loseSource();
       StandbyControl.requestPromotion(simulation.repository.open(tenant));
     }
@@ -61,6 +63,9 @@ final class ExactPromotion extends Invariant {
         recoveryPoint);
     requireCut(
         promotedTenant, standby.watermark(), copy.settings, List.copyOf(copy.cells.values()));
-    scheduler.count("promotion without backfill");
+    scheduler.count(
+        standby.watermark() >= logEnd
+            ? "promotion without backfill"
+            : "promotion before an unproven net cut");
   }
 }

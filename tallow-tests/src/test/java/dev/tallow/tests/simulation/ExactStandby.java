@@ -5,7 +5,9 @@ import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.StandbyState;
 import java.util.List;
 
-/** P4: between steps and during a re-baseline, the standby holds exactly a cut at its watermark. */
+/**
+ * P4: between steps and during a re-baseline, the standby holds exactly the cut at its sync point.
+ */
 final class ExactStandby extends Invariant {
   ExactStandby(Simulation simulation) {
     super("P4", simulation);
@@ -15,12 +17,14 @@ final class ExactStandby extends Invariant {
   void check(TenantId tenant, CatalogState state) {
     StandbyState standby = state.standby();
     SimulatedStandby.Copy copy = simulation.standbyCopies.get(tenant.name());
+    // The only table stops at its invalidation, while the watermark advances.
+    long syncPoint = standby.replica().limitSyncPoint(standby.watermark());
     if (standby.phase() == StandbyState.Phase.BASELINING
         && standby.watermark() > 0
         && !standby.hasJob(StandbyState.Activity.SWAP)
         && copy.incarnation == tenant.incarnation()
         && copy.target.time() <= standby.watermark()) {
-      requireCut(tenant, standby.watermark(), copy.settings, List.copyOf(copy.cells.values()));
+      requireCut(tenant, syncPoint, copy.settings, List.copyOf(copy.cells.values()));
       scheduler.count("exact standby during a re-baseline");
     }
     if (standby.phase() != StandbyState.Phase.FOLLOWING
@@ -34,7 +38,7 @@ final class ExactStandby extends Invariant {
     }
     require(copy != null, "the standby lacks %s at %s", tenant, standby);
     if (copy.incarnation == tenant.incarnation() && copy.target.time() <= standby.watermark()) {
-      requireCut(tenant, standby.watermark(), copy.settings, List.copyOf(copy.cells.values()));
+      requireCut(tenant, syncPoint, copy.settings, List.copyOf(copy.cells.values()));
       scheduler.count("exact standby");
     }
   }
