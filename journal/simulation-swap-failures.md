@@ -58,15 +58,51 @@ that the copy lacks, and reported their cuts as restorable until a read found th
 The writer deletes such a checkpoint only if its create succeeds, and here the outcome was unknown.
 Making the same check after a failed create did not fix the seed, and was not kept.
 
-## Open: five of 2,000 seeds on 3a208e83
+## A complete full without its objects (seeds 1751 and 1982 on 3a208e83)
 
-All follow a swap of the repository, and none is among the default 250. The causes come from one
-reading of the commit traces, and no fix has confirmed them.
+A server wrote a run or the manifest, and committed it after a rollback had removed it. The copy
+still had the running full, so the full completed.
 
-- 1751 and 1982: a full was recorded as stored just after a rollback had removed its manifest or a
-  run. Commits of log parts check that their objects exist; this commit needs such a check too.
-- 604: the catalog refers to a log part that the copy lacks. The cause is unknown.
-- 1659: a table was invalidated before the watermark, and `ExactStandby` compares it at the watermark
-  instead of the limited sync point. The checker is probably wrong.
-- 1444: after an older spool and an emptied repository, a namespace stays unprotected. The cause is
-  unknown.
+Before a full is recorded as stored, `FullObjectChecker` now reads its manifest and indexes, and lists
+the directories of its runs. A missing object is recorded as damage, which fails the full that holds it.
+The commit itself checks only the manifest, as it checks log parts. The manifest is written last, so a
+copy that has it also has the objects that the check found.
+
+For 10 TB in ranges of 1 GiB this is about 10,000 index reads, and at most 17 listings for each full
+that holds runs: 20 to 200 s at 2 to 20 ms a read (computed, not measured). Rejected:
+
+- A check of the manifest alone misses seed 1982.
+- A read of each run needs over 600,000 requests.
+- The whole check inside the commit would block the tenant's shipments, and repeat after each conflict.
+
+The new storage calls change what both seeds do, so `FullRollbackTest` is the regression test.
+
+## A stale table compared at the watermark (seed 1659 on 3a208e83)
+
+The checker was wrong. An invalidated table stops at its invalidation, and so does the reported sync
+point, while the watermark advances. `ExactStandby` now compares at the sync point. The seed passes
+with that change alone.
+
+## Open: a create that takes effect after the rollback (seeds 604 and 1444 on 3a208e83)
+
+A trace of every create gave both causes. The create of a commit failed with an unknown outcome, and
+the store applied it about 0.4 s after a copy had replaced its content.
+
+- 604: the copy ended at the commit's parent, so the commit was valid, but the copy lacked its part.
+  The catalog refers to that part until a read or a verification records the damage. The commit that
+  stores a full has the same window. No check by the writer closes it, because the writer has returned
+  or crashed. Readers would have to check the objects of each commit that they replay.
+- 1444: commit 9 of a capture shard appeared in a spool whose log ended at 7. That looks like the loss
+  of commit 8, so the shard stalls with an error that tells the operator to move the later commit away.
+  The writer had repeated the commit successfully, so it no longer knew that version as unconfirmed.
+  Superseding such a commit automatically would discard an acknowledged one after a real loss.
+
+## Review of the changed checks
+
+- `OrderedSync` excuses only the write that a reported invalidation names, and writes that precede both
+  the tenant id and the end of its predecessor's gap. P4 promises neither from the log.
+- `ExactPromotion` requires the reported recovery point, which precedes an unproven net cut. But it
+  counted such promotions as coverage of a promotion through a net cut. It now counts them apart:
+  of 100 seeds, 19 reach the log's end and 6 stop before it.
+- "restored net cut after backfill loss" has the same invariants in its own scenario, and 71 of 250
+  seeds reach it.

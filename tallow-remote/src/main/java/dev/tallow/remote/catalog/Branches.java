@@ -219,6 +219,7 @@ public final class Branches {
   public void completeFull(TenantId branch, String backupId, Backup.Stored stored, long storedBytes)
       throws IOException {
     TenantRepository catalog = repository.open(branch);
+    FullObjectChecker.requireObjects(catalog, backupId, stored);
     catalog.commit(
         update -> {
           long logEnd = update.getState().logEnd();

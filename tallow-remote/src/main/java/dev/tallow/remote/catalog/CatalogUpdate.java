@@ -28,7 +28,7 @@ final class CatalogUpdate {
   private final TenantId tenant;
   private final long now;
   private final List<CatalogChange> changes = new ArrayList<>();
-  private final List<ObjectRef> newParts = new ArrayList<>();
+  private final List<String> newObjectNames = new ArrayList<>();
   private final @Nullable Segment idleRange;
   private final CatalogState committedState;
   private CatalogState state;
@@ -55,9 +55,14 @@ final class CatalogUpdate {
     return changes;
   }
 
-  /** Returns the parts that were passed to {@link #requireLiveParts}. */
-  List<ObjectRef> getNewParts() {
-    return newParts;
+  /** Returns the names that were passed to {@link #requireObject}. */
+  List<String> getNewObjectNames() {
+    return newObjectNames;
+  }
+
+  /** Makes the commit depend on the object {@code name}, relative to the tenant's directory. */
+  void requireObject(String name) {
+    newObjectNames.add(name);
   }
 
   long getTime() {
@@ -177,8 +182,8 @@ final class CatalogUpdate {
 
   /** Rejects new references to parts that the collector may already have deleted. */
   void requireLiveParts(Segment segment) {
-    newParts.addAll(segment.parts());
     for (ObjectRef part : segment.parts()) {
+      requireObject(part.name());
       if (RepositoryLayout.parseCreationTime(part.name()) < state.garbage().orphanFloor()
           || state.garbage().condemned().containsKey(part.name())) {
         throw new RefusedException(

@@ -57,7 +57,8 @@ public interface TenantCatalog {
 
   /**
    * Records that a running full's chunks and manifest are durable. The full completes when the log
-   * reaches its cut, and fails if the log between its start and its cut has a gap.
+   * reaches its cut, and fails if the log between its start and its cut has a gap. Refuses a full
+   * that lacks an object.
    */
   void storeFull(String backupId, Backup.Stored stored, long storedBytes, long linkBytes)
       throws IOException;

@@ -105,7 +105,7 @@ public final class TenantRepository implements TenantCatalog {
   CatalogState commit(Consumer<CatalogUpdate> decision) throws IOException {
     Segment idleRange = idleRanges.findRange(tenant);
     long startTime = clock.millis();
-    List<ObjectRef> newParts = new ArrayList<>();
+    List<String> newNames = new ArrayList<>();
     CatalogState committed;
     try {
       committed =
@@ -114,9 +114,9 @@ public final class TenantRepository implements TenantCatalog {
                     CatalogUpdate update =
                         new CatalogUpdate(tenant, state, idleRange, clock.millis());
                     decision.accept(update);
-                    newParts.clear();
-                    newParts.addAll(update.getNewParts());
-                    requireStoredParts(newParts);
+                    newNames.clear();
+                    newNames.addAll(update.getNewObjectNames());
+                    requireStoredObjects(newNames);
                     return update.getChanges();
                   })
               .state();
@@ -124,24 +124,24 @@ public final class TenantRepository implements TenantCatalog {
       throw new IOException("cannot commit to the catalog of " + tenant + ": " + e.getMessage(), e);
     }
     if (clock.millis() - startTime >= PAUSE_MILLIS) {
-      // A copy with the same catalog may have replaced the repository since the parts were checked.
-      for (ObjectRef part : newParts) {
-        if (!isStored(part)) {
-          reportDamage(part.name(), "the repository was replaced during its commit");
+      // A copy with the same catalog may have replaced the repository since the check.
+      for (String name : newNames) {
+        if (!isStored(name)) {
+          reportDamage(name, "the repository was replaced during its commit");
         }
       }
     }
     return committed;
   }
 
-  /** A part is gone if an older copy has replaced the repository since it was stored. */
-  private void requireStoredParts(List<ObjectRef> parts) {
+  /** An object is gone if an older copy has replaced the repository since it was stored. */
+  private void requireStoredObjects(List<String> names) {
     try {
-      for (ObjectRef part : parts) {
-        if (!isStored(part)) {
+      for (String name : names) {
+        if (!isStored(name)) {
           throw new RefusedException(
-              "part %s of tenant %s disappeared before its commit; send it again"
-                  .formatted(part.name(), tenant.name()));
+              "object %s of tenant %s disappeared before its commit; store it again"
+                  .formatted(name, tenant.name()));
         }
       }
     } catch (IOException e) {
@@ -149,9 +149,9 @@ public final class TenantRepository implements TenantCatalog {
     }
   }
 
-  private boolean isStored(ObjectRef part) throws IOException {
+  private boolean isStored(String name) throws IOException {
     try {
-      storage.objects().readUpTo(getDirectory() + "/" + part.name(), 0, 0);
+      storage.objects().readUpTo(getDirectory() + "/" + name, 0, 0);
       return true;
     } catch (FileNotFoundException e) {
       return false;
@@ -317,6 +317,7 @@ public final class TenantRepository implements TenantCatalog {
   @Override
   public void storeFull(String backupId, Backup.Stored stored, long storedBytes, long linkBytes)
       throws IOException {
+    FullObjectChecker.requireObjects(this, backupId, stored);
     commit(update -> storeFull(update, backupId, stored, storedBytes, linkBytes));
   }
 
@@ -335,6 +336,7 @@ public final class TenantRepository implements TenantCatalog {
           "full %s shares chunks with the fulls %s, of which one is damaged or collected"
               .formatted(backupId, stored.sharing().bases()));
     }
+    update.requireObject(RepositoryLayout.FULLS + "/" + backupId + "/" + stored.manifest());
     update.put(
         new Backup(
                 backupId,

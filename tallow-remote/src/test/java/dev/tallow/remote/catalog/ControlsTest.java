@@ -111,7 +111,9 @@ class ControlsTest {
     for (int index = 0; index < 8; index++) {
       long cut = fixture.time.addAndGet(Duration.ofMinutes(15).toMillis());
       Backup full = branches.maybeStartFull(branch, settings).orElseThrow();
-      branches.completeFull(branch, full.id(), new Backup.Stored("manifest", cut, cut), 1);
+      Backup.Stored stored = new Backup.Stored("manifest", cut, cut);
+      fixture.writeManifest(branch, full.id(), stored);
+      branches.completeFull(branch, full.id(), stored, 1);
       assertThat(branches.maybeStartFull(branch, settings)).isEmpty();
       cuts.add(cut);
     }

@@ -88,12 +88,18 @@ final class RepositoryFixture {
   }
 
   void storeFull(String id, Backup.Stored stored) throws IOException {
+    writeManifest(TENANT, id, stored);
+    catalog.storeFull(id, stored, 1, 1);
+  }
+
+  void writeManifest(TenantId tenant, String id, Backup.Stored stored) throws IOException {
     FullManifest manifest =
         new FullManifest(stored.logFrom(), stored.cut(), NamespaceSettings.DEFAULT, List.of());
     storage
         .objects()
-        .create(catalog.getFullDirectory(id) + "/manifest", storage.documents().encode(manifest));
-    catalog.storeFull(id, stored, 1, 1);
+        .create(
+            repository.open(tenant).getFullDirectory(id) + "/manifest",
+            storage.documents().encode(manifest));
   }
 
   Backup completeFull() throws IOException {

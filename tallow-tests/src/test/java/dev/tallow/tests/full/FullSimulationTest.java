@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.resolve.CellTtl;
+import dev.tallow.common.store.Storage;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.Branches;
 import dev.tallow.remote.catalog.Chains;
@@ -149,6 +152,15 @@ class FullSimulationTest extends FullSimulationTestBase {
     simulation.now += 1000;
     Backup.Stored stored =
         new Backup.Stored("manifest", catalog.getState().logEnd(), simulation.now);
+    Storage storage = simulation.repositoryStorage;
+    byte[] manifest =
+        storage
+            .documents()
+            .encode(
+                new FullManifest(
+                    stored.logFrom(), stored.cut(), NamespaceSettings.DEFAULT, List.of()));
+    storage.objects().create(catalog.getFullDirectory(operatorFull) + "/manifest", manifest);
+    storage.objects().create(scheduled.getFullDirectory(scheduledFull) + "/manifest", manifest);
     catalog.storeFull(operatorFull, stored, 0, 0);
     scheduled.storeFull(scheduledFull, stored, 0, 0);
     assertThat(simulation.needsEarlySeal(catalog)).isTrue();

@@ -1,0 +1,121 @@
+package dev.tallow.remote.catalog;
+
+import dev.tallow.common.model.FullManifest;
+import dev.tallow.common.model.FullManifest.Chunk;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.store.Checksums;
+import dev.tallow.common.store.ChunkIndexes;
+import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.Storage;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Checks that a full's objects exist. It reads each index and no run, and lists each directory of
+ * runs once.
+ */
+final class FullObjectChecker {
+  private final Storage storage;
+  private final String fullDirectory;
+
+  /** The sorted hashes of each directory's names, of which a full may have millions. */
+  private final Map<String, long[]> listings = new HashMap<>();
+
+  private FullObjectChecker(Storage storage, String fullDirectory) {
+    this.storage = storage;
+    this.fullDirectory = fullDirectory;
+  }
+
+  /**
+   * Records damage and refuses if a rollback has removed an object that the manifest refers to.
+   * This is too slow for a commit, which checks only the manifest: it is written last, so a copy of
+   * the repository that has it also has the objects that are found here.
+   */
+  static void requireObjects(TenantRepository catalog, String backupId, Backup.Stored stored)
+      throws IOException {
+    Optional<String> missingPath;
+    try {
+      missingPath =
+          new FullObjectChecker(catalog.getStorage(), catalog.getFullDirectory(backupId))
+              .findMissingObject(stored.manifest());
+    } catch (FileNotFoundException e) {
+      throw new RefusedException(
+          "the manifest of full %s disappeared before its commit; store it again"
+              .formatted(backupId));
+    }
+    // Another server may have stored the full with another manifest.
+    if (missingPath.isPresent()
+        && Chains.requireBackup(catalog.getTenant(), catalog.refresh(), backupId)
+            .findStored()
+            .isEmpty()) {
+      catalog.reportDamage(missingPath.get(), "it is missing or unreadable");
+      throw new RefusedException(
+          "full %s cannot be stored without object %s".formatted(backupId, missingPath.get()));
+    }
+  }
+
+  /**
+   * Returns the path of a missing run, or of a missing or corrupt index.
+   *
+   * @throws FileNotFoundException if {@code manifestName} is missing
+   */
+  private Optional<String> findMissingObject(String manifestName) throws IOException {
+    FullManifest manifest =
+        storage.readDocument(fullDirectory + "/" + manifestName, FullManifest.class);
+    return findMissingInChunks(
+        manifest.tables().stream().flatMap(table -> table.chunks().stream()).toList());
+  }
+
+  private Optional<String> findMissingInChunks(List<Chunk> chunks) throws IOException {
+    for (Chunk chunk : chunks) {
+      for (ObjectRef run : chunk.runs()) {
+        String path = chunk.resolveDirectory(fullDirectory) + "/" + run.name();
+        if (!isListed(path)) {
+          return Optional.of(path);
+        }
+      }
+      Optional<String> missingPath =
+          chunk.index() == null ? Optional.empty() : findMissingInIndex(chunk.index());
+      if (missingPath.isPresent()) {
+        return missingPath;
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<String> findMissingInIndex(FullManifest.ChunkIndex.Reference index)
+      throws IOException {
+    ChunkIndexes indexes = new ChunkIndexes(storage, fullDirectory);
+    try {
+      return findMissingInChunks(indexes.readChunks(index));
+    } catch (FileNotFoundException | CorruptObjectException e) {
+      return Optional.of(indexes.getPath(index));
+    }
+  }
+
+  private boolean isListed(String path) throws IOException {
+    int separatorIndex = path.lastIndexOf('/');
+    String directory = path.substring(0, separatorIndex);
+    long[] hashes = listings.get(directory);
+    if (hashes == null) {
+      hashes =
+          storage.objects().list(directory).stream()
+              .mapToLong(entry -> hashName(entry.name()))
+              .sorted()
+              .toArray();
+      listings.put(directory, hashes);
+    }
+    return Arrays.binarySearch(hashes, hashName(path.substring(separatorIndex + 1))) >= 0;
+  }
+
+  private static long hashName(String name) {
+    return Checksums.compute(name.getBytes(StandardCharsets.UTF_8));
+  }
+}
