@@ -1,5 +1,4 @@
 package dev.tallow.hbase.wal;
-import org.apache.hadoop.fs.LeaseRecoverable;
 
 import dev.tallow.hbase.store.HdfsClients;
 import dev.tallow.plugin.source.WalFileName;
@@ -16,6 +15,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.LeaseRecoverable;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.ServerName;
@@ -133,8 +133,7 @@ final class WalDirectories implements Closeable {
     return applyToFile(
         file,
         (system, path) ->
-            system instanceof LeaseRecoverable recoverable
-                    && !recoverable.isFileClosed(path)
+            system instanceof LeaseRecoverable recoverable && !recoverable.isFileClosed(path)
                 ? OptionalLong.empty()
                 : OptionalLong.of(system.getFileStatus(path).getLen()));
   }
@@ -147,7 +146,8 @@ final class WalDirectories implements Closeable {
     if (!isLive(file.server()) && !isSplitting(file.server())) {
       applyToFile(
           file,
-          (system, path) -> system instanceof LeaseRecoverable recoverable && recoverable.recoverLease(path));
+          (system, path) ->
+              system instanceof LeaseRecoverable recoverable && recoverable.recoverLease(path));
     }
   }
 

@@ -178,7 +178,8 @@ class ManyTenantsIT {
     double bandwidth = FAST_MBPS * 1e6 / Byte.SIZE;
     assertThat(linkRate).isBetween(storedRate, bandwidth);
     assertThat(plan.get("link_limited").asBoolean()).isEqualTo(linkRate < bandwidth);
-    assertThat(plan.get("catch_up_seconds").asDouble()).isCloseTo(backlogBytes / (linkRate - storedRate), withinPercentage(1));
+    assertThat(plan.get("catch_up_seconds").asDouble())
+        .isCloseTo(backlogBytes / (linkRate - storedRate), withinPercentage(1));
   }
 
   private static boolean isFull(TallowCli.BackupStatus backup) {
