@@ -16,6 +16,10 @@ host has 32 cores and was shared.
 | a97fe646 | | | | | stopped early | 1 |
 | 8a804641 | 198,187 | 34 | 68 | 489 | 444 | 0 |
 | 5ea5e543 | 197,674 | 34 | 72 | 488 | 478 | 0 |
+| 30d6462a | 207,792 | 34 | 70 | 534 | 785 | 0 |
+
+The run on 30d6462a repeats the same script on a separate machine. Three fixes followed it: the lease of an
+abandoned WAL, the check of a full's objects, and the choice of a process for API calls.
 
 ## Result on 5ea5e543
 

@@ -37,3 +37,9 @@ sentence on rights proved insufficient, and it is now a list of commands that th
 - Restores stage files in `hbase.fs.tmp.dir`, whose default names the Unix user, not the principal.
 - A read-only ACL entry on the root directory is inherited by `staging`, where it overrides the write
   permission that HBase gives to everyone. Every bulk load failed until that directory had its own entry.
+
+## A command selected a stalled daemon
+
+The trial from 0.2.0 passed on 70d0b502 and failed on a later run: `status` exited with 1. An older daemon
+answers health probes although it refuses format 3, and the client had selected one at each site. Nothing
+was harmed. The probe now reports the format, and the client uses an older process only if no other answers.

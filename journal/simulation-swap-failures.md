@@ -85,6 +85,7 @@ with that change alone.
 
 ## Open: a create that takes effect after the rollback (seeds 604 and 1444 on 3a208e83)
 
+With the fixes above, only these two of 2,000 seeds fail.
 A trace of every create gave both causes. The create of a commit failed with an unknown outcome, and
 the store applied it about 0.4 s after a copy had replaced its content.
 
