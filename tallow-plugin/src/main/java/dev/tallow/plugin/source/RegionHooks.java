@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -21,6 +22,7 @@ import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.NotServingRegionException;
+import org.apache.hadoop.hbase.RegionTooBusyException;
 import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.Delete;
@@ -147,23 +149,37 @@ final class RegionHooks extends VersionLimitObserver {
     return null;
   }
 
+  /**
+   * @throws RegionTooBusyException if other batches keep the lock, as when their WAL sync hangs.
+   *     The batch is not applied and the client retries it, as with HBase's own region lock.
+   */
   @Override
   public void preBatchMutate(
       ObserverContext<RegionCoprocessorEnvironment> context,
       MiniBatchOperationInProgress<Mutation> batch)
-      throws DoNotRetryIOException {
+      throws DoNotRetryIOException, RegionTooBusyException {
     checkFence();
     fileChanges.completeRecovery();
+    AtomicBoolean timedOut = new AtomicBoolean();
     runIfEnabled(
         () -> {
-          // The shared lock keeps a concurrent delete from changing the decision.
-          acquireLock(batchLock.readLock());
-          if (needsResets(batch)) {
-            batchLock.readLock().unlock();
-            acquireLock(batchLock.writeLock());
-            UncoveredVersions.addRewrites(batch, region);
+          try {
+            // The shared lock keeps a concurrent delete from changing the decision.
+            acquireLock(batchLock.readLock());
+            if (needsResets(batch)) {
+              batchLock.readLock().unlock();
+              acquireLock(batchLock.writeLock());
+              UncoveredVersions.addRewrites(batch, region);
+            }
+          } catch (TimeoutException e) {
+            timedOut.set(true);
           }
         });
+    if (timedOut.get()) {
+      throw new RegionTooBusyException(
+          "Tallow's lock of region %s was busy for %d s"
+              .formatted(region.getRegionInfo().getEncodedName(), LOCK_TIMEOUT_SECONDS));
+    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.tallow.tests.plugin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,6 +17,9 @@ import java.nio.file.Paths;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileStatus;
@@ -27,6 +31,7 @@ import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Durability;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.ResultScanner;
@@ -51,6 +56,7 @@ class CaptureCompletenessIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final int ROWS_PER_CALL = 50;
   private static final String AGENT = "source-agent-1";
+  private static final String DATA_NODE = "source-datanode-1";
   private static final String REGION_SERVER = "source-regionserver-1";
 
   @RegisterExtension
@@ -70,6 +76,7 @@ class CaptureCompletenessIT {
                   Site.SOURCE,
                   "hbase.coprocessor.user.region.classes",
                   IndexingObserver.class.getName())
+              .withSiteProperty(Site.SOURCE, "dfs.client.socket-timeout", "60000")
               .withSetting("capture.interval", "500ms")
               .withSetting("log.seal-interval", "1s")
               .withSetting("namespaces.exclude", "stock"));
@@ -191,6 +198,42 @@ class CaptureCompletenessIT {
     } finally {
       IOUtils.closeStream(output);
     }
+  }
+
+  @Test
+  void versionDeleteBehindAHangingWalSyncCausesNoGap() throws Exception {
+    Tenant tenant = createTenant("hanging");
+    waitUntilCurrent(tenant);
+    FutureTask<Long> puts = new FutureTask<>(tenant::putRows);
+    FutureTask<Void> delete =
+        new FutureTask<>(
+            () -> {
+              try (Table table = source.getTable(tenant.table)) {
+                table.delete(
+                    new Delete(Bytes.toBytes("absent")).addColumn(tenant.family, tenant.family, 1));
+              }
+              return null;
+            });
+
+    FIXTURE.getCluster().pauseNode(DATA_NODE);
+    try {
+      new Thread(puts).start();
+      Thread.sleep(2000);
+      new Thread(delete).start();
+      // The plugin's lock timeout is 30 s.
+      assertThatThrownBy(() -> delete.get(34, TimeUnit.SECONDS))
+          .isInstanceOf(TimeoutException.class);
+    } finally {
+      FIXTURE.getCluster().resumeNode(DATA_NODE);
+    }
+    puts.get();
+    delete.get();
+
+    assertCopiesAreComplete(tenant);
+    assertThat(cli.runJson("events", "--tenant", tenant.name).valueStream())
+        .filteredOn(event -> event.path("tenant").asText().equals(tenant.name))
+        .extracting(event -> event.path("type").asText())
+        .doesNotContain("capture_loss", "rebaseline");
   }
 
   @Test
