@@ -28,3 +28,13 @@ Three campaigns at a time ran on machines of eight cores while the fixes were wr
 The campaign had faults of its own. It did not retry `release` or `assign` when another fault made them
 fail. Six DataNodes on a 22 GB disk refused all writes, because each open replica reserves a block of
 128 MB; the campaign now uses 8 MB, and Tallow fits the block size to each object.
+
+## Runs of 1,000 faults
+
+None found a wrong result.
+
+| commit, seed | faults | outcome |
+| --- | --- | --- |
+| a90b51f4, 71 | 1,013, complete | Four reported re-baselines of the bulk-loaded table were not justified. Two said that a file was deleted before capture, just after a spool rollback. Two said that a pending load's record was damaged or from an older spool, before any swap; their cause is unknown. |
+| 7ee470c5, 73 | 333 | A fault of the campaign, still open: a delayed `hold` took effect after its `release`. |
+| 7ee470c5, 192 | 269 | All tenants stalled, and then breached the cap. A RegionServer aborted while it created its first WAL, and archived the file without closing it. HBase had nothing to split, so only HDFS's hard lease limit would have closed it. The agent now starts lease recovery for an archived WAL of a dead server. |
