@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.apache.hadoop.hbase.NamespaceNotFoundException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Table;
@@ -40,6 +39,7 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
       if (fence == null) {
         return Optional.empty();
       }
+      // A new master may not know the namespace yet. That fails this call, and is not a loss.
       Set<String> tables = HBaseReplica.listTables(admin, namespace);
       StandbyMarks marks =
           StandbyMarks.read(
@@ -52,8 +52,6 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
               tables,
               marks.getMark(),
               marks.getTarget()));
-    } catch (NamespaceNotFoundException e) {
-      return Optional.empty();
     }
   }
 
