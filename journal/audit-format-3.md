@@ -18,8 +18,9 @@ host has 32 cores and was shared.
 | 5ea5e543 | 197,674 | 34 | 72 | 488 | 478 | 0 |
 | 30d6462a | 207,792 | 34 | 70 | 534 | 785 | 0 |
 
-The run on 30d6462a repeats the same script on a separate machine. Three fixes followed it: the lease of an
-abandoned WAL, the check of a full's objects, and the choice of a process for API calls.
+The run on 30d6462a repeats the same script on a separate machine. Five fixes followed it: the lease of an
+abandoned WAL, the check of a full's objects, the choice of a process for API calls, the plugin's lock
+timeout, and the standby's check after a master restart.
 
 ## Result on 5ea5e543
 

@@ -38,4 +38,4 @@ None found a wrong result.
 | a90b51f4, 71 | 1,013, complete | Four reported re-baselines of the bulk-loaded table were not justified. Two said that a file was deleted before capture, just after a spool rollback. Two said that a pending load's record was damaged or from an older spool, before any swap; their cause is unknown. |
 | 7ee470c5, 73 | 333 | A fault of the campaign, still open: a delayed `hold` took effect after its `release`. |
 | 7ee470c5, 192 | 269 | All tenants stalled, and then breached the cap. A RegionServer aborted while it created its first WAL, and archived the file without closing it. HBase had nothing to split, so only HDFS's hard lease limit would have closed it. The agent now starts lease recovery for an archived WAL of a dead server. |
-| 7ee470c5, 72 | over 1,000 | Every tenant got `standby_data_loss` and a reload, 0.4 s after a remote master had initialized. The inferred cause is that the master's namespace cache was still empty, and its `NamespaceNotFoundException` was taken for a lost copy although the fence had just been read. That exception now fails the check, which is repeated. No test reproduces it. |
+| 7ee470c5, 72 | 1,125, stopped before its last checks | Every tenant got `standby_data_loss` and a reload, 0.4 s after a remote master had initialized. The inferred cause is that the master's namespace cache was still empty, and its `NamespaceNotFoundException` was taken for a lost copy although the fence had just been read. That exception now fails the check, which is repeated. No test reproduces it. |
