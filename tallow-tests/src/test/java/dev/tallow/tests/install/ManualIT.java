@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Installation;
+import dev.tallow.devcluster.client.TallowCli;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -58,6 +61,9 @@ class ManualIT {
   }
 
   private void runOperatorPages(Path cluster) throws Exception {
+    TallowCli cli = new TallowCli(DevCluster.open(cluster).getConfigFile());
+    cli.waitUntilCurrent(
+        List.copyOf(cli.getStatus().keySet()), System.currentTimeMillis(), Duration.ofMinutes(5));
     JsonNode backup =
         guide
             .runScript("tallow backup start " + TENANT + " --incremental --wait --json", 0)

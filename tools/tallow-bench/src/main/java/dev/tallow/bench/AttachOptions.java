@@ -20,7 +20,7 @@ final class AttachOptions {
       names = "--attach",
       paramLabel = "D",
       description =
-          "Use the running dev cluster of this directory. Fulls repeat for --full-window.")
+          "Use the running dev cluster of this directory. In a real-time profile, fulls repeat for --full-window.")
   @Nullable Path directory;
 
   @Option(

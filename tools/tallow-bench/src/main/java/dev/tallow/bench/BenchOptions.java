@@ -125,7 +125,7 @@ final class BenchOptions {
             "--steady", steadyDuration, Units::parseDuration, profile.steadyDuration),
         TrafficOptions.parseOption(
             "--full-window", fullWindow, Units::parseDuration, profile.fullWindow),
-        isAttached || !faults.isZero(),
+        (isAttached && profile.isRealTime()) || !faults.isZero(),
         faults,
         TrafficOptions.parseOption("--outage", outage, Units::parseDuration, profile.outage),
         TrafficOptions.parseOption("--restores", restoreCount, Units::parseCount, 8));

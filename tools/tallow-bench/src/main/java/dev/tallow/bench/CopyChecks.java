@@ -46,17 +46,39 @@ final class CopyChecks {
         long syncPoint = system.getProgress(List.of(tenant)).get(0).syncPoint();
         results.add(checkCopy("Standby of " + tenant, tenant, tenant, Cut.atLeast(syncPoint)));
       }
-      long cut = sample.progress().get(tenantIndex).recoveryPoint();
-      Stopwatch restore = Stopwatch.createStarted();
-      String namespace = system.restoreTenant(tenant, cut);
-      if (index == 0) {
-        largeRestoreSeconds = restore.elapsed().toMillis() / 1e3;
-      }
-      String title =
-          "Restore of %s at %s in %s".formatted(tenant, Instant.ofEpochMilli(cut), restore);
-      results.add(checkCopy(title, tenant, namespace, Cut.at(cut)));
+      results.add(checkRestore(tenant, sample.progress().get(tenantIndex).recoveryPoint()));
     }
     return results;
+  }
+
+  /**
+   * Restores the {@code count} busiest tenants, the largest last, each at a random sample's time.
+   */
+  List<CheckResult> checkOutageTimes(List<Sample> outage, int count)
+      throws IOException, InterruptedException {
+    List<CheckResult> results = new ArrayList<>();
+    List<String> tenants = traffic.getTenants();
+    for (int index = Math.min(count, tenants.size()) - 1;
+        index >= 0 && system.hasBackups();
+        index--) {
+      String tenant = tenants.get(index);
+      long cut = outage.get(random.nextInt(outage.size())).time();
+      system.waitUntilRestorable(tenant, cut);
+      results.add(checkRestore(tenant, cut));
+    }
+    return results;
+  }
+
+  private CheckResult checkRestore(String tenant, long cut)
+      throws IOException, InterruptedException {
+    Stopwatch restore = Stopwatch.createStarted();
+    String namespace = system.restoreTenant(tenant, cut);
+    if (tenant.equals(traffic.getTenants().get(0))) {
+      largeRestoreSeconds = restore.elapsed().toMillis() / 1e3;
+    }
+    String title =
+        "Restore of %s at %s in %s".formatted(tenant, Instant.ofEpochMilli(cut), restore);
+    return checkCopy(title, tenant, namespace, Cut.at(cut));
   }
 
   /** Checks that every tenant's standby holds all of the stopped traffic. */

@@ -16,6 +16,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 
 /**
@@ -61,7 +63,8 @@ public final class Scenario {
       double linkRatio = measureLinkRatio(recorder, traffic, plan.steadyDuration());
 
       traffic.start();
-      announceOutage();
+      Instant outageTime = Instant.now().plus(plan.fullWindow());
+      announceOutage(outageTime);
       FullRunner fulls = new FullRunner(plan, system);
       PeakFaults.Result faults = null;
       if (system.hasBackups()) {
@@ -75,15 +78,20 @@ public final class Scenario {
         faults = new PeakFaults(plan, testbed, recorder, fulls).injectAll(traffic);
       }
 
+      if (!testbed.isLinkEmulated() && Instant.now().isBefore(outageTime)) {
+        recorder.recordPeriod(
+            Phase.STEADY,
+            "after the full",
+            Duration.between(Instant.now(), outageTime),
+            sample -> false);
+      }
+
       // Restoring while the link is down proves that the remote site held the sampled points.
       testbed.setLinkUp(false);
       CopyChecks checks = new CopyChecks(testbed, system, traffic, plan.traffic().seed());
       List<Sample> sampled = recorder.selectSamples(Phase.FULL, Phase.FAULTS);
-      FutureTask<List<CheckResult>> outageChecks =
-          new FutureTask<>(() -> checks.checkPoints(sampled, plan.restoreCount() / 2));
-      Thread checkThread = new Thread(outageChecks, "restore-checks");
-      checkThread.setDaemon(true);
-      checkThread.start();
+      Future<List<CheckResult>> checksBeforeOutage =
+          startChecks(() -> checks.checkPoints(sampled, plan.restoreCount() / 2));
       recorder.recordPeriod(Phase.OUTAGE, "outage", plan.outage(), sample -> false);
       testbed.setLinkUp(true);
       recordCatchUp(recorder);
@@ -92,14 +100,8 @@ public final class Scenario {
       System.err.println("Region changes: " + churn.getCounts());
 
       List<CheckResult> results =
-          new ArrayList<>(Futures.getChecked(outageChecks, IOException.class));
-      if (system.hasStandby()) {
-        results.add(checks.checkStandbys(recorder));
-      }
-      results.addAll(
-          checks.checkPoints(
-              recorder.selectSamples(Phase.CATCH_UP),
-              plan.restoreCount() - plan.restoreCount() / 2));
+          new ArrayList<>(Futures.getChecked(checksBeforeOutage, IOException.class));
+      results.addAll(checkAfterCatchUp(checks, recorder));
       return Report.compute(
           plan,
           recorder.getSamples(),
@@ -116,10 +118,33 @@ public final class Scenario {
     }
   }
 
+  private List<CheckResult> checkAfterCatchUp(CopyChecks checks, Recorder recorder)
+      throws IOException, InterruptedException {
+    List<CheckResult> results = new ArrayList<>();
+    List<Sample> outage = recorder.selectSamples(Phase.OUTAGE);
+    List<Sample> catchUp = recorder.selectSamples(Phase.CATCH_UP);
+    int restoreCount = plan.restoreCount() - plan.restoreCount() / 2;
+    Future<List<CheckResult>> checksInsideOutage =
+        startChecks(() -> checks.checkOutageTimes(outage, restoreCount));
+    if (system.hasStandby()) {
+      results.add(checks.checkStandbys(recorder));
+    }
+    results.addAll(Futures.getChecked(checksInsideOutage, IOException.class));
+    results.addAll(checks.checkPoints(catchUp, restoreCount));
+    return results;
+  }
+
+  private static Future<List<CheckResult>> startChecks(Callable<List<CheckResult>> checks) {
+    FutureTask<List<CheckResult>> task = new FutureTask<>(checks);
+    Thread thread = new Thread(task, "restore-checks");
+    thread.setDaemon(true);
+    thread.start();
+    return task;
+  }
+
   /** Prints when the operator must cut a link that is not emulated. */
-  private void announceOutage() {
+  private void announceOutage(Instant start) {
     if (!testbed.isLinkEmulated()) {
-      Instant start = Instant.now().plus(plan.fullWindow());
       System.err.println("Cut the link from " + start + " to " + start.plus(plan.outage()));
     }
   }

@@ -64,6 +64,10 @@ public interface SystemUnderTest extends Closeable {
   /** Returns whether that full is complete, and throws if it failed. */
   boolean isFullComplete() throws IOException, InterruptedException;
 
+  /** Waits until {@code time}, which precedes the tenant's recovery point, can be restored. */
+  default void waitUntilRestorable(String tenant, long time)
+      throws IOException, InterruptedException {}
+
   /** Restores a tenant at the remote site, and returns the new namespace. */
   String restoreTenant(String tenant, long time) throws IOException, InterruptedException;
 }

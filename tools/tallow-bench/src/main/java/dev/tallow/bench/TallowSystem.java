@@ -1,6 +1,7 @@
 package dev.tallow.bench;
 
 import dev.tallow.common.config.ApiSettings;
+import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SettingsFile;
 import dev.tallow.devcluster.DevCluster;
@@ -54,14 +55,14 @@ final class TallowSystem implements SystemUnderTest {
     Map<String, RemoteTenant> status = report.selectCurrentTenants();
     return tenants.stream()
         .map(status::get)
-        .map(
-            tenant ->
-                tenant == null
-                    ? new Progress(0, 0)
-                    : new Progress(
-                        tenant.window() == null ? 0 : tenant.window().to(),
-                        tenant.standby() == null ? 0 : tenant.standby().watermark().time()))
+        .map(tenant -> tenant == null ? new Progress(0, 0) : convertProgress(tenant))
         .toList();
+  }
+
+  private Progress convertProgress(RemoteTenant tenant) {
+    long recoveryPoint = tenant.window() == null ? 0 : tenant.window().to();
+    long syncPoint = tenant.standby() == null ? 0 : tenant.standby().watermark().time();
+    return new Progress(recoveryPoint, hasStandby() ? syncPoint : recoveryPoint);
   }
 
   @Override
@@ -115,6 +116,17 @@ final class TallowSystem implements SystemUnderTest {
       throw new IOException("the full did not complete: " + full);
     }
     return full.state() == Backup.State.COMPLETE;
+  }
+
+  @Override
+  public boolean hasStandby() {
+    return settings.get(PolicySettings.STANDBY);
+  }
+
+  @Override
+  public void waitUntilRestorable(String tenant, long time)
+      throws IOException, InterruptedException {
+    cli.waitUntilRestorable(tenant, time);
   }
 
   @Override

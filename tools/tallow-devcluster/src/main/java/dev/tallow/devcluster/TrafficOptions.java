@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import org.apache.hadoop.hbase.io.compress.Compression;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -50,6 +51,12 @@ public final class TrafficOptions {
   @Nullable String tableSize;
 
   @Option(
+      names = "--compression",
+      paramLabel = "CODEC",
+      description = "Compression of the tables' store files, such as zstd (default none).")
+  Compression.Algorithm compression = Compression.Algorithm.NONE;
+
+  @Option(
       names = "--seed",
       paramLabel = "N",
       description = "Seed of the generated data (default: random).")
@@ -76,7 +83,8 @@ public final class TrafficOptions {
             Objects.requireNonNullElse(shapes, Shape.MIX),
             parseOption("--rate", rate, Units::parseBandwidth, defaultBytesPerSecond),
             seed)
-        .withMutations(Objects.requireNonNullElse(mutations, defaultMutations));
+        .withMutations(Objects.requireNonNullElse(mutations, defaultMutations))
+        .withCompression(compression);
   }
 
   public long getTableBytes(long defaultBytes) {

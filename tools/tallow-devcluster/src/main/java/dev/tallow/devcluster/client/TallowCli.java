@@ -160,6 +160,18 @@ public final class TallowCli {
     return runJson("backup", "list", tenant).valueStream().map(TallowCli::parseBackup).toList();
   }
 
+  /** Waits until the log up to {@code time} has arrived, with its backfill. */
+  public void waitUntilRestorable(String tenant, long time)
+      throws IOException, InterruptedException {
+    runJson(
+        "wait",
+        tenant,
+        "--time",
+        Long.toString(time),
+        "--timeout",
+        COMMAND_TIMEOUT.toSeconds() + "s");
+  }
+
   /** Restores to {@code time} at the remote site, and returns the new namespace. */
   public String restoreTime(String tenant, long time) throws IOException, InterruptedException {
     return restoreCut(tenant, "--time", Long.toString(time), time);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.hadoop.hbase.io.compress.Compression;
 
 /**
  * The tenants and the rate of a {@link TrafficWorkload}.
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
  * @param table the name of the table that is created in each
  * @param shapes each tenant gets one of these, so that all shapes have about equal byte rates
  * @param walBytesPerSecond the target for the sum of the cell sizes in the WAL
+ * @param compression of the tables' store files
  */
 public record TrafficPlan(
     List<String> tenants,
@@ -24,11 +26,19 @@ public record TrafficPlan(
     List<Shape> shapes,
     long walBytesPerSecond,
     long seed,
-    Mutations mutations) {
+    Mutations mutations,
+    Compression.Algorithm compression) {
   /** Plans traffic of {@link Mutations#PUTS}. */
   public TrafficPlan(
       List<String> tenants, String table, List<Shape> shapes, long walBytesPerSecond, long seed) {
-    this(tenants, table, shapes, walBytesPerSecond, seed, Mutations.PUTS);
+    this(
+        tenants,
+        table,
+        shapes,
+        walBytesPerSecond,
+        seed,
+        Mutations.PUTS,
+        Compression.Algorithm.NONE);
   }
 
   public TrafficPlan {
@@ -58,7 +68,11 @@ public record TrafficPlan(
   }
 
   public TrafficPlan withMutations(Mutations value) {
-    return new TrafficPlan(tenants, table, shapes, walBytesPerSecond, seed, value);
+    return new TrafficPlan(tenants, table, shapes, walBytesPerSecond, seed, value, compression);
+  }
+
+  public TrafficPlan withCompression(Compression.Algorithm value) {
+    return new TrafficPlan(tenants, table, shapes, walBytesPerSecond, seed, mutations, value);
   }
 
   /** Returns each tenant's shape: in order, the one with the smallest share so far. */

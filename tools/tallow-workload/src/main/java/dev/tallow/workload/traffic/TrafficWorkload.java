@@ -312,6 +312,7 @@ public final class TrafficWorkload implements Workload {
             .setColumnFamily(
                 ColumnFamilyDescriptorBuilder.newBuilder(RowStream.FAMILY)
                     .setMaxVersions(plan.mutations().getVersionCount())
+                    .setCompressionType(plan.compression())
                     .build())
             .build();
     RecordedTable table = RecordedTable.create(source, descriptor, getRegionCount(plan, share));
