@@ -13,6 +13,8 @@
     <!-- Each fork locks a range of 200 ports, counted from it.port-base. -->
     <it.port-base>20000</it.port-base>
     <it.forks>0.25C</it.forks>
+    <!-- These take minutes on few threads, so they run beside the cluster tests. -->
+    <long.simulations>SimulationTest, WeekSimulationTest</long.simulations>
   </properties>
 
   <dependencies>
@@ -74,6 +76,9 @@
           <forkCount>0.125C</forkCount>
           <runOrder>balanced</runOrder>
           <runOrderStatisticsFileChecksum>unit</runOrderStatisticsFileChecksum>
+          <excludes>
+            <exclude>${long.simulations}</exclude>
+          </excludes>
         </configuration>
       </plugin>
       <plugin>
@@ -83,6 +88,9 @@
           <reuseForks>false</reuseForks>
           <runOrder>balanced</runOrder>
           <runOrderStatisticsFileChecksum>cluster</runOrderStatisticsFileChecksum>
+          <includes>
+            <include>*IT, ${long.simulations}</include>
+          </includes>
           <classesDirectory>${project.build.outputDirectory}</classesDirectory>
           <systemPropertyVariables>
             <it.port-base>${it.port-base}</it.port-base>

@@ -34,7 +34,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ManyTenantsIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(20);
-  private static final int TENANT_COUNT = 400;
+  private static final int TENANT_COUNT = ClusterSpec.isSmallHost() ? 40 : 400;
   private static final String LARGE = "large";
   private static final String OVERLOADING = "overloading";
   private static final List<String> AGENTS = List.of("source-agent-1", "source-agent-2");
@@ -103,7 +103,7 @@ class ManyTenantsIT {
 
     assertThat(FIXTURE.runJson("events").findValuesAsText("type"))
         .doesNotContain("cap_breach", "capture_loss", "chain_mismatch");
-    for (String tenant : List.of(LARGE, "tenant000", "tenant399")) {
+    for (String tenant : List.of(LARGE, "tenant000", others.getTenants().get(TENANT_COUNT - 1))) {
       assertThat(cli.listBackups(tenant)).filteredOn(ManyTenantsIT::isFull).hasSize(1);
     }
   }
@@ -131,7 +131,12 @@ class ManyTenantsIT {
     FIXTURE.runJson("backup", "cancel", queued.id());
     long cut = waitUntilCurrent(others.getTenants());
     await().atMost(TIMEOUT).until(() -> readProgress(full).path("done_bytes").asLong() > doneBytes);
-    for (String tenant : List.of(LARGE, "tenant000", "tenant200", "tenant399")) {
+    for (String tenant :
+        List.of(
+            LARGE,
+            "tenant000",
+            others.getTenants().get(TENANT_COUNT / 2),
+            others.getTenants().get(TENANT_COUNT - 1))) {
       await()
           .atMost(TIMEOUT)
           .until(

@@ -269,7 +269,8 @@ public final class ClusterSpec {
     return linkMbps;
   }
 
-  static boolean isSmallHost() {
+  /** Returns whether this machine has so few cores that demos and tests reduce their load. */
+  public static boolean isSmallHost() {
     return Runtime.getRuntime().availableProcessors() <= SMALL_HOST_CORE_COUNT;
   }
 
