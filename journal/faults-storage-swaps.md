@@ -35,7 +35,24 @@ None found a wrong result.
 
 | commit, seed | faults | outcome |
 | --- | --- | --- |
-| a90b51f4, 71 | 1,013, complete | Four reported re-baselines of the bulk-loaded table were not justified. Two said that a file was deleted before capture, just after a spool rollback. Two said that a pending load's record was damaged or from an older spool, before any swap; their cause is unknown. |
+| a90b51f4, 71 | 1,013, complete | Four reported re-baselines of the bulk-loaded table were not justified. Two said that a file was deleted before capture, just after a spool rollback. Two said that a pending load's record was damaged or from an older spool, before any swap. See below. |
 | 7ee470c5, 73 | 333 | A fault of the campaign, still open: a delayed `hold` took effect after its `release`. |
 | 7ee470c5, 192 | 269 | All tenants stalled, and then breached the cap. A RegionServer aborted while it created its first WAL, and archived the file without closing it. HBase had nothing to split, so only HDFS's hard lease limit would have closed it. The agent now starts lease recovery for an archived WAL of a dead server. |
 | 7ee470c5, 72 | 1,125, stopped before its last checks | Every tenant got `standby_data_loss` and a reload, 0.4 s after a remote master had initialized. The inferred cause is that the master's namespace cache was still empty, and its `NamespaceNotFoundException` was taken for a lost copy although the fence had just been read. That exception now fails the check, which is repeated. No test reproduces it. |
+
+## The four re-baselines of seed 71
+
+A table's loss is two events, one at each end of its range, so there were two losses. The run's logs were
+not kept. The first cause is therefore inferred from the code, and reproduced only by unit tests.
+
+| candidate for the unusable record | verdict |
+| --- | --- |
+| It was read while it was written, was left by a killed server, or had a stale length. | Impossible. The content is an attribute, and the file is renamed into place afterwards. |
+| A region's opening listed a dead master's counter, and the new master deleted its copy before the comparison. | Probable, and fixed. The opening took that for an older spool and recorded a reset, without any gap. Every earlier pending record was then unusable. |
+| The NameNode refused the read of the attribute, as it does while it starts. | Fixed. Any refusal counted as "attributes are disabled", and the empty file then failed its checksum. No NameNode had been killed by then. |
+
+The missing file is a true consequence of the rollback. The older cursor precedes a load that was sealed,
+released and compacted, and the older spool lacks later holds. The message sent the operator to
+`tallow check`; it now names the swap and when it was detected, and the campaign compares that time.
+Dropping such losses, because the swap's gap covers them, was rejected: a load that was recorded before the
+swap can commit after the re-baseline's snapshot.

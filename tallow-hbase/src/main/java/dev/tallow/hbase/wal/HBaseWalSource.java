@@ -194,7 +194,7 @@ public final class HBaseWalSource implements WalSource, Closeable {
 
   @Override
   public CellCursor readBulkLoad(String reference) throws IOException {
-    return cluster.loads().openCursor(BulkLoadReference.parse(reference));
+    return cluster.openBulkLoad(BulkLoadReference.parse(reference));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tallow.hbase.wal;
 
+import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.Gap;
 import dev.tallow.plugin.source.ClusterFlags;
 import dev.tallow.plugin.source.ControlDirectory;
@@ -9,8 +10,10 @@ import dev.tallow.plugin.source.ServerRecords;
 import dev.tallow.plugin.source.SpoolContinuity;
 import dev.tallow.plugin.source.StoreMarker;
 import dev.tallow.source.capture.WalSource.Loss;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.TableName;
@@ -68,23 +71,43 @@ record SourceCluster(
         loss.findTable().orElse(null));
   }
 
-  Loss describeMissingFile(String fileName, Set<String> tenants) throws IOException {
-    return control
-        .findLoss(fileName)
-        .map(loss -> new Loss(fileName, tenants, new Gap(Gap.Cause.CAP_BREACH, loss.message())))
-        .orElse(
-            createLoss(
-                fileName, tenants, fileName + " was deleted before capture; run tallow check"));
+  /** {@code holdTime} is when the plugin began to hold the file. */
+  Loss describeMissingFile(String fileName, long holdTime, Set<String> tenants) throws IOException {
+    Optional<LossRecord> breach = control.findLoss(fileName);
+    if (breach.isPresent()) {
+      return new Loss(fileName, tenants, new Gap(Gap.Cause.CAP_BREACH, breach.get().message()));
+    }
+    // An older spool lacks later holds, and its cursors precede files that were released.
+    String message =
+        SpoolContinuity.findResetSince(control, flags, holdTime)
+            .map(reset -> fileName + " was no longer held: " + reset)
+            .orElse(fileName + " was deleted before capture; run tallow check");
+    return createLoss(fileName, tenants, message);
   }
 
   /**
    * A cap breach is the tenant's, as in the cleaner's loss record; any other loss is the table's.
    */
-  Loss describeMissingFile(String fileName, TableName table) throws IOException {
-    Loss loss = describeMissingFile(fileName, Set.of(table.getNamespaceAsString()));
+  Loss describeMissingFile(String fileName, long holdTime, TableName table) throws IOException {
+    Loss loss = describeMissingFile(fileName, holdTime, Set.of(table.getNamespaceAsString()));
     return loss.gap().cause() == Gap.Cause.CAP_BREACH
         ? loss
         : createTableLoss(fileName, table, loss.gap().message());
+  }
+
+  /** An older spool can have unsealed references to files that were sealed and released. */
+  CellCursor openBulkLoad(BulkLoadReference load) throws IOException {
+    try {
+      return loads.openCursor(load);
+    } catch (FileNotFoundException e) {
+      Optional<String> reset = SpoolContinuity.findResetSince(control, flags, 0);
+      if (reset.isEmpty()) {
+        throw e;
+      }
+      throw new FileNotFoundException(
+          "%s is missing, and %s"
+              .formatted(loads.findMissingFile(load).orElse("a file"), reset.get()));
+    }
   }
 
   void releaseBulkLoad(BulkLoadReference load) throws IOException {

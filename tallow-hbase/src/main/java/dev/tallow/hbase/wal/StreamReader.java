@@ -195,7 +195,9 @@ final class StreamReader implements Closeable {
       }
       current.requireParsed(limit, findSyncedLength(batch, end));
     } catch (FileNotFoundException e) {
-      batch.addLoss(cluster.describeMissingFile(file.toString(), cluster.listTenantsOn(server)));
+      batch.addLoss(
+          cluster.describeMissingFile(
+              file.toString(), file.number(), cluster.listTenantsOn(server)));
     } catch (WalFileReader.DamagedWalException e) {
       batch.addLoss(createDamageLoss(batch, end, open, e));
       if (open) {
@@ -343,7 +345,7 @@ final class StreamReader implements Closeable {
             table, Bytes.toString(key.getEncodedRegionName()), key.getSequenceId(), files);
     Optional<String> missing = cluster.loads().findMissingFile(load);
     if (missing.isPresent()) {
-      batch.addLoss(cluster.describeMissingFile(missing.get(), table));
+      batch.addLoss(cluster.describeMissingFile(missing.get(), key.getWriteTime(), table));
     } else if (!load.listFileNames().stream()
         .allMatch(name -> StoreFileInfo.hasBulkloadSeqId(new Path(name)))) {
       String cause = "a bulk load has no sequence id, so its order among writes is unknown";

@@ -59,6 +59,11 @@ public final class ControlDirectory {
     records.writeNumber(RESET, now, now);
   }
 
+  /** Returns zero if no reset is recorded. */
+  long readResetTime() throws IOException {
+    return records.readNumber(RESET);
+  }
+
   public JournalFiles getJournal() {
     return new JournalFiles(records);
   }

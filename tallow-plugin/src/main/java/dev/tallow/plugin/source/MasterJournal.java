@@ -67,8 +67,10 @@ final class MasterJournal {
   static boolean hasMissingRecords(ControlDirectory control, ClusterFlags flags)
       throws IOException {
     for (String process : flags.listWriters()) {
+      // A new master may delete its predecessor's copy of the counter after the listing.
       if (process.startsWith(PROCESS_PREFIX)
-          && !SpoolContinuity.isIntact(control, flags, process)) {
+          && !SpoolContinuity.isIntact(control, flags, process)
+          && flags.getCounter(process).findValue().isPresent()) {
         return true;
       }
     }

@@ -38,15 +38,15 @@ final class PendingChanges {
    * The records of the region.
    *
    * @param releasedFiles the loaded files that the cleaner released at the cap
-   * @param unusableNames records that are damaged, or that an older copy of the spool brought back
+   * @param lossCauses one for each record that is damaged or precedes a reset of the spool
    */
   record Content(
       List<LoadIntent> loads,
       Set<String> releasedFiles,
       List<PurgeIntent> purges,
-      Set<String> unusableNames) {
+      Set<String> lossCauses) {
     boolean isEmpty() {
-      return loads.isEmpty() && purges.isEmpty() && unusableNames.isEmpty();
+      return loads.isEmpty() && purges.isEmpty() && lossCauses.isEmpty();
     }
   }
 
@@ -76,7 +76,7 @@ final class PendingChanges {
         new Content(new ArrayList<>(), new TreeSet<>(), new ArrayList<>(), new TreeSet<>());
     for (String name : records.listNames(DIRECTORY)) {
       if (name.startsWith(region + ".")) {
-        readRecord(DIRECTORY + "/" + name, content);
+        readRecord(control, DIRECTORY + "/" + name, content);
       }
     }
     for (LoadIntent load : content.loads()) {
@@ -85,18 +85,20 @@ final class PendingChanges {
     return content;
   }
 
-  private void readRecord(String name, Content content) throws IOException {
+  private void readRecord(ControlDirectory control, String name, Content content)
+      throws IOException {
     try {
       if (records.findModificationTime(name).orElse(Long.MAX_VALUE)
           <= records.findModificationTime(ControlDirectory.RESET).orElse(0)) {
-        content.unusableNames().add(name);
+        String reset = SpoolContinuity.describeReset(control.readResetTime());
+        content.lossCauses().add("the record %s may be outdated: %s".formatted(name, reset));
       } else if (name.startsWith(getName(LOAD, ""))) {
         records.findRecord(name, LoadIntent::read).ifPresent(content.loads()::add);
       } else {
         records.findRecord(name, PurgeIntent::read).ifPresent(content.purges()::add);
       }
     } catch (DamagedRecordException e) {
-      content.unusableNames().add(name);
+      content.lossCauses().add("a pending change is unknown: " + e.getMessage());
     }
   }
 

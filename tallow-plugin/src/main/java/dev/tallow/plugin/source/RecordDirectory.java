@@ -26,6 +26,9 @@ import org.apache.hadoop.ipc.RemoteException;
 final class RecordDirectory {
   private static final String ATTRIBUTE = "user.tallow.record";
 
+  /** A NameNode without extended attributes throws a plain IOException that names this key. */
+  private static final String ATTRIBUTES_ENABLED_KEY = "dfs.namenode.xattrs.enabled";
+
   /** HDFS's limit of a path component, which a table or namespace name alone may reach. */
   private static final int MAX_COMPONENT_BYTES = 255;
 
@@ -138,7 +141,13 @@ final class RecordDirectory {
     byte[] attribute;
     try {
       attribute = fileSystem.getXAttrs(file).get(ATTRIBUTE);
-    } catch (RemoteException | UnsupportedOperationException disabled) {
+    } catch (UnsupportedOperationException e) {
+      attribute = null;
+    } catch (RemoteException e) {
+      // After any other failure, the empty file of an intact record would fail its checksum.
+      if (!String.valueOf(e.getMessage()).contains(ATTRIBUTES_ENABLED_KEY)) {
+        throw e;
+      }
       attribute = null;
     }
     if (attribute != null) {

@@ -36,9 +36,7 @@ final class RegionRecovery {
 
   /** Compares the records with the store files, which must not have changed since the opening. */
   void findCommitted(PendingChanges.Content pending) throws IOException {
-    if (!pending.unusableNames().isEmpty()) {
-      recordLoss("the records " + pending.unusableNames() + " are damaged or from an older spool");
-    }
+    pending.lossCauses().forEach(this::recordLoss);
     for (LoadIntent intent : pending.loads()) {
       if (isCommitted(intent, pending.releasedFiles().contains(intent.fileName()))) {
         loads.add(intent);

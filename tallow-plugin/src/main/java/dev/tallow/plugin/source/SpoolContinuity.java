@@ -1,6 +1,8 @@
 package dev.tallow.plugin.source;
 
 import java.io.IOException;
+import java.time.Instant;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +36,23 @@ public final class SpoolContinuity {
     OptionalLong actual = control.getCounter(process).findValue();
     // The copy is created first and deleted last.
     return expected.isEmpty() ? actual.isEmpty() : actual.orElse(0) >= expected.getAsLong();
+  }
+
+  /** Describes the spool's last reset, unless that was detected before {@code time}. */
+  public static Optional<String> findResetSince(
+      ControlDirectory control, ClusterFlags flags, long time) throws IOException {
+    // A master records the reset before it repairs its counter.
+    long resetTime =
+        MasterJournal.hasMissingRecords(control, flags)
+            ? System.currentTimeMillis()
+            : control.readResetTime();
+    return resetTime > 0 && resetTime >= time
+        ? Optional.of(describeReset(resetTime))
+        : Optional.empty();
+  }
+
+  static String describeReset(long resetTime) {
+    return "%s (detected at %s)".formatted(LOSS_CAUSE, Instant.ofEpochMilli(resetTime));
   }
 
   /** Increments the spool's counter, after a repair if that has another value than expected. */

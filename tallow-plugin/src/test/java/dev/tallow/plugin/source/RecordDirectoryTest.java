@@ -1,12 +1,14 @@
 package dev.tallow.plugin.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.File;
 import java.io.IOException;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.ipc.RemoteException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,5 +27,35 @@ class RecordDirectoryTest {
     assertThat(records.listNames("intents")).contains(longest);
     records.delete("intents/" + longest);
     assertThat(records.listNames("intents")).containsExactlyElementsOf(others);
+  }
+
+  /** The file of a record that is stored as an attribute is empty. */
+  @Test
+  void failedReadOfTheAttributeIsNoDamage(@TempDir File directory) throws IOException {
+    RecordDirectory records = openFailingDirectory(directory, "NameNode still not started");
+    records.createMarker("record");
+
+    assertThatThrownBy(() -> records.findRecord("record", input -> input.readInt()))
+        .isNotInstanceOf(DamagedRecordException.class)
+        .hasMessageContaining("NameNode still not started");
+  }
+
+  @Test
+  void recordIsFileContentIfAttributesAreDisabled(@TempDir File directory) throws IOException {
+    RecordDirectory records =
+        openFailingDirectory(directory, "disabled by setting dfs.namenode.xattrs.enabled to false");
+    records.createRecord("record", output -> output.writeInt(7));
+
+    assertThat(records.<Integer>findRecord("record", input -> input.readInt())).hasValue(7);
+  }
+
+  private static RecordDirectory openFailingDirectory(File directory, String message)
+      throws IOException {
+    return new RecordDirectory(
+        new Path(directory.toURI()),
+        InterceptedFileSystem.createConfiguration(
+            path -> {
+              throw new RemoteException(IOException.class.getName(), message);
+            }));
   }
 }

@@ -97,7 +97,27 @@ class SpoolContinuityTest {
     assertThat(control.getJournal().readGeneration(table)).isGreaterThanOrEqualTo(startTime);
     PendingChanges.Content pending = control.getPendingChanges("region").read(control);
     assertThat(pending.loads()).isEmpty();
-    assertThat(pending.unusableNames()).hasSize(1);
+    assertThat(pending.lossCauses())
+        .singleElement()
+        .asString()
+        .contains(SpoolContinuity.describeReset(control.readResetTime()));
+  }
+
+  @Test
+  void masterFailoverDuringTheComparisonIsNoReset() throws IOException {
+    String master = "master," + SERVER;
+    flags.getCounter(master).setValue(5);
+    control.getCounter(master).setValue(5);
+    Configuration configuration =
+        InterceptedFileSystem.createConfiguration(
+            path -> {
+              if (path.getName().equals(master)) {
+                flags.getCounter(master).delete();
+              }
+            });
+    configuration.set(HConstants.HBASE_DIR, new File(directory, "hbase").toURI().toString());
+
+    assertThat(MasterJournal.hasMissingRecords(control, new ClusterFlags(configuration))).isFalse();
   }
 
   private void takeSample() throws IOException {

@@ -4,16 +4,25 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Collects Tallow's events, and requires an injected fault that justifies each reported loss. */
 final class EventAudit {
   /** A gap starts at the last resolved time before its fault, which other faults may have held. */
   private static final long SLACK_MILLIS = 30_000;
+
+  /** A RegionServer detects a partial copy of the spool only with every 30th sample. */
+  private static final long RESET_DETECTION_MILLIS = 120_000;
+
+  private static final Pattern SPOOL_RESET =
+      Pattern.compile("older copy \\(detected at (\\S+Z)\\)");
 
   private static final Set<String> LOSS_TYPES =
       Set.of(
@@ -94,6 +103,16 @@ final class EventAudit {
                                 && backup.cut() <= time));
   }
 
+  /** A record that a swap brought back is reported only when its region next opens. */
+  private static boolean namesSwap(Reported event, CampaignLog.Fault swap) {
+    Matcher reset = SPOOL_RESET.matcher(event.message());
+    if (!reset.find()) {
+      return false;
+    }
+    long time = Instant.parse(reset.group(1)).toEpochMilli();
+    return swap.overlaps(time - RESET_DETECTION_MILLIS, time + SLACK_MILLIS);
+  }
+
   private static boolean justifies(CampaignLog.Fault fault, Reported event) {
     boolean isConcurrent =
         fault.overlaps(event.gapFrom() - SLACK_MILLIS, event.gapTo() + SLACK_MILLIS);
@@ -109,9 +128,7 @@ final class EventAudit {
           event.type().equals("corruption") && event.tenant().equals(fault.target());
       case SPOOL_ROLLBACK, SPOOL_EMPTIED ->
           (event.type().equals("capture_loss") && fault.overlaps(event.gapFrom(), event.time()))
-              || (event.type().equals("rebaseline")
-                  && event.message().contains("from an older spool")
-                  && isConcurrent);
+              || (event.type().equals("rebaseline") && namesSwap(event, fault));
       case REPOSITORY_ROLLBACK, REPOSITORY_EMPTIED ->
           event.type().equals("repository_loss") && fault.overlaps(event.gapFrom(), event.time());
       default -> false;

@@ -3,7 +3,9 @@ package dev.tallow.bench.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.devcluster.client.TallowCli;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -43,18 +45,21 @@ class EventAuditTest {
   }
 
   @Test
-  void olderSpoolJustifiesOnlyTheRebaselinesThatItsRecordsCause() {
-    long time = log.addFault(FaultKind.SPOOL_ROLLBACK, "", "").startTime();
-    audit.addEvent(
-        new EventAudit.Reported(
-            time,
-            "rebaseline",
-            "acme",
-            time,
-            time,
-            "the records [a] are damaged or from an older spool"));
+  void olderSpoolJustifiesOnlyTheRebaselinesThatNameIt() {
+    CampaignLog.Fault fault = log.addFault(FaultKind.SPOOL_ROLLBACK, "", "");
+    fault.markHealed();
+    long time = fault.startTime();
+    long laterTime = time + 600_000;
+    Map.of("acme", time, "later", laterTime)
+        .forEach(
+            (tenant, resetTime) -> {
+              String message = "older copy (detected at " + Instant.ofEpochMilli(resetTime) + ")";
+              audit.addEvent(
+                  new EventAudit.Reported(
+                      laterTime, "rebaseline", tenant, laterTime, laterTime, message));
+            });
     addLoss("rebaseline", "other", time, time);
-    assertThat(log.listFindings()).singleElement().asString().contains("other");
+    assertThat(log.listFindings()).hasSize(2).noneMatch(finding -> finding.contains("acme"));
   }
 
   @Test

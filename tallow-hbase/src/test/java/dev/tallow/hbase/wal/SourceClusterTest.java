@@ -1,0 +1,58 @@
+package dev.tallow.hbase.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.HBaseConfiguration;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.TableName;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SourceClusterTest {
+  private static final TableName TABLE = TableName.valueOf("a:t");
+
+  @TempDir private Path directory;
+  private SourceCluster cluster;
+
+  @BeforeEach
+  void openCluster() throws IOException {
+    Configuration configuration = HBaseConfiguration.create();
+    configuration.set(HConstants.HBASE_DIR, directory.toUri().toString());
+    cluster = SourceCluster.open(configuration, directory.toUri());
+  }
+
+  @Test
+  void resetExplainsOnlyTheMissingFilesThatPrecedeIt() throws IOException {
+    createMarker("control/reset/2000.2000");
+
+    assertThat(cluster.describeMissingFile("file", 1_000, TABLE).gap().message())
+        .endsWith("older copy (detected at 1970-01-01T00:00:02Z)");
+    assertThat(cluster.describeMissingFile("file", 3_000, TABLE).gap().message())
+        .isEqualTo("file was deleted before capture; run tallow check");
+  }
+
+  @Test
+  void missingFileOfACapturedLoadNamesAResetThatNoServerHasRecorded() throws IOException {
+    createMarker(".tallow/counters/master,host,1,2/9");
+    createMarker("control/counters/master,host,1,2/5");
+    var load = new BulkLoadReference(TABLE, "abc", 1, List.of("f/def"));
+
+    assertThatThrownBy(() -> cluster.openBulkLoad(load))
+        .isInstanceOf(FileNotFoundException.class)
+        .hasMessageContainingAll("def is missing", "older copy");
+  }
+
+  private void createMarker(String name) throws IOException {
+    Path marker = directory.resolve(name);
+    Files.createDirectories(marker.getParent());
+    Files.createFile(marker);
+  }
+}
