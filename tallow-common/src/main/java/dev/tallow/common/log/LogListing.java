@@ -78,9 +78,19 @@ record LogListing(
     return commits.navigableKeySet().tailSet(version, false);
   }
 
-  /** Returns the entry whose size and modification time identify the history up to a version. */
+  /** Returns this listing without its newest checkpoint. */
+  LogListing withoutFloor() {
+    return new LogListing(commits, new TreeMap<>(checkpoints.headMap(getFloor())));
+  }
+
+  /**
+   * Returns the entry whose size and modification time identify the history up to a version. After
+   * a hole that is the checkpoint, which may supersede the commit.
+   */
   ObjectStore.@Nullable Entry findFingerprint(long version) {
-    return commits.getOrDefault(version, checkpoints.get(version));
+    return commits.containsKey(version - 1)
+        ? commits.getOrDefault(version, checkpoints.get(version))
+        : checkpoints.getOrDefault(version, commits.get(version));
   }
 
   /** Whether replaying the commits above the floor costs as much as reading a checkpoint. */

@@ -1,6 +1,7 @@
 package dev.tallow.common.log;
 
 import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.work.PauseDetector;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
@@ -25,10 +26,6 @@ record LogTrimmer(ObjectStore store, String directory, InstantSource clock) {
     PauseDetector pauseDetector = new PauseDetector(clock);
     LogListing listing = LogListing.read(store, directory);
     if (!Objects.equals(fingerprint, listing.commits().get(version))) {
-      if (listing.getHeadVersion() == version && !listing.commits().containsKey(version)) {
-        // The store went back before the create, so the checkpoint refers to objects that are gone.
-        store.deleteObject(LogListing.formatName(directory, version, LogListing.CHECKPOINT));
-      }
       return false;
     }
     for (List<ObjectStore.Entry> batch : listing.listObsoleteBatches(version)) {

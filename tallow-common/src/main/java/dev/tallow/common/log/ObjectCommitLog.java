@@ -1,18 +1,18 @@
 package dev.tallow.common.log;
 
-import com.fasterxml.jackson.databind.JavaType;
 import dev.tallow.common.format.CborDocumentFormat;
 import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.UnknownOutcomeException;
+import dev.tallow.common.work.PauseDetector;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A writer that was paused across such a rollback creates a stray commit, whose parent is not in
  * the store. Nobody acknowledges it or builds on it. Whoever finds it supersedes it by a checkpoint
- * of the history before it. A deletion instead could remove a valid commit that reused its name.
+ * of the history before it. A deletion instead could remove a valid commit that reused its name. A
+ * checkpoint names the commit at its version, so a stray one is recognized too, and ignored.
  *
  * <p>A writer that trims across a rollback deletes objects of the older state (see {@link
  * LogTrimmer}). Any process that has applied a commit after such a hole, including this writer,
@@ -47,29 +48,28 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   private static final String FIRST_COMMIT_SUFFIX = LogListing.formatName("", 1, LogListing.COMMIT);
 
   private final ObjectStore store;
-  private final CborDocumentFormat documents;
+  private final LogFiles<S, C> files;
   private final String directory;
   private final StateMachine<S, C> machine;
-  private final JavaType commitType;
-  private final JavaType checkpointType;
   private final InstantSource clock;
   private final LogTrimmer trimmer;
   private final LogHistory<S, C> history;
+  private final StrayDetector<S, C> strays;
+  private final Set<ObjectStore.Entry> strayCheckpoints = new HashSet<>();
 
   private volatile @Nullable Checkpoint<S> cached;
   private ObjectStore.@Nullable Entry cachedFingerprint;
 
-  /**
-   * The version of a commit that this instance may have created, and has not found in the history
-   * yet.
-   */
-  private @Nullable Long unconfirmedVersion;
-
   /** One stored commit. {@code id} is random, and {@code parentId} is its predecessor's. */
   record Commit<C>(long version, long id, long parentId, List<C> changes) {}
 
-  /** A state with the ids of the last commits that produced it, oldest first. */
-  record Checkpoint<S>(long version, List<Long> recentIds, S state) {
+  /**
+   * A state with the ids of the last commits that produced it, oldest first.
+   *
+   * @param commitId the id of the stored commit at {@code version}, which may be a superseded one;
+   *     null before format version 3, and if there is no readable commit
+   */
+  record Checkpoint<S>(long version, List<Long> recentIds, S state, @Nullable Long commitId) {
     long getHeadId() {
       return recentIds.isEmpty() ? 0 : recentIds.get(recentIds.size() - 1);
     }
@@ -94,11 +94,10 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
       StateMachine<S, C> machine,
       InstantSource clock) {
     this.store = store;
-    this.documents = documents;
+    this.files = new LogFiles<>(store, documents, directory, machine);
     this.directory = directory;
     this.machine = machine;
-    this.commitType = documents.getGenericType(Commit.class, machine.getChangeType());
-    this.checkpointType = documents.getGenericType(Checkpoint.class, machine.getStateType());
+    this.strays = new StrayDetector<>(files, clock);
     this.clock = clock;
     this.trimmer = new LogTrimmer(store, directory, clock);
     this.history = new LogHistory<>(createInitialCheckpoint(), this::applyCommit);
@@ -125,26 +124,27 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
       }
       long version = head.version() + 1;
       long id = ThreadLocalRandom.current().nextLong();
-      String name = getCommitName(version);
+      String name = files.getCommitName(version);
 
       Commit<C> commit = new Commit<>(version, id, head.getHeadId(), changes);
-      byte[] content = documents.encode(commit, commitType);
+      byte[] content = files.encodeCommit(commit);
       // Applying the decoded form rejects a change that other processes could not replay.
-      Commit<C> decoded = documents.decode(name, content, commitType);
+      Commit<C> decoded = files.decodeCommit(version, content);
       Checkpoint<S> next = applyCommit(head, decoded);
       boolean created;
       try {
-        // A create that fails may still take effect.
-        unconfirmedVersion = version;
         PauseDetector pauseDetector = new PauseDetector(clock);
         created = store.create(name, content);
-        if (!created) {
-          unconfirmedVersion = null;
-        } else if (confirmCommit(new Replay<>(head, List.of(decoded), next), pauseDetector)) {
-          return next.toVersioned();
+        if (created) {
+          if (confirmCommit(new Replay<>(head, List.of(decoded), next), pauseDetector)) {
+            return next.toVersioned();
+          }
+          strays.addUnconfirmed(version);
         }
         head = readHead();
       } catch (IOException e) {
+        // A create that fails may still take effect.
+        strays.addUnconfirmed(version);
         throw new UnknownOutcomeException(name, e);
       }
       if (head.recentIds().contains(id)) {
@@ -160,7 +160,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   private boolean confirmCommit(Replay<S, C> replay, PauseDetector pauseDetector)
       throws IOException {
     long version = replay.head().version();
-    LogListing listing = LogListing.read(store, directory);
+    LogListing listing = readListing();
     if (listing.getFloor() >= version
         || !listing.commits().containsKey(version)
         || !listing.isContiguous()
@@ -177,7 +177,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   }
 
   private Checkpoint<S> readHead() throws IOException {
-    LogListing listing = LogListing.read(store, directory);
+    LogListing listing = readListing();
     boolean useCache = true;
     while (true) {
       Checkpoint<S> start = useCache ? findUsableCache(listing) : null;
@@ -193,7 +193,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
       } catch (CorruptObjectException e) {
         failure = e;
       }
-      LogListing later = LogListing.read(store, directory);
+      LogListing later = readListing();
       if (replay != null && later.getFloor() == listing.getFloor()) {
         warnIfRolledBack(replay.head());
         updateCache(replay, listing);
@@ -204,12 +204,24 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
         if (start != null && listing.isContiguous()) {
           // The cached head may be a commit that a rollback replaced before it was listed.
           useCache = false;
+        } else if (strays.hasStrayFloor(listing)) {
+          LOG.warn(
+              "ignoring {}, which a rollback separated from its commit",
+              files.getCheckpointName(listing.getFloor()));
+          strayCheckpoints.add(listing.checkpoints().lastEntry().getValue());
+          later = listing.withoutFloor();
         } else if (!repairHole(listing) && !supersedeStrayCommits(listing)) {
           throw failure;
         }
       }
       listing = later;
     }
+  }
+
+  private LogListing readListing() throws IOException {
+    LogListing listing = LogListing.read(store, directory);
+    listing.checkpoints().values().removeAll(strayCheckpoints);
+    return listing;
   }
 
   /** Returns the cached state if it is still a prefix of the listed history. */
@@ -224,17 +236,17 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   }
 
   private Checkpoint<S> createInitialCheckpoint() {
-    return new Checkpoint<>(0, List.of(), machine.getInitialState());
+    return new Checkpoint<>(0, List.of(), machine.getInitialState(), null);
   }
 
   private Checkpoint<S> readCheckpoint(LogListing listing) throws IOException {
     if (listing.getFloor() == 0) {
       return createInitialCheckpoint();
     }
-    String name = LogListing.formatName(directory, listing.getFloor(), LogListing.CHECKPOINT);
-    Checkpoint<S> checkpoint = readDocument(name, checkpointType);
-    if (checkpoint.version() != listing.getFloor()) {
-      throw new CorruptObjectException(name, "it holds version " + checkpoint.version());
+    Checkpoint<S> checkpoint = files.readCheckpoint(listing.getFloor());
+    if (strays.isStray(checkpoint, listing)) {
+      throw new CorruptObjectException(
+          files.getCheckpointName(listing.getFloor()), "it does not follow the stored commits");
     }
     return checkpoint;
   }
@@ -250,7 +262,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     Checkpoint<S> head = replay.head();
     if (head.version() < listing.getHeadVersion()) {
       throw new CorruptObjectException(
-          getCommitName(head.version() + 1), "it does not follow version " + head.version());
+          files.getCommitName(head.version() + 1), "it does not follow version " + head.version());
     }
     return replay;
   }
@@ -262,11 +274,11 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     List<Commit<C>> commits = new ArrayList<>();
     while (listing.commits().containsKey(head.version() + 1)) {
       long version = head.version() + 1;
-      String name = getCommitName(version);
+      String name = files.getCommitName(version);
       Commit<C> commit =
-          isUnconfirmed(version)
-              ? findCommit(version).orElse(null)
-              : readDocument(name, commitType);
+          strays.isUnconfirmed(version)
+              ? files.findCommit(version).orElse(null)
+              : files.readCommit(version);
       if (commit != null && commit.version() != version) {
         throw new CorruptObjectException(name, "it holds version " + commit.version());
       }
@@ -294,12 +306,12 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
         continue;
       }
       Checkpoint<S> checkpoint = history.computeCheckpoint(version);
-      if (isHeadCommitStored(checkpoint)) {
+      if (isHeadCommitStored(checkpoint) && !hasStrayCheckpoint(version)) {
         LOG.warn(
             "commit log {} lacks an object before version {}; writing a checkpoint of that version",
             directory,
             version);
-        writeCheckpoint(checkpoint);
+        files.createCheckpoint(checkpoint);
         return true;
       }
     }
@@ -308,7 +320,8 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
 
   private boolean isHeadCommitStored(Checkpoint<S> checkpoint) throws IOException {
     try {
-      return findCommit(checkpoint.version())
+      return files
+          .findCommit(checkpoint.version())
           .filter(commit -> commit.id() == checkpoint.getHeadId())
           .isPresent();
     } catch (FileNotFoundException e) {
@@ -319,76 +332,35 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   /** Writes a checkpoint above the stray commits. Returns false if the log is damaged instead. */
   private boolean supersedeStrayCommits(LogListing listing) throws IOException {
     Checkpoint<S> valid;
+    Long strayId;
     try {
       valid = replayLinkedCommits(readCheckpoint(listing), listing).head();
-      if (!endsWithStrayCommits(listing, valid.version())) {
+      if (!strays.endsWithStrayCommits(listing, valid.version())) {
         return false;
       }
+      strayId = files.findCommit(listing.getHeadVersion()).map(Commit::id).orElse(null);
     } catch (FileNotFoundException e) {
       // Another process may have superseded and trimmed them.
-      return !LogListing.read(store, directory).equals(listing);
+      return !readListing().equals(listing);
     }
     LOG.warn(
         "commit log {} went back to version {}; superseding the later commits up to {}",
         directory,
         valid.version(),
         listing.getHeadVersion());
-    writeCheckpoint(new Checkpoint<>(listing.getHeadVersion(), valid.recentIds(), valid.state()));
+    long version = listing.getHeadVersion();
+    while (hasStrayCheckpoint(version)) {
+      version++;
+      strayId = null;
+    }
+    files.createCheckpoint(
+        new Checkpoint<>(version, valid.recentIds(), machine.markRollback(valid.state()), strayId));
     return true;
   }
 
-  /**
-   * Whether the commits after {@code validVersion} are strays. Those that one lost object explains
-   * are not: a commit that another builds on, and one after a hole of one version, which only its
-   * writer knows to be unacknowledged. A lost checkpoint leaves two linked commits, or a single one
-   * of an earlier format.
-   */
-  private boolean endsWithStrayCommits(LogListing listing, long validVersion) throws IOException {
-    Set<Long> versions = listing.commits().tailMap(validVersion, false).keySet();
-    for (long version : versions) {
-      boolean followsLostObject =
-          (validVersion == 0 && !hasCurrentFormat(version))
-              || (version == validVersion + 2 && !versions.contains(version - 1));
-      if (followsLostObject && !isUnconfirmed(version)) {
-        return false;
-      }
-      if (versions.contains(version - 1)) {
-        Commit<C> previous = findCommit(version - 1).orElse(null);
-        Commit<C> commit = findCommit(version).orElse(null);
-        if (previous == null || commit == null || commit.parentId() == previous.id()) {
-          return false;
-        }
-      }
-    }
-    return !versions.isEmpty();
-  }
-
-  private boolean hasCurrentFormat(long version) throws IOException {
-    return CborDocumentFormat.hasCurrentVersion(store.read(getCommitName(version)));
-  }
-
-  private boolean isUnconfirmed(long version) {
-    return unconfirmedVersion != null && unconfirmedVersion == version;
-  }
-
-  /**
-   * Returns nothing for an unreadable commit: a stray may have the key of an earlier repository.
-   */
-  private Optional<Commit<C>> findCommit(long version) throws IOException {
-    try {
-      return Optional.of(readDocument(getCommitName(version), commitType));
-    } catch (CorruptObjectException e) {
-      return Optional.empty();
-    }
-  }
-
-  private String getCommitName(long version) {
-    return LogListing.formatName(directory, version, LogListing.COMMIT);
-  }
-
-  private <T> T readDocument(String name, JavaType type) throws IOException {
-    byte[] content = store.read(name);
-    return documents.decode(name, content, type);
+  private boolean hasStrayCheckpoint(long version) {
+    String name = files.getCheckpointName(version);
+    return strayCheckpoints.stream().anyMatch(entry -> name.endsWith(entry.name()));
   }
 
   private Checkpoint<S> applyCommit(Checkpoint<S> head, Commit<C> commit) {
@@ -401,7 +373,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     if (recentIds.size() > RECENT_ID_COUNT) {
       recentIds.remove(0);
     }
-    return new Checkpoint<>(commit.version(), recentIds, state);
+    return new Checkpoint<>(commit.version(), recentIds, state, commit.id());
   }
 
   private void warnIfRolledBack(Checkpoint<S> head) {
@@ -427,23 +399,14 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     if (head.version() != listing.getHeadVersion() || !listing.isCheckpointDue()) {
       return;
     }
-    String name = LogListing.formatName(directory, head.version(), LogListing.CHECKPOINT);
+    String name = files.getCheckpointName(head.version());
     try {
-      writeCheckpoint(head);
-      if (!trimmer.trimLog(head.version(), cachedFingerprint)) {
-        repairHole(LogListing.read(store, directory));
+      if (files.createCheckpoint(head) && !trimmer.trimLog(head.version(), cachedFingerprint)) {
+        repairHole(readListing());
       }
     } catch (IOException | IllegalArgumentException e) {
       LOG.warn("cannot write {} and trim the log before it: {}", name, e.toString());
     }
-  }
-
-  private void writeCheckpoint(Checkpoint<S> checkpoint) throws IOException {
-    String name = LogListing.formatName(directory, checkpoint.version(), LogListing.CHECKPOINT);
-    byte[] content = documents.encode(checkpoint, checkpointType);
-    // The commits before it will be deleted, so the checkpoint must be known to decode.
-    documents.decode(name, content, checkpointType);
-    store.create(name, content);
   }
 
   /** Whether {@code objectName} is that of the commit that starts a log. */

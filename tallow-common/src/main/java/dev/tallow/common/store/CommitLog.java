@@ -51,6 +51,13 @@ public interface CommitLog<S, C> {
 
     /** Applies a change without modifying {@code state}; throws on an illegal transition. */
     S apply(S state, C change);
+
+    /**
+     * Returns the state with which a log continues once the commits after {@code state} are lost.
+     */
+    default S markRollback(S state) {
+      return state;
+    }
   }
 
   /** Opens the logs of one object store. */

@@ -42,4 +42,6 @@ public sealed interface CatalogChange {
   record SetQuarantine(Quarantine quarantine) implements CatalogChange {}
 
   record SetConditions(Conditions conditions) implements CatalogChange {}
+
+  record SetUnverified(@Nullable UnverifiedObjects objects) implements CatalogChange {}
 }

@@ -46,6 +46,7 @@ public final class CatalogMachine implements CommitLog.StateMachine<CatalogState
     boolean dropped = state.dropped();
     Controls controls = state.controls();
     Conditions conditions = state.conditions();
+    UnverifiedObjects unverified = state.unverified();
     if (change instanceof CatalogChange.AppendSegment append) {
       log = appendSegment(state, append.segment());
       logEnd = append.segment().to();
@@ -67,13 +68,21 @@ public final class CatalogMachine implements CommitLog.StateMachine<CatalogState
       controls = set.controls();
     } else if (change instanceof CatalogChange.SetConditions set) {
       conditions = set.conditions();
+    } else if (change instanceof CatalogChange.SetUnverified set) {
+      unverified = set.objects();
     } else if (change instanceof CatalogChange.AddEvent add) {
       events = Events.append(events, add.event());
     } else {
       garbage = updateGarbage(garbage, change);
     }
     return new CatalogState(
-        log, logEnd, backups, standby, garbage, events, dropped, controls, conditions);
+        log, logEnd, backups, standby, garbage, events, dropped, controls, conditions, unverified);
+  }
+
+  /** The lost commits may have condemned objects that {@code state} refers to. */
+  @Override
+  public CatalogState markRollback(CatalogState state) {
+    return apply(state, new CatalogChange.SetUnverified(new UnverifiedObjects.All()));
   }
 
   private static List<Segment> appendSegment(CatalogState state, Segment segment) {

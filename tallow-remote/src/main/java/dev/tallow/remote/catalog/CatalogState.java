@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One tenant's catalog.
@@ -16,6 +17,7 @@ import java.util.stream.Collectors;
  * @param backups in order of creation, which is not the order of their cuts
  * @param events the most recent events, oldest first
  * @param dropped whether the namespace was dropped at {@code logEnd}
+ * @param unverified what a process checks before it uses this state; the next commit replaces it
  */
 public record CatalogState(
     List<Segment> log,
@@ -26,7 +28,8 @@ public record CatalogState(
     List<Event> events,
     boolean dropped,
     Controls controls,
-    Conditions conditions) {
+    Conditions conditions,
+    @Nullable UnverifiedObjects unverified) {
 
   public static final CatalogState EMPTY =
       new CatalogState(
@@ -38,7 +41,8 @@ public record CatalogState(
           List.of(),
           false,
           Controls.NONE,
-          Conditions.NONE);
+          Conditions.NONE,
+          null);
 
   /** A checkpoint may lack {@code controls} and {@code conditions}. */
   public CatalogState {

@@ -45,6 +45,7 @@ final class CatalogUpdate {
   void discardChanges() {
     state = committedState;
     changes.clear();
+    newObjectNames.clear();
   }
 
   CatalogState getState() {

@@ -7,11 +7,9 @@ import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.CorruptObjectException;
-import dev.tallow.common.store.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,7 +20,7 @@ import java.util.function.Supplier;
 
 /**
  * Applies a tenant's retention and frees its space. A name is deleted only after a commit has
- * condemned it, and no commit refers to a condemned name, so a paused collector can do no harm.
+ * condemned it, and no later commit refers to a condemned name.
  */
 public final class Collector {
   private static final Duration MAX_CLOCK_LEAD = Duration.ofDays(1);
@@ -80,7 +78,7 @@ public final class Collector {
       sharedObjects.condemnUnusedObjects(catalog);
     }
     // A hold stops expiry above. What compaction condemns meanwhile is stored again elsewhere.
-    deleteCondemned(catalog, catalog.getState().garbage());
+    new GarbageDeleter(catalog, clock).deleteCondemned();
   }
 
   private RetentionPolicy resolvePolicy(TenantId tenant) throws IOException {
@@ -104,39 +102,26 @@ public final class Collector {
     update.setConditions(conditions.withUnmatchedKeys(keys));
   }
 
-  private static void deleteCondemned(TenantRepository catalog, Garbage garbage)
-      throws IOException {
-    long oldestPinned =
-        garbage.pins().values().stream()
-            .mapToLong(Garbage.Pin::generation)
-            .min()
-            .orElse(Long.MAX_VALUE);
-    Set<String> deleted = new TreeSet<>();
-    for (Map.Entry<String, Long> condemned : garbage.condemned().entrySet()) {
-      if (condemned.getValue() <= oldestPinned) {
-        catalog.deleteCondemned(condemned.getKey());
-        deleted.add(condemned.getKey());
-      }
-    }
-    if (!deleted.isEmpty()) {
-      catalog.commit(update -> update.add(new CatalogChange.ForgetCondemned(deleted)));
-    }
-  }
-
-  /** Condemns parts from before {@code floor} that no commit took, and leftovers of ended fulls. */
+  /**
+   * Condemns parts from before {@code floor} that no commit took, and leftovers of ended fulls. The
+   * same listing shows the referenced objects that are missing, which are reported.
+   */
   private static void condemnOrphans(TenantRepository catalog, long floor) throws IOException {
+    ReferenceChecker references = catalog.getReferenceChecker();
+    ReferenceChecker.Listing listing = references.listObjects();
     List<String> oldParts =
-        listParts(catalog).stream()
+        listing.parts().stream()
             .filter(name -> RepositoryLayout.parseCreationTime(name) < floor)
             .toList();
-    List<String> fullDirectories = listNames(catalog, RepositoryLayout.FULLS);
     // The listing precedes the state, so every directory's full is in the state unless forgotten.
-    catalog.refresh();
+    for (String name : references.listMissing(catalog.refresh(), listing)) {
+      catalog.reportMissingObject(name);
+    }
     catalog.commit(
         update -> {
           CatalogState state = update.getState();
           Set<String> orphans = new TreeSet<>(oldParts);
-          orphans.addAll(fullDirectories);
+          orphans.addAll(listing.fullDirectories());
           orphans.removeAll(CatalogUpdate.listPartNames(state.log()));
           orphans.removeAll(CatalogUpdate.listPartNames(state.getQuarantine().segments()));
           orphans.removeAll(state.garbage().condemned().keySet());
@@ -147,24 +132,6 @@ public final class Collector {
             update.condemn(orphans);
           }
         });
-  }
-
-  private static List<String> listParts(TenantRepository catalog) throws IOException {
-    String directory = RepositoryLayout.LOG_PARTS;
-    List<String> names = new ArrayList<>();
-    for (ObjectStore.Entry entry :
-        catalog.getStorage().objects().list(catalog.getDirectory() + "/" + directory)) {
-      String name = directory + "/" + entry.name();
-      names.addAll(entry.directory() ? listNames(catalog, name) : List.of(name));
-    }
-    return names;
-  }
-
-  private static List<String> listNames(TenantRepository catalog, String directory)
-      throws IOException {
-    return catalog.getStorage().objects().list(catalog.getDirectory() + "/" + directory).stream()
-        .map(entry -> directory + "/" + entry.name())
-        .toList();
   }
 
   /** Bounds this server's clock by the source's, so that one wrong clock expires little. */

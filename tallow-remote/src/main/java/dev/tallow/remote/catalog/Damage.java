@@ -23,6 +23,7 @@ final class Damage {
    * the catalog no longer refers to was collected, and changes nothing.
    *
    * @param name relative to the tenant's directory
+   * @param gap the cause of a segment's gap, and what is wrong with the object
    * @param unaffectedIds fulls that use other objects in the directory of {@code name}, and not
    *     that one
    */
@@ -30,13 +31,13 @@ final class Damage {
       CatalogUpdate update,
       TenantRepository repository,
       String name,
-      String problem,
+      Gap gap,
       Set<String> unaffectedIds) {
     update.appendIdleRange();
-    String message = "object %s is damaged: %s".formatted(name, problem);
+    Gap loss = new Gap(gap.cause(), "object %s is damaged: %s".formatted(name, gap.message()));
 
     boolean recorded =
-        recordInLog(update, name, message) || recordInFull(update, name, message, unaffectedIds);
+        recordInLog(update, name, loss) || recordInFull(update, name, loss, unaffectedIds);
     if (!recorded) {
       return;
     }
@@ -60,6 +61,7 @@ final class Damage {
     List<Segment> remaining = new ArrayList<>(quarantine.segments());
     for (Segment segment : segments) {
       if (remaining.removeIf(other -> other.from() == segment.from())) {
+        segment.parts().forEach(part -> update.requireObject(part.name()));
         update.replaceLog(
             update.getState().listSegments(segment.from(), segment.to()), List.of(segment));
         update.addEvent(
@@ -71,6 +73,7 @@ final class Damage {
     }
     for (Backup backup : listRepairableFulls(update.getState())) {
       if (fullIds.contains(backup.id())) {
+        RepositoryLayout.findManifestName(backup).ifPresent(update::requireObject);
         update.put(withDamage(backup, false));
         update.addEvent(Event.Type.CORRUPTION_REPAIRED, "full " + backup.id() + " is intact again");
       }
@@ -94,14 +97,12 @@ final class Damage {
         full -> new Backup.Full(full.reason(), full.resend(), full.stored(), damaged, false));
   }
 
-  private static boolean recordInLog(CatalogUpdate update, String name, String message) {
+  private static boolean recordInLog(CatalogUpdate update, String name, Gap loss) {
     for (Segment segment : update.getState().log()) {
       if (segment.parts().stream().anyMatch(part -> part.name().equals(name))) {
         Segment gap =
             Segment.ofGap(
-                segment.from(),
-                segment.to(),
-                new Gap(Gap.Cause.CORRUPTION, message).assignId(update.getTime(), segment.from()));
+                segment.from(), segment.to(), loss.assignId(update.getTime(), segment.from()));
 
         Quarantine quarantine = update.getState().getQuarantine();
         update.setQuarantine(
@@ -117,7 +118,7 @@ final class Damage {
   }
 
   private static boolean recordInFull(
-      CatalogUpdate update, String name, String message, Set<String> unaffectedIds) {
+      CatalogUpdate update, String name, Gap loss, Set<String> unaffectedIds) {
     boolean recorded = false;
     for (Backup backup : update.getState().backups()) {
       Backup.Full full = backup.full();
@@ -129,10 +130,10 @@ final class Damage {
         Backup damaged = withDamage(backup, true);
         update.put(damaged);
         if (!recorded) {
-          update.addEvent(Event.Type.CORRUPTION, message);
+          update.addEvent(loss.cause().getEventType(), loss.message());
         }
         if (backup.state() == Backup.State.RUNNING) {
-          update.abort(damaged, Backup.State.FAILED, message);
+          update.abort(damaged, Backup.State.FAILED, loss.message());
         }
         recorded = true;
       }

@@ -53,6 +53,15 @@ final class RepositoryLayout {
     }
   }
 
+  /** Returns the name of a stored full's manifest, relative to the tenant's directory. */
+  static Optional<String> findManifestName(Backup backup) {
+    return backup.findStored().map(stored -> getManifestName(backup.id(), stored));
+  }
+
+  static String getManifestName(String backupId, Backup.Stored stored) {
+    return FULLS + "/" + backupId + "/" + stored.manifest();
+  }
+
   static String newBackupId(TenantId tenant, char typeLetter, long time) {
     return tenant.name() + "-" + typeLetter + Long.toString(time, RADIX) + newSuffix(4);
   }

@@ -120,7 +120,8 @@ public final class Suspects {
         state.events(),
         state.dropped(),
         state.controls(),
-        state.conditions().withDisproofs(List.of()));
+        state.conditions().withDisproofs(List.of()),
+        state.unverified());
   }
 
   static Optional<String> describeSuspectCut(CatalogState state, long cut) {

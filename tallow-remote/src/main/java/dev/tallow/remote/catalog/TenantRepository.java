@@ -11,7 +11,6 @@ import dev.tallow.common.store.Checksums;
 import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.Storage;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -26,14 +25,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One tenant's directory in the repository, with its commit log. */
 public final class TenantRepository implements TenantCatalog {
-  /** A commit that takes this long may have been paused. */
-  private static final long PAUSE_MILLIS = 1_000;
+  private static final Gap MISSING_OBJECT =
+      new Gap(
+          Gap.Cause.REPOSITORY_LOSS, "it was deleted, or an older copy replaced the repository");
 
   private final TenantId tenant;
   private final Storage storage;
   private final IdleRanges idleRanges;
   private final InstantSource clock;
   private final CommitLog<CatalogState, CatalogChange> log;
+  private final ReferenceChecker references;
 
   TenantRepository(TenantId tenant, Storage storage, IdleRanges idleRanges, InstantSource clock) {
     this.tenant = tenant;
@@ -41,6 +42,7 @@ public final class TenantRepository implements TenantCatalog {
     this.idleRanges = idleRanges;
     this.clock = clock;
     this.log = storage.logs().open(getDirectory() + "/catalog", CatalogMachine.INSTANCE);
+    this.references = new ReferenceChecker(storage.objects(), getDirectory());
   }
 
   @Override
@@ -59,6 +61,11 @@ public final class TenantRepository implements TenantCatalog {
     return extendByIdleRange(log.refresh().state());
   }
 
+  /** As {@link #refresh}, without the tenant's idle range. */
+  CatalogState refreshLog() throws IOException {
+    return verifyState(log.refresh().state());
+  }
+
   @Override
   public CatalogState getRecent() throws IOException {
     return extendByIdleRange(log.getRecent().state());
@@ -71,7 +78,7 @@ public final class TenantRepository implements TenantCatalog {
 
   private CatalogState extendByIdleRange(CatalogState state) throws IOException {
     CatalogUpdate view =
-        new CatalogUpdate(tenant, state, idleRanges.findRange(tenant), clock.millis());
+        new CatalogUpdate(tenant, verifyState(state), idleRanges.findRange(tenant), clock.millis());
     view.appendIdleRange();
     return view.getState();
   }
@@ -97,6 +104,10 @@ public final class TenantRepository implements TenantCatalog {
     }
   }
 
+  ReferenceChecker getReferenceChecker() {
+    return references;
+  }
+
   Storage getStorage() {
     return storage;
   }
@@ -104,63 +115,47 @@ public final class TenantRepository implements TenantCatalog {
   /** Commits the steps of {@code decision}, which may run again on a newer state. */
   CatalogState commit(Consumer<CatalogUpdate> decision) throws IOException {
     Segment idleRange = idleRanges.findRange(tenant);
-    long startTime = clock.millis();
-    List<String> newNames = new ArrayList<>();
-    CatalogState committed;
     try {
-      committed =
-          log.commit(
-                  state -> {
-                    CatalogUpdate update =
-                        new CatalogUpdate(tenant, state, idleRange, clock.millis());
-                    decision.accept(update);
-                    newNames.clear();
-                    newNames.addAll(update.getNewObjectNames());
-                    requireStoredObjects(newNames);
-                    return update.getChanges();
-                  })
-              .state();
+      return verifyState(log.commit(state -> decideChanges(state, idleRange, decision)).state());
     } catch (UncheckedIOException e) {
       throw new IOException("cannot commit to the catalog of " + tenant + ": " + e.getMessage(), e);
     }
-    if (clock.millis() - startTime >= PAUSE_MILLIS) {
-      // A copy with the same catalog may have replaced the repository since the check.
-      for (String name : newNames) {
-        if (!isStored(name)) {
-          reportDamage(name, "the repository was replaced during its commit");
-        }
-      }
-    }
-    return committed;
   }
 
-  /** An object is gone if an older copy has replaced the repository since it was stored. */
-  private void requireStoredObjects(List<String> names) {
+  /** Returns {@code state}, or a later one that records the unverified objects that it lacks. */
+  private CatalogState verifyState(CatalogState state) throws IOException {
+    return references.listMissingUnverified(state).isEmpty() ? state : commit(update -> {});
+  }
+
+  private List<CatalogChange> decideChanges(
+      CatalogState state, @Nullable Segment idleRange, Consumer<CatalogUpdate> decision) {
     try {
-      for (String name : names) {
-        if (!isStored(name)) {
-          throw new RefusedException(
-              "object %s of tenant %s disappeared before its commit; store it again"
-                  .formatted(name, tenant.name()));
-        }
+      CatalogUpdate losses = new CatalogUpdate(tenant, state, idleRange, clock.millis());
+      List<String> missingNames = references.listMissingUnverified(state);
+      missingNames.forEach(name -> Damage.record(losses, this, name, MISSING_OBJECT, Set.of()));
+
+      CatalogUpdate update =
+          new CatalogUpdate(tenant, losses.getState(), idleRange, losses.getTime());
+      decision.accept(update);
+      List<String> newNames = update.getNewObjectNames();
+      references.requireStored(newNames, update.getTime());
+
+      List<CatalogChange> changes = new ArrayList<>(losses.getChanges());
+      changes.addAll(update.getChanges());
+      if (!newNames.isEmpty()) {
+        changes.add(new CatalogChange.SetUnverified(new UnverifiedObjects.Added(newNames)));
+      } else if (state.unverified() != null && !(changes.isEmpty() && missingNames.isEmpty())) {
+        changes.add(new CatalogChange.SetUnverified(null));
       }
+      return changes;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private boolean isStored(String name) throws IOException {
-    try {
-      storage.objects().readUpTo(getDirectory() + "/" + name, 0, 0);
-      return true;
-    } catch (FileNotFoundException e) {
-      return false;
-    }
-  }
-
   /** As {@link #commit}, for a poll: it reads no storage while the recent state needs no step. */
   CatalogState commitIfDue(Consumer<CatalogUpdate> decision) throws IOException {
-    CatalogState recent = log.getRecent().state();
+    CatalogState recent = verifyState(log.getRecent().state());
     CatalogUpdate trial =
         new CatalogUpdate(tenant, recent, idleRanges.findRange(tenant), clock.millis());
     decision.accept(trial);
@@ -336,7 +331,7 @@ public final class TenantRepository implements TenantCatalog {
           "full %s shares chunks with the fulls %s, of which one is damaged or collected"
               .formatted(backupId, stored.sharing().bases()));
     }
-    update.requireObject(RepositoryLayout.FULLS + "/" + backupId + "/" + stored.manifest());
+    update.requireObject(RepositoryLayout.getManifestName(backupId, stored));
     update.put(
         new Backup(
                 backupId,
@@ -391,11 +386,20 @@ public final class TenantRepository implements TenantCatalog {
 
   @Override
   public void reportDamage(String objectPath, String message) throws IOException {
+    recordDamage(objectPath, new Gap(Gap.Cause.CORRUPTION, message));
+  }
+
+  /** As {@link #reportDamage}, for an object that does not exist. */
+  void reportMissingObject(String objectPath) throws IOException {
+    recordDamage(objectPath, MISSING_OBJECT);
+  }
+
+  private void recordDamage(String objectPath, Gap gap) throws IOException {
     String prefix = getDirectory() + "/";
     String name =
         objectPath.startsWith(prefix) ? objectPath.substring(prefix.length()) : objectPath;
     Set<String> unaffectedIds = SharedObjects.listUnaffectedFulls(this, name);
-    commit(update -> Damage.record(update, this, name, message, unaffectedIds));
+    commit(update -> Damage.record(update, this, name, gap, unaffectedIds));
   }
 
   @Override

@@ -49,7 +49,7 @@ public final class CommitLogFuzzTarget extends SelectingFuzzTarget {
         () ->
             encodeSeed(
                 new ObjectCommitLog.Checkpoint<>(
-                    1, List.of(1L), records.create(machine.getStateType())),
+                    1, List.of(1L), records.create(machine.getStateType()), null),
                 machine.getStateType()));
   }
 

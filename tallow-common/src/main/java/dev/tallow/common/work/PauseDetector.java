@@ -1,16 +1,16 @@
-package dev.tallow.common.log;
+package dev.tallow.common.work;
 
 import java.time.InstantSource;
 
 /** Tells whether a sequence of storage calls took long enough to suspect a pause of the process. */
-record PauseDetector(InstantSource clock, long startTime) {
+public record PauseDetector(InstantSource clock, long startTime) {
   private static final long THRESHOLD_MILLIS = 250;
 
-  PauseDetector(InstantSource clock) {
+  public PauseDetector(InstantSource clock) {
     this(clock, clock.millis());
   }
 
-  boolean hasPaused() {
+  public boolean hasPaused() {
     return Math.abs(clock.millis() - startTime) > THRESHOLD_MILLIS;
   }
 }

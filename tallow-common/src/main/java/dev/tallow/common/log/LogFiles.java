@@ -1,0 +1,85 @@
+package dev.tallow.common.log;
+
+import com.fasterxml.jackson.databind.JavaType;
+import dev.tallow.common.format.CborDocumentFormat;
+import dev.tallow.common.log.ObjectCommitLog.Checkpoint;
+import dev.tallow.common.log.ObjectCommitLog.Commit;
+import dev.tallow.common.store.CommitLog.StateMachine;
+import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.ObjectStore;
+import java.io.IOException;
+import java.util.Optional;
+
+/** Names, encodes and decodes the commits and checkpoints of one log. */
+final class LogFiles<S, C> {
+  private final ObjectStore store;
+  private final CborDocumentFormat documents;
+  private final String directory;
+  private final JavaType commitType;
+  private final JavaType checkpointType;
+
+  LogFiles(
+      ObjectStore store,
+      CborDocumentFormat documents,
+      String directory,
+      StateMachine<S, C> machine) {
+    this.store = store;
+    this.documents = documents;
+    this.directory = directory;
+    this.commitType = documents.getGenericType(Commit.class, machine.getChangeType());
+    this.checkpointType = documents.getGenericType(Checkpoint.class, machine.getStateType());
+  }
+
+  String getCommitName(long version) {
+    return LogListing.formatName(directory, version, LogListing.COMMIT);
+  }
+
+  String getCheckpointName(long version) {
+    return LogListing.formatName(directory, version, LogListing.CHECKPOINT);
+  }
+
+  byte[] encodeCommit(Commit<C> commit) {
+    return documents.encode(commit, commitType);
+  }
+
+  Commit<C> decodeCommit(long version, byte[] content) throws IOException {
+    return documents.decode(getCommitName(version), content, commitType);
+  }
+
+  Commit<C> readCommit(long version) throws IOException {
+    return decodeCommit(version, store.read(getCommitName(version)));
+  }
+
+  /**
+   * Returns nothing for an unreadable commit: a stray may have the key of an earlier repository.
+   */
+  Optional<Commit<C>> findCommit(long version) throws IOException {
+    try {
+      return Optional.of(readCommit(version));
+    } catch (CorruptObjectException e) {
+      return Optional.empty();
+    }
+  }
+
+  boolean hasCurrentFormat(long version) throws IOException {
+    return CborDocumentFormat.hasCurrentVersion(store.read(getCommitName(version)));
+  }
+
+  Checkpoint<S> readCheckpoint(long version) throws IOException {
+    String name = getCheckpointName(version);
+    Checkpoint<S> checkpoint = documents.decode(name, store.read(name), checkpointType);
+    if (checkpoint.version() != version) {
+      throw new CorruptObjectException(name, "it holds version " + checkpoint.version());
+    }
+    return checkpoint;
+  }
+
+  /** Returns false if that version already has a checkpoint. */
+  boolean createCheckpoint(Checkpoint<S> checkpoint) throws IOException {
+    String name = getCheckpointName(checkpoint.version());
+    byte[] content = documents.encode(checkpoint, checkpointType);
+    // The commits before it will be deleted, so the checkpoint must be known to decode.
+    documents.decode(name, content, checkpointType);
+    return store.create(name, content);
+  }
+}
