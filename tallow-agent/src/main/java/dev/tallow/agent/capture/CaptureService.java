@@ -6,6 +6,8 @@ import com.google.common.primitives.Ints;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.link.SealRequests;
+import dev.tallow.common.work.Job;
+import dev.tallow.common.work.KeyedJob;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.rpc.LinkClient;
 import dev.tallow.rpc.link.ServerLink;
@@ -18,6 +20,7 @@ import dev.tallow.source.capture.ShardCapture;
 import dev.tallow.source.capture.Shards;
 import dev.tallow.source.capture.WalSource;
 import dev.tallow.source.sequence.BatchCollector;
+import dev.tallow.source.sequence.PartExchange;
 import dev.tallow.source.sequence.SealExecutors;
 import dev.tallow.source.sequence.Sequencer;
 import dev.tallow.source.sequence.ShardWorker;
@@ -34,10 +37,16 @@ public final class CaptureService implements CaptureClock {
   public static final String SEAL_REQUEST_TOPIC = "seal-request";
 
   private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** Each pass orders all slices of its tenant, so the results of a burst share one. */
+  private static final Duration RESULT_WAKE_DELAY = Duration.ofMillis(25);
+
   private static final int SEALER_THREADS = 16;
   private static final Duration SEAL_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final int ENCODER_THREADS =
       Ints.constrainToRange(Runtime.getRuntime().availableProcessors(), 2, 7);
+  private static final int WORKER_THREADS =
+      Ints.constrainToRange(Runtime.getRuntime().availableProcessors() + 2, 3, 8);
   private static final int WRITER_THREADS = 7;
   private static final int READER_THREADS = 48;
   private static final int SHARD_READER_THREADS = 24;
@@ -75,7 +84,9 @@ public final class CaptureService implements CaptureClock {
             new SealExecutors(
                 context.tasks().newExecutor("slice-reader", READER_THREADS),
                 createUnqueuedExecutor("segment-encoder", ENCODER_THREADS),
-                createUnqueuedExecutor("part-writer", WRITER_THREADS)));
+                createUnqueuedExecutor("part-writer", WRITER_THREADS),
+                context.tasks().newExecutor("part-worker", WORKER_THREADS),
+                WORKER_THREADS));
   }
 
   /** Starts the tasks, which stop with the context's {@link TaskRunner}. */
@@ -86,12 +97,17 @@ public final class CaptureService implements CaptureClock {
     Executor sourceCalls = tasks.newExecutor("wal-source", SOURCE_THREADS);
     service.shards.listShards().forEach(shard -> service.startShard(shard, source, sourceCalls));
     tasks.repeat("namespace-listing", service::getInterval, service.sequencer::refreshNamespaces);
-    tasks.repeatForEach(
-        "sequencer",
-        () -> Comparators.min(service.getInterval().dividedBy(2), MAX_POLL_INTERVAL),
-        SEALER_THREADS,
-        service.sequencer::listTenantsToSeal,
-        service.sequencer::runOnce);
+    KeyedJob<String> sealing =
+        tasks.repeatForEach(
+            "sequencer",
+            () -> Comparators.min(service.getInterval().dividedBy(2), MAX_POLL_INTERVAL),
+            SEALER_THREADS,
+            service.sequencer::listTenantsToSeal,
+            service.sequencer::runOnce);
+    PartExchange exchange = service.sequencer.getExchange();
+    Job receiving = tasks.repeat("part-exchange", () -> MAX_POLL_INTERVAL, exchange::runOnce);
+    exchange.subscribe(receiving::wake, tenant -> sealing.wakeAfter(tenant, RESULT_WAKE_DELAY));
+    tasks.repeat("message-expiry", () -> Duration.ofHours(1), exchange::deleteAbandonedMessages);
     return service;
   }
 

@@ -16,6 +16,7 @@ import dev.tallow.hbase.wal.PluginMonitor;
 import dev.tallow.plugin.source.SourceMasterObserver;
 import dev.tallow.rpc.membership.MemberGroup;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
+import dev.tallow.source.sequence.PartExchange;
 import dev.tallow.source.spool.CappedSpool;
 import dev.tallow.source.spool.Spool;
 import java.io.IOException;
@@ -36,6 +37,7 @@ public final class SourceCleanup {
           "control",
           "watermarks",
           BalancedOwnership.DIRECTORY,
+          PartExchange.DIRECTORY,
           "capture",
           "tenants",
           "budget",

@@ -16,6 +16,11 @@ public final class CaptureSettings {
       Setting.ofDuration(
           "log.seal-interval", "12s", "age at which a tenant's captured writes become a segment");
 
+  public static final Setting<Long> JOB_THRESHOLD =
+      Setting.ofSize(
+          "log.job-threshold",
+          "128MiB",
+          "raw bytes of one tenant's unsealed log from which all agents seal it together");
   public static final Setting<Duration> STALL_TIMEOUT =
       Setting.ofDuration(
           "capture.stall-timeout",

@@ -4,7 +4,7 @@ import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.store.RunFormat;
 import dev.tallow.source.spool.CapBudget;
-import dev.tallow.source.spool.TenantSpool;
+import dev.tallow.source.spool.PartStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -19,7 +19,7 @@ import java.util.concurrent.Semaphore;
 final class PartWriter {
   private static final long MAX_HEAP_BYTES = 48L << 20;
 
-  private final TenantSpool spool;
+  private final PartStore spool;
   private final RunFormat format;
   private final long maxRawBytes;
   private final SealExecutors executors;
@@ -29,7 +29,7 @@ final class PartWriter {
   private String table = "";
   private long rawBytes;
 
-  PartWriter(TenantSpool spool, RunFormat format, long maxRawBytes, SealExecutors executors) {
+  PartWriter(PartStore spool, RunFormat format, long maxRawBytes, SealExecutors executors) {
     this.spool = spool;
     this.format = format;
     this.maxRawBytes = maxRawBytes;

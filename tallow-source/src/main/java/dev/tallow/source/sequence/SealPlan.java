@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param dropsNamespace whether the namespace is dropped at {@code to}
  */
 record SealPlan(long to, @Nullable Gap gap, boolean dropsNamespace) {
+  /** The last part's encoding and the commit overlap nothing, so a backlog has long segments. */
+  static final int PARTS_PER_SEGMENT = 8;
 
   /** Plans the segment after {@code from}, up to {@code limit} and about {@code maxBytes}. */
   static SealPlan of(Timeline timeline, long from, long limit, long maxBytes) {

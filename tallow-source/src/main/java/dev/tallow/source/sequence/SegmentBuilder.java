@@ -15,7 +15,7 @@ import dev.tallow.source.capture.Shards;
 import dev.tallow.source.capture.Slice;
 import dev.tallow.source.capture.SliceCodec;
 import dev.tallow.source.capture.WalSource;
-import dev.tallow.source.spool.TenantSpool;
+import dev.tallow.source.spool.PartStore;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -48,23 +48,42 @@ final class SegmentBuilder {
   }
 
   SegmentBuilder(Storage storage, Shards shards, WalSource source, SealExecutors executors) {
+    this(storage, shards, source, executors, new SliceReader(storage.objects()));
+  }
+
+  private SegmentBuilder(
+      Storage storage,
+      Shards shards,
+      WalSource source,
+      SealExecutors executors,
+      SliceReader reader) {
     this.storage = storage;
     this.shards = shards;
     this.source = source;
     this.executors = executors;
-    this.reader = new SliceReader(storage.objects());
+    this.reader = reader;
   }
 
-  /** Returns the segment {@code (from, to]}; empty if the spool refused a part. */
+  /** Returns a builder that encodes and stores one part at a time, on the calling thread. */
+  SegmentBuilder withSequentialParts() {
+    return new SegmentBuilder(storage, shards, source, executors.withSequentialParts(), reader);
+  }
+
+  /**
+   * Returns a segment with {@code cells} and with the markers of {@code timeline} in their range;
+   * empty if the spool refused a part.
+   */
   Optional<Segment> build(
-      TenantSpool spool, TenantId tenant, Timeline timeline, long from, long to, long maxPartBytes)
+      PartStore spool, TenantId tenant, Timeline timeline, CellSelection cells, long maxPartBytes)
       throws IOException {
+    long from = cells.from();
+    long to = cells.to();
     PartWriter writer =
         new PartWriter(spool, storage.getRunFormat(tenant), maxPartBytes, executors);
     Optional<List<ObjectRef>> parts = Optional.empty();
     List<TimedOperation> operations = new ArrayList<>();
     try {
-      addSlices(timeline, from, to, writer);
+      addSlices(tenant, cells, writer);
       for (Slice.Marker marker : timeline.listMarkers(from, to)) {
         if (marker.operation() != null && !timeline.isRolledBack(marker)) {
           operations.add(new TimedOperation(timeline.getTime(marker), marker.operation()));
@@ -92,34 +111,31 @@ final class SegmentBuilder {
     return parts.map(stored -> new Segment(from, to, stored, operations, null));
   }
 
-  private void addSlices(Timeline timeline, long from, long to, PartWriter writer)
+  private void addSlices(TenantId tenant, CellSelection cells, PartWriter writer)
       throws IOException {
     Queue<Future<byte[]>> reads = new ArrayDeque<>();
     long prefetchedBytes = 0;
-    for (Slice slice : timeline.listSlices()) {
-      Slice.Extent extent = slice.extent();
-      if (extent != null && timeline.getFirstTimeAfter(slice, from) <= to) {
-        reads.add(Futures.submit(() -> readSlice(slice, extent), executors.readers()));
-        prefetchedBytes += extent.length();
-      }
+    for (Slice.Extent extent : cells.extents()) {
+      reads.add(Futures.submit(() -> readSlice(tenant, extent), executors.readers()));
+      prefetchedBytes += extent.length();
       while (reads.size() >= MAX_PREFETCH_COUNT || prefetchedBytes > MAX_PREFETCH_BYTES) {
         byte[] content = IoFutures.getResult(reads.remove());
         prefetchedBytes -= content.length;
-        addCells(content, timeline, from, to, writer);
+        addCells(content, cells, writer);
       }
     }
     while (!reads.isEmpty()) {
-      addCells(IoFutures.getResult(reads.remove()), timeline, from, to, writer);
+      addCells(IoFutures.getResult(reads.remove()), cells, writer);
     }
   }
 
-  private byte[] readSlice(Slice slice, Slice.Extent extent) throws IOException {
+  private byte[] readSlice(TenantId tenant, Slice.Extent extent) throws IOException {
     try {
       return reader.read(extent);
     } catch (IOException e) {
       // A batch also disappears when its live slices are copied out.
       if (SliceReader.isPermanent(e)
-          && shards.refresh().listSlices(slice.tenant()).stream()
+          && shards.refresh().listSlices(tenant.name()).stream()
               .anyMatch(current -> extent.equals(current.extent()))) {
         throw new LostInputException(e);
       }
@@ -127,20 +143,20 @@ final class SegmentBuilder {
     }
   }
 
-  private static void addCells(
-      byte[] content, Timeline timeline, long from, long to, PartWriter writer) throws IOException {
+  private static void addCells(byte[] content, CellSelection cells, PartWriter writer)
+      throws IOException {
     SliceCodec.decode(
         content,
         new SliceCodec.Visitor() {
           @Override
           public long beginEpoch(String epochKey, String table) {
             writer.setTable(table);
-            return timeline.getFloor(epochKey);
+            return cells.floors().getOrDefault(epochKey, 0L);
           }
 
           @Override
           public boolean includesTime(long time) {
-            return time > from && time <= to;
+            return time > cells.from() && time <= cells.to();
           }
 
           @Override

@@ -1,11 +1,15 @@
 package dev.tallow.source.sequence;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
+import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.config.SelectionSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SpoolSettings;
 import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.source.capture.CaptureClock;
@@ -32,6 +36,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,8 +61,7 @@ public final class Sequencer implements CaptureClock {
 
   private static final int BUSY_SEALS_PER_INTERVAL = 4;
 
-  /** The last part's encoding and the commit overlap nothing, so a backlog has long segments. */
-  private static final int PARTS_PER_SEGMENT = 8;
+  private static final int MIN_TASKS_PER_JOB = 4;
 
   private final Shards shards;
   private final Spool spool;
@@ -66,6 +70,8 @@ public final class Sequencer implements CaptureClock {
   private final Ownership ownership;
   private final InstantSource clock;
   private final SegmentBuilder builder;
+  private final PartExchange exchange;
+  private final Map<String, SealJob> jobs = new ConcurrentHashMap<>();
   private final Map<String, TenantState> states = new ConcurrentHashMap<>();
   private final Map<String, Barrier> requests = new ConcurrentHashMap<>();
   private volatile Set<String> namespaces = Set.of();
@@ -99,6 +105,19 @@ public final class Sequencer implements CaptureClock {
     this.ownership = ownership;
     this.clock = clock;
     this.builder = new SegmentBuilder(storage, shards, source, executors);
+    this.exchange =
+        new PartExchange(
+            storage,
+            new PartWorker(spool, builder, executors),
+            settings,
+            ownership,
+            clock,
+            executors.readers());
+  }
+
+  /** Returns the exchange, which must run for this agent to share tenants' sealing with others. */
+  public PartExchange getExchange() {
+    return exchange;
   }
 
   /** Finds namespaces that have no captured change. Sealing does not wait for this call. */
@@ -113,6 +132,7 @@ public final class Sequencer implements CaptureClock {
     tenants.addAll(spool.listTenants());
     requests.keySet().retainAll(tenants);
     tenants.removeIf(tenant -> !requests.containsKey(tenant) && !ownership.owns(tenant));
+    tenants.addAll(jobs.keySet());
     states.keySet().retainAll(tenants);
     return List.copyOf(tenants);
   }
@@ -146,6 +166,7 @@ public final class Sequencer implements CaptureClock {
     if (!applySelection(tenant, queue, newTick)) {
       memory.sealedTick = tick;
       requests.remove(tenant);
+      cancelJob(tenant);
       return;
     }
     CaptureView view = shards.getView();
@@ -161,7 +182,10 @@ public final class Sequencer implements CaptureClock {
             || queue.getState().sealedTo() < view.getEarlySealTime(tenant, shards.getBudget());
     boolean sealed = true;
     while (sealed && register(tenant, queue, timeline, memory.identity)) {
-      sealed = sealNext(queue, timeline, view.getCollectedTo(tenant), limit, due, interval);
+      sealed = sealNext(tenant, queue, timeline, view.getCollectedTo(tenant), limit, due, interval);
+    }
+    if (queue.getState().tenant() == null || queue.getState().sealedTo() >= limit) {
+      cancelJob(tenant);
     }
     memory.identity.maybeRecordId(queue);
     if (newTick) {
@@ -247,6 +271,7 @@ public final class Sequencer implements CaptureClock {
 
   /** Returns whether it sealed a segment. */
   private boolean sealNext(
+      String tenant,
       TenantSpool queue,
       Timeline timeline,
       long collectedTo,
@@ -270,13 +295,22 @@ public final class Sequencer implements CaptureClock {
           OUTDATED_QUEUE);
       return queue.getState().sealedTo() > from;
     }
+    Optional<SealJob.EncodedSegment> encoded = advanceJob(tenant, queue, state, timeline, limit);
+    if (encoded.isPresent()) {
+      CellSelection noCells = new CellSelection(from, encoded.get().to(), List.of(), Map.of());
+      appendSegment(queue, state.tenant(), timeline, noCells, encoded.get().parts());
+      return queue.getState().sealedTo() > from;
+    }
+    if (jobs.containsKey(tenant)) {
+      return false;
+    }
     long firstTime =
         timeline.listSlices().stream()
             .mapToLong(slice -> timeline.getFirstTimeAfter(slice, from))
             .min()
             .orElse(Long.MAX_VALUE);
-    long partBytes = new CapBudget(settings.get().get(SpoolSettings.CAP)).getMaxObjectBytes();
-    long segmentBytes = PARTS_PER_SEGMENT * partBytes;
+    long partBytes = getCapBudget().getMaxObjectBytes();
+    long segmentBytes = SealPlan.PARTS_PER_SEGMENT * partBytes;
     long earlySealBytes = MIN_PARTS_FOR_EARLY_SEAL * partBytes;
     if (limit - firstTime >= interval / BUSY_SEALS_PER_INTERVAL) {
       earlySealBytes = Math.min(earlySealBytes, BUSY_SEGMENT_BYTES);
@@ -297,19 +331,93 @@ public final class Sequencer implements CaptureClock {
     } else if (plan.gap() != null) {
       appendGap(queue, from, plan, plan.gap());
     } else {
-      try {
-        Optional<Segment> segment =
-            builder.build(queue, state.tenant(), timeline, from, plan.to(), partBytes);
-        if (segment.isPresent()) {
-          queue.append(segment.get());
-        }
-      } catch (SegmentBuilder.LostInputException e) {
-        LOG.warn("tenant {} cannot seal ({}, {}]", state.tenant(), from, plan.to(), e);
-        String message = Objects.requireNonNull(e.getMessage());
-        appendGap(queue, from, plan, new Gap(Gap.Cause.CAPTURE_LOSS, message));
-      }
+      appendSegment(
+          queue,
+          state.tenant(),
+          timeline,
+          CellSelection.ofRange(timeline, from, plan.to()),
+          List.of());
     }
     return queue.getState().sealedTo() > from;
+  }
+
+  /**
+   * Starts or continues the job of a tenant with much log, and returns the segment after {@code
+   * state} once it is stored. After a job has failed, the caller seals one segment alone.
+   */
+  private Optional<SealJob.EncodedSegment> advanceJob(
+      String tenant, TenantSpool queue, SpoolState state, Timeline timeline, long limit)
+      throws IOException {
+    long thresholdBytes = settings.get().get(CaptureSettings.JOB_THRESHOLD);
+    boolean mayPlan =
+        ownership.getMembers().size() > 1 && ownership.owns(tenant) && !state.isDiscarding();
+    SealJob job = jobs.get(tenant);
+    if (job == null) {
+      if (!mayPlan || timeline.estimateRawBytes(state.sealedTo(), limit) < thresholdBytes) {
+        return Optional.empty();
+      }
+      job = new SealJob(queue, state, exchange, getCapBudget());
+      jobs.put(tenant, job);
+    }
+    job.collectResults(state, timeline, limit);
+    if (mayPlan) {
+      job.planSegments(
+          timeline,
+          limit,
+          Longs.constrainToRange(
+              thresholdBytes / MIN_TASKS_PER_JOB, 1, getCapBudget().getMaxObjectBytes()));
+    }
+    job.startTasks();
+    job.collectResults(state, timeline, limit);
+    if (job.isFinished()) {
+      jobs.remove(tenant);
+    }
+    return job.pollSegment();
+  }
+
+  /** Ends the job of a tenant that has nothing to seal, once its tasks have ended. */
+  private void cancelJob(String tenant) throws IOException {
+    SealJob job = jobs.get(tenant);
+    if (job != null) {
+      job.cancel();
+      if (job.isFinished()) {
+        jobs.remove(tenant);
+      }
+    }
+  }
+
+  /** Appends a segment of {@code cells}, {@code storedParts} and the markers of their range. */
+  private void appendSegment(
+      TenantSpool queue,
+      TenantId tenant,
+      Timeline timeline,
+      CellSelection cells,
+      List<ObjectRef> storedParts)
+      throws IOException {
+    Optional<Segment> segment = Optional.empty();
+    try {
+      segment = builder.build(queue, tenant, timeline, cells, getCapBudget().getMaxObjectBytes());
+    } catch (SegmentBuilder.LostInputException e) {
+      LOG.warn("tenant {} cannot seal ({}, {}]", tenant, cells.from(), cells.to(), e);
+      Gap gap = new Gap(Gap.Cause.CAPTURE_LOSS, Objects.requireNonNull(e.getMessage()));
+      boolean dropsNamespace = timeline.findDropTime(cells.from(), cells.to()).isPresent();
+      appendGap(queue, cells.from(), new SealPlan(cells.to(), gap, dropsNamespace), gap);
+    } finally {
+      if (segment.isEmpty() && !storedParts.isEmpty()) {
+        queue.deleteParts(storedParts);
+      }
+    }
+    if (segment.isPresent()) {
+      queue.append(
+          segment
+              .get()
+              .withParts(
+                  Stream.concat(storedParts.stream(), segment.get().parts().stream()).toList()));
+    }
+  }
+
+  private CapBudget getCapBudget() {
+    return new CapBudget(settings.get().get(SpoolSettings.CAP));
   }
 
   private static void appendGap(TenantSpool queue, long from, SealPlan plan, Gap gap)

@@ -1,5 +1,6 @@
 package dev.tallow.source.sequence;
 
+import com.google.common.collect.Maps;
 import dev.tallow.common.model.Operation;
 import dev.tallow.source.capture.CaptureView;
 import dev.tallow.source.capture.RegionEpoch;
@@ -196,6 +197,28 @@ final class Timeline {
   /** Returns the least final time of the epoch's entries. */
   long getFloor(String epochKey) {
     return floors.getOrDefault(epochKey, 0L);
+  }
+
+  /** Returns the floors that can raise an entry above {@code time}, by epoch key. */
+  Map<String, Long> getFloorsAfter(long time) {
+    return new TreeMap<>(Maps.filterValues(floors, floor -> floor > time));
+  }
+
+  /** Estimates the raw bytes of the cells with final times in {@code (from, to]}. */
+  long estimateRawBytes(long from, long to) {
+    return slices.stream().mapToLong(slice -> estimateRawBytes(slice, from, to)).sum();
+  }
+
+  /** Assumes that the slice's spans have equal sizes and constant rates. */
+  long estimateRawBytes(Slice slice, long from, long to) {
+    double spanCount = 0;
+    for (Slice.Span span : slice.spans()) {
+      long floor = getFloor(span);
+      long start = Math.max(span.firstTime(), floor) - 1;
+      long end = Math.max(span.lastTime(), floor);
+      spanCount += (double) Math.max(0, Math.min(end, to) - Math.max(start, from)) / (end - start);
+    }
+    return (long) Math.ceil(slice.getRawBytes() * spanCount / Math.max(1, slice.spans().size()));
   }
 
   long getTime(Slice.Marker marker) {

@@ -144,6 +144,11 @@ final class BufferedQueue implements TenantSpool {
   }
 
   @Override
+  public PartReservations getReservations() {
+    return queue.getReservations();
+  }
+
+  @Override
   public void deleteParts(List<ObjectRef> references) throws IOException {
     List<ObjectRef> stored = dropParts(references);
     if (!stored.isEmpty()) {

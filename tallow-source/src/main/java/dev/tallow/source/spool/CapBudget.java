@@ -8,6 +8,8 @@ public record CapBudget(long capBytes) {
   /** The parts of one tenant that an agent may write at once. */
   public static final int UNRESERVED_PART_COUNT = 4;
 
+  private static final long MAX_IN_FLIGHT_BYTES = 8L << 30;
+
   /** WALs and bulk-loaded files whose deletion the plugin vetoes. */
   public long getHeldFileBytes() {
     return capBytes / 100 * 15;
@@ -28,7 +30,12 @@ public record CapBudget(long capBytes) {
    * for the parts that a paused or just evicted owner may still write without a quota.
    */
   public long getQuotaBytes() {
-    return getSegmentBytes() - UNRESERVED_PART_COUNT * getMaxObjectBytes();
+    return getSegmentBytes() - getInFlightBytes();
+  }
+
+  /** The limit of the parts that all agents write at once for one tenant. */
+  public long getInFlightBytes() {
+    return Math.min(MAX_IN_FLIGHT_BYTES, capBytes / 100 * UNRESERVED_PART_COUNT);
   }
 
   /** The part of {@link #getQuotaBytes} that held files may borrow until segments need it. */

@@ -61,6 +61,13 @@ final class PartFiles {
     }
   }
 
+  /** Writes a part that the process which made its {@link PartReservation} counts. */
+  void createReserved(String name, byte[] content) throws IOException {
+    if (!store.create(directory + "/" + name, content)) {
+      throw new IOException("part " + directory + "/" + name + " already exists");
+    }
+  }
+
   byte[] read(ObjectRef part, int offset, int maxLength) throws IOException {
     return store.readUpTo(directory + "/" + part.name(), offset, maxLength);
   }
@@ -114,7 +121,9 @@ final class PartFiles {
     Set<String> referenced = listNames(state);
     orphanSizes.clear();
     for (ObjectStore.Entry entry : listing) {
-      if (!referenced.contains(entry.name()) && !pending.containsKey(entry.name())) {
+      if (!referenced.contains(entry.name())
+          && !pending.containsKey(entry.name())
+          && !pending.containsKey(PartReservation.parseId(entry.name()))) {
         orphanSizes.put(entry.name(), entry.size());
       }
     }

@@ -109,9 +109,7 @@ public final class TenantQueue implements TenantSpool {
   }
 
   boolean store(RunFormat.Encoded part, Reservation reservation) throws IOException {
-    if (!measured) {
-      measureUsedBytes();
-    }
+    maybeMeasureUsedBytes();
     SpoolState state = refresh();
     if (state.isDiscarding()) {
       return false;
@@ -141,6 +139,21 @@ public final class TenantQueue implements TenantSpool {
     files.findOrphans(files.list(), refresh());
     measured = true;
     return getUsedBytes();
+  }
+
+  void maybeMeasureUsedBytes() throws IOException {
+    if (!measured) {
+      measureUsedBytes();
+    }
+  }
+
+  void invalidateUsedBytes() {
+    measured = false;
+  }
+
+  @Override
+  public PartReservations getReservations() {
+    return new PartReservations(this, cap);
   }
 
   @Override

@@ -7,7 +7,6 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.RunFormat;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -15,7 +14,7 @@ import java.util.OptionalLong;
  * The source's durable queue of one namespace's segments. Every change is a conditional commit, so
  * any agent may call any method. Implementations are thread-safe.
  */
-public interface TenantSpool {
+public interface TenantSpool extends PartStore {
   /** Returns the newest state that this process has seen. */
   SpoolState getState() throws IOException;
 
@@ -42,10 +41,10 @@ public interface TenantSpool {
    * @return false if this tenant was evicted instead, or is discarding log. The caller then passes
    *     the range to {@link #discard}.
    */
+  @Override
   boolean storePart(RunFormat.Encoded part) throws IOException;
 
-  /** Deletes stored parts that will not be appended. */
-  void deleteParts(List<ObjectRef> parts) throws IOException;
+  PartReservations getReservations();
 
   /**
    * Appends a segment whose parts are stored. A segment that ends with {@link

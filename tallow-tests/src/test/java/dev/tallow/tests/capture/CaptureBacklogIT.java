@@ -2,10 +2,14 @@ package dev.tallow.tests.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallow.common.store.IoFutures;
+import dev.tallow.common.store.ObjectStore;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
+import dev.tallow.hbase.store.ObjectStores;
+import dev.tallow.source.sequence.PartExchange;
 import dev.tallow.tests.harness.ClusterFixture;
 import dev.tallow.workload.CheckResult;
 import dev.tallow.workload.Cut;
@@ -18,6 +22,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
@@ -36,7 +41,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class CaptureBacklogIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(4);
   private static final String TENANT = "acme";
-  private static final String AGENT = "source-agent-1";
+  private static final List<String> AGENTS = List.of("source-agent-1", "source-agent-2");
 
   /** Batches get 30 MB of this cap, and the backlog has more than 60 MB. */
   @RegisterExtension
@@ -44,6 +49,8 @@ class CaptureBacklogIT {
       new ClusterFixture(
           new ClusterSpec()
               .withRegionServers(2)
+              .withAgents(AGENTS.size())
+              .withSetting("log.job-threshold", "1kB")
               .withSetting("log.cap", "300MB")
               .withSetting("capture.shards", "2"));
 
@@ -90,6 +97,18 @@ class CaptureBacklogIT {
     }
   }
 
+  private static void startAgentsTogether(DevCluster cluster) throws IOException {
+    List<Callable<String>> starts = new ArrayList<>();
+    for (String agent : AGENTS) {
+      starts.add(
+          () -> {
+            cluster.startNode(agent);
+            return agent;
+          });
+    }
+    IoFutures.callAll(starts, task -> new Thread(task).start());
+  }
+
   @Test
   void cutsInsideTheBacklogRestoreExactlyAlthoughRegionsMoved() throws Exception {
     DevCluster cluster = FIXTURE.getCluster();
@@ -103,7 +122,9 @@ class CaptureBacklogIT {
       history.start();
       cli.waitUntilCurrent(List.of(TENANT), System.currentTimeMillis(), TIMEOUT);
 
-      cluster.killNode(AGENT);
+      for (String agent : AGENTS) {
+        cluster.killNode(agent);
+      }
       List<Long> cuts = new ArrayList<>();
       for (int round = 0; round < 3; round++) {
         for (RegionInfo region : admin.getRegions(table)) {
@@ -114,10 +135,13 @@ class CaptureBacklogIT {
       }
       history.stop();
       cuts.add(System.currentTimeMillis() + 1);
-      cluster.startNode(AGENT);
+      startAgentsTogether(cluster);
       cli.waitUntilCurrent(List.of(TENANT), cuts.get(cuts.size() - 1), TIMEOUT);
 
       assertThat(cli.listBackups(TENANT)).as("no re-baseline").hasSize(1);
+      ObjectStore spool =
+          ObjectStores.open(cluster.getSpoolUri(), cluster.loadConfiguration(Site.SOURCE));
+      assertThat(spool.list(PartExchange.DIRECTORY)).as("inboxes of the agents").isNotEmpty();
       Connection remote = FIXTURE.getConnection(Site.REMOTE);
       for (long cut : cuts) {
         String namespace = cli.restoreTime(TENANT, cut);

@@ -23,17 +23,18 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
  * The production capture and sequencer of one agent. Segments are released in place of shipping.
  */
 final class SyntheticAgent {
   final CaptureService capture;
+  final Notifications notifications;
   final AtomicLong sealedBytes = new AtomicLong();
   final AtomicLong gapCount = new AtomicLong();
   private final BufferedSpool spool;
   private final List<String> tenants;
-  private final Notifications notifications;
 
   SyntheticAgent(
       Settings settings, Ownership ownership, TaskRunner tasks, ObjectStore store, WalSource source)
@@ -61,13 +62,20 @@ final class SyntheticAgent {
 
   /** Notifies the other {@code agents} of this process, which otherwise poll. */
   void connectNotifications(List<SyntheticAgent> agents) {
+    connectNotifications(
+        topic ->
+            agents.stream()
+                .filter(agent -> agent != this)
+                .forEach(agent -> agent.notifications.publishLocally(topic)));
+  }
+
+  /** Passes this agent's notifications to {@code sender}. */
+  void connectNotifications(Consumer<String> sender) {
     notifications.setTransport(
         new Notifications.Transport() {
           @Override
           public void sendTopic(String topic) {
-            agents.stream()
-                .filter(agent -> agent != SyntheticAgent.this)
-                .forEach(agent -> agent.notifications.publishLocally(topic));
+            sender.accept(topic);
           }
 
           @Override

@@ -9,6 +9,8 @@ import dev.tallow.source.capture.RegionEpoch;
 import dev.tallow.source.capture.WalEntry;
 import dev.tallow.source.capture.WalPosition;
 import dev.tallow.source.capture.WalSource;
+import dev.tallow.source.capture.WalSource.Read;
+import dev.tallow.source.capture.WalSource.Sample;
 import java.nio.charset.StandardCharsets;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -66,7 +68,9 @@ final class SyntheticWalSource implements WalSource {
     for (double share : tenantShares) {
       String tenant = "tenant" + tenants.size();
       tenants.add(tenant);
-      int regionCount = Math.max(2, (int) (share * serverCount / 3));
+      // A tenant that writes half of the log has regions on nearly every server.
+      int regionCount =
+          share >= 0.5 ? 4 * serverCount : Math.max(2, (int) (share * serverCount / 3));
       for (int index = 0; index < regionCount; index++) {
         Server server =
             servers.computeIfAbsent("server" + random.nextInt(serverCount), name -> new Server());

@@ -63,7 +63,9 @@ record Scenario(
     /** An older or empty copy replaces the repository. */
     REPOSITORY_SWAP,
     /** The version limit of tables changes. */
-    SCHEMA_CHANGES
+    SCHEMA_CHANGES,
+    /** There is a third agent, and a few writes suffice for all agents to seal a tenant. */
+    SEAL_JOBS
   }
 
   /** About a minute of dense faults on a few tenants, then time to recover. */
@@ -180,6 +182,19 @@ record Scenario(
       case 2 -> scenario.withFeatures(Feature.REPOSITORY_SWAP);
       default -> scenario.withFeatures(Feature.SPOOL_SWAP, Feature.REPOSITORY_SWAP);
     };
+  }
+
+  /** One of the other random scenarios, in which agents encode parts for each other. */
+  static Scenario createWithSealJobs(long seed) {
+    Scenario scenario =
+        switch ((int) (seed % 7)) {
+          case 0 -> createBacklogged(seed, PlantedBug.NONE);
+          case 1 -> createOperated(seed, PlantedBug.NONE);
+          case 2 -> createSwapped(seed, PlantedBug.NONE);
+          default -> createShort(seed, PlantedBug.NONE);
+        };
+    scenario.settings().put("log.job-threshold", (1 + seed % 3) + "kB");
+    return scenario.withFeatures(Feature.SEAL_JOBS);
   }
 
   Scenario withFeatures(Feature... added) {

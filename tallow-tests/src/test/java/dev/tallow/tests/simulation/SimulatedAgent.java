@@ -29,6 +29,9 @@ import dev.tallow.source.spool.SchemaSource;
 import dev.tallow.source.spool.SpoolCollector;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /** The production capture, sequencer, spool and shipper in one process. */
@@ -62,6 +65,9 @@ final class SimulatedAgent {
             storage, shards, buffered, source, settings, process, process, SealExecutors.DIRECT);
     process.repeat(2, sequencer::refreshNamespaces);
     process.repeat(1, () -> process.runForEach(sequencer.listTenantsToSeal(), sequencer::runOnce));
+    if (simulation.scheduler.scenario.hasFeature(Scenario.Feature.SEAL_JOBS)) {
+      startExchange(sequencer);
+    }
     repeatForOwned(simulation.getMaintenanceTicks(), new SpoolCollector(spool)::runOnce);
     startBacklogWork(simulation, sequencer);
     if (simulation.scheduler.scenario.hasFeature(Scenario.Feature.OPERATOR)) {
@@ -95,6 +101,19 @@ final class SimulatedAgent {
             sequencer,
             new SimulatedSnapshots(simulation.cluster, simulation.scheduler, process),
             new SimulatedFullRemote(simulation, process)));
+  }
+
+  private void startExchange(Sequencer sequencer) {
+    Set<String> wokenTenants = new TreeSet<>();
+    sequencer.getExchange().subscribe(() -> {}, wokenTenants::add);
+    process.repeat(
+        0.2,
+        () -> {
+          sequencer.getExchange().runOnce();
+          List<String> tenants = List.copyOf(wokenTenants);
+          wokenTenants.clear();
+          process.runForEach(tenants, sequencer::runOnce);
+        });
   }
 
   private void startBacklogWork(Simulation simulation, CaptureClock captureClock) {

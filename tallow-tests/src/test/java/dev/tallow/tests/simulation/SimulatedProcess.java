@@ -8,6 +8,7 @@ import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.common.work.Task;
 import dev.tallow.common.work.TaskRunner;
+import dev.tallow.source.sequence.PartExchange;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -249,6 +250,13 @@ final class SimulatedProcess implements Ownership, InstantSource {
     @Override
     public void replace(String object, byte[] content) throws IOException {
       injectFault();
+      if (object.startsWith(PartExchange.DIRECTORY)) {
+        scheduler.count("seal message");
+        if (scheduler.injectsFaults() && scheduler.drawBoolean(0.05)) {
+          scheduler.count("repeated seal message");
+          scheduler.schedule(scheduler.drawMillis(6), () -> disk.replace(object, content));
+        }
+      }
       disk.replace(object, content);
     }
 

@@ -189,7 +189,8 @@ final class Simulation {
   }
 
   private void startProcesses() {
-    while (agentProcesses.size() < PROCESS_COUNT && scheduler.getTime() >= agentsDownUntil) {
+    int agentCount = PROCESS_COUNT + (scenario.hasFeature(Scenario.Feature.SEAL_JOBS) ? 1 : 0);
+    while (agentProcesses.size() < agentCount && scheduler.getTime() >= agentsDownUntil) {
       SimulatedAgent.start(
           this, new SimulatedProcess(scheduler, "agent" + processCount++, agentProcesses));
     }

@@ -100,6 +100,16 @@ class SimulationTest {
   }
 
   @Test
+  void promisesHoldWhileAllAgentsSealOneTenant() {
+    Map<String, Long> counts = runSeeds(SEED_COUNT / 8, Scenario::createWithSealJobs);
+    if (SEED == null) {
+      assertThat(counts)
+          .containsKeys(
+              "seal message", "repeated seal message", "crash", "pause", "gap CAP_BREACH");
+    }
+  }
+
+  @Test
   void promisesHoldThroughFaults() {
     Map<String, Long> counts =
         runSeeds(SEED_COUNT, seed -> Scenario.createShort(seed, PlantedBug.NONE));

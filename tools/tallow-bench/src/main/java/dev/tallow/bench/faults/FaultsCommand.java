@@ -215,6 +215,7 @@ public final class FaultsCommand implements Callable<Integer> {
             .withServers(2)
             .withLinkMbps(100)
             .withSetting("log.cap", "100MB")
+            .withSetting("log.job-threshold", "256KiB")
             .withSetting("policy.target", "60s")
             .withSetting("policy.incremental-interval", "25s")
             .withSetting("policy.full-interval", "4m")
