@@ -475,7 +475,10 @@ public final class TenantRepository implements TenantCatalog {
         .controls();
   }
 
-  /** Sets a hold unless there is one, or releases it if {@code hold} is null. */
+  /**
+   * Sets a hold unless there is one, or releases it if {@code hold} is null. A call that changes
+   * nothing commits too, so that the pending commit of an earlier, failed call cannot follow it.
+   */
   public void setHold(Controls.@Nullable Hold hold) throws IOException {
     commit(
         update -> {
@@ -485,6 +488,8 @@ public final class TenantRepository implements TenantCatalog {
             update.addEvent(
                 hold == null ? Event.Type.HOLD_RELEASED : Event.Type.HOLD,
                 hold == null ? "an operator released the hold" : hold.reason());
+          } else {
+            update.add(new CatalogChange.SetControls(controls));
           }
         });
   }

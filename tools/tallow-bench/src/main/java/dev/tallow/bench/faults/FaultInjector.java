@@ -153,7 +153,7 @@ final class FaultInjector {
         loops.sleep(random.nextInt(5_000, 20_000));
         fault.markHealed();
       } finally {
-        healFault(() -> assignRegion(admin, region));
+        Loops.retryStep(() -> assignRegion(admin, region));
       }
     }
   }
@@ -166,22 +166,6 @@ final class FaultInjector {
       rig.log().print("region " + region.getEncodedName() + " was not assigned: " + e.getClass());
       try (Table table = rig.source().getTable(region.getTable())) {
         table.exists(new Get(Bytes.add(region.getStartKey(), new byte[1])));
-      }
-    }
-  }
-
-  /** Repeats {@code request}, which the other faults of the round can make fail. */
-  private static void healFault(Loops.Step request) throws IOException, InterruptedException {
-    long deadline = System.nanoTime() + Duration.ofMinutes(5).toNanos();
-    while (true) {
-      try {
-        request.run();
-        return;
-      } catch (IOException e) {
-        if (System.nanoTime() > deadline) {
-          throw e;
-        }
-        Thread.sleep(1000);
       }
     }
   }
@@ -205,7 +189,7 @@ final class FaultInjector {
       loops.sleep(random.nextInt(30_000));
       fault.markHealed();
     } finally {
-      healFault(() -> rig.cli().runJson("release", tenant));
+      Loops.retryStep(() -> rig.cli().runJson("release", tenant));
     }
   }
 

@@ -37,6 +37,22 @@ final class Loops implements AutoCloseable {
     return Uninterruptibles.awaitUninterruptibly(stopSignal, millis, TimeUnit.MILLISECONDS);
   }
 
+  /** Repeats {@code request}, which other faults can make fail, for up to 5 minutes. */
+  static void retryStep(Step request) throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + Duration.ofMinutes(5).toNanos();
+    while (true) {
+      try {
+        request.run();
+        return;
+      } catch (IOException e) {
+        if (System.nanoTime() > deadline) {
+          throw e;
+        }
+        Thread.sleep(1000);
+      }
+    }
+  }
+
   private void repeatStep(String name, Duration delay, Step step) {
     do {
       try {

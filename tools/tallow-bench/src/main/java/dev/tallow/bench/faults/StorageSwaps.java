@@ -46,6 +46,10 @@ record StorageSwaps(Rig rig) {
               }
             });
     fault.markHealed();
+    if (kind == FaultKind.REPOSITORY_ROLLBACK) {
+      // The copy has the holds of its time, so the runbook has the operator repeat the releases.
+      Loops.retryStep(() -> rig.cli().runJson("release", "--all"));
+    }
   }
 
   private SiteStorage getStorage(FaultKind kind) {
