@@ -78,7 +78,7 @@ public final class NamespaceSettingsConverter {
     Map<String, String> tableNames = new HashMap<>();
     try (Admin admin = connection.getAdmin()) {
       setProperties(admin, namespace, settings.properties());
-      for (TableName table : admin.listTableNamesByNamespace(namespace)) {
+      for (TableName table : NamespaceTables.listNames(admin, namespace)) {
         tableNames.put(table.getQualifierAsString(), table.getQualifierAsString());
       }
       if (hasAuthorization(admin)) {
@@ -175,7 +175,8 @@ public final class NamespaceSettingsConverter {
     return NamespaceDescriptor.create(namespace).addConfiguration(properties).build();
   }
 
-  private static boolean hasQuotas(Admin admin) throws IOException {
+  /** Whether the cluster has run with {@code hbase.quota.enabled}. */
+  public static boolean hasQuotas(Admin admin) throws IOException {
     return admin.tableExists(QuotaTableUtil.QUOTA_TABLE_NAME);
   }
 
@@ -215,7 +216,7 @@ public final class NamespaceSettingsConverter {
     List<UserPermission> grants =
         new ArrayList<>(
             admin.getUserPermissions(GetUserPermissionsRequest.newBuilder(namespace).build()));
-    for (TableName table : admin.listTableNamesByNamespace(namespace)) {
+    for (TableName table : NamespaceTables.listNames(admin, namespace)) {
       grants.addAll(admin.getUserPermissions(GetUserPermissionsRequest.newBuilder(table).build()));
     }
     return grants;

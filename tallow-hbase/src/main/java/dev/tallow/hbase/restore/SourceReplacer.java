@@ -10,6 +10,7 @@ import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
+import dev.tallow.hbase.NamespaceTables;
 import dev.tallow.hbase.adapt.NamespaceAdapter;
 import dev.tallow.hbase.wal.SourceFences;
 import dev.tallow.plugin.source.ClusterFlags;
@@ -126,7 +127,7 @@ public final class SourceReplacer {
       if (fences.isReplaceable(namespace)) {
         TableLoader dropper = new TableLoader(guarded);
         target.replaceTables(spec, dropper);
-        for (TableName table : admin.listTableNamesByNamespace(namespace)) {
+        for (TableName table : NamespaceTables.listNames(admin, namespace)) {
           if (spec.tables().stream()
               .noneMatch(kept -> kept.target().equals(table.getQualifierAsString()))) {
             dropper.dropTable(table);

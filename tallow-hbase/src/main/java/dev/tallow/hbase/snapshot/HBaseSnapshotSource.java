@@ -12,6 +12,7 @@ import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.resolve.CellResolver;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
+import dev.tallow.hbase.NamespaceTables;
 import dev.tallow.plugin.FlushProbe;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -99,7 +100,7 @@ public final class HBaseSnapshotSource implements SnapshotSource {
   @Override
   public List<String> listTables(String tenant) throws IOException {
     try (Admin admin = site.getConnection().getAdmin()) {
-      return Stream.of(admin.listTableNamesByNamespace(tenant))
+      return NamespaceTables.listNames(admin, tenant).stream()
           .map(TableName::getQualifierAsString)
           .toList();
     }

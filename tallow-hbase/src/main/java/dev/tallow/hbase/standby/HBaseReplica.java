@@ -9,6 +9,7 @@ import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
+import dev.tallow.hbase.NamespaceTables;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.adapt.NamespaceAdapter;
 import dev.tallow.hbase.adapt.TableAdapter;
@@ -30,7 +31,6 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.TableNotFoundException;
@@ -94,7 +94,7 @@ final class HBaseReplica implements StandbyReplica {
       Fence previous = Fence.find(current);
       boolean unusedDefault =
           namespace.equals(NamespaceDescriptor.DEFAULT_NAMESPACE_NAME_STR)
-              && admin.listTableNamesByNamespace(namespace).length == 0;
+              && NamespaceTables.listNames(admin, namespace).isEmpty();
       if (previous == null ? !unusedDefault : previous.promoted()) {
         throw new RefusedException(
             "namespace %s exists at the remote site and is not a standby; drop it there, or set tenants.%1$s.standby to false"
@@ -110,7 +110,7 @@ final class HBaseReplica implements StandbyReplica {
   }
 
   private void reloadFences(Admin admin) throws IOException {
-    for (TableName table : admin.listTableNamesByNamespace(namespace)) {
+    for (TableName table : NamespaceTables.listNames(admin, namespace)) {
       if (admin.isTableEnabled(table)) {
         reloadFences(table);
       }
@@ -275,7 +275,7 @@ final class HBaseReplica implements StandbyReplica {
   }
 
   static Set<String> listTables(Admin admin, String namespace) throws IOException {
-    return Stream.of(admin.listTableNamesByNamespace(namespace))
+    return NamespaceTables.listNames(admin, namespace).stream()
         .map(TableName::getQualifierAsString)
         .collect(Collectors.toSet());
   }
@@ -398,8 +398,8 @@ final class HBaseReplica implements StandbyReplica {
   @Override
   public void promote(@Nullable NamespaceSettings settings) throws IOException {
     try (Admin admin = openAdmin()) {
-      for (TableDescriptor table :
-          admin.listTableDescriptorsByNamespace(Bytes.toBytes(namespace))) {
+      for (TableName name : NamespaceTables.listNames(admin, namespace)) {
+        TableDescriptor table = admin.getDescriptor(name);
         TableDescriptor resumed =
             createAdapter().adaptExistingTable(table, table, TableAdapter.Purpose.REMOTE_SERVING);
         if (!resumed.equals(table)) {

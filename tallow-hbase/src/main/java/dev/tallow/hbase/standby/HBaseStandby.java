@@ -39,7 +39,6 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
       if (fence == null) {
         return Optional.empty();
       }
-      // A new master may not know the namespace yet. That fails this call, and is not a loss.
       Set<String> tables = HBaseReplica.listTables(admin, namespace);
       StandbyMarks marks =
           StandbyMarks.read(

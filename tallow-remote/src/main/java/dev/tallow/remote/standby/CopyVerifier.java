@@ -9,8 +9,12 @@ import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.StandbyState.Phase;
 import dev.tallow.remote.catalog.TenantCatalog;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the standby's own records with the catalog, and corrects the catalog. Not thread-safe.
@@ -72,9 +76,12 @@ final class CopyVerifier {
       }
       return false;
     }
-    if (standby.watermark() > 0 && (holder == null || !isIntact(holder, standby))) {
-      if (catalog.refresh().standby().equals(standby)) {
-        discardCopy(standby);
+    if (standby.watermark() > 0 && describeLoss(holder, standby).isPresent()) {
+      // A RegionServer that was paused answers the reads that waited for it from its old state.
+      Optional<String> loss =
+          describeLoss(context.cluster().inspect(tenant.name()).orElse(null), standby);
+      if (loss.isPresent() && catalog.refresh().standby().equals(standby)) {
+        discardCopy(standby, loss.get());
       }
       return false;
     }
@@ -116,30 +123,47 @@ final class CopyVerifier {
                 && !isInShortStep(holder, standby, logEnd)));
   }
 
-  private boolean isIntact(StandbyCluster.Holder holder, StandbyState standby) {
+  /** Returns the evidence that {@code holder} lacks something that was acknowledged. */
+  private Optional<String> describeLoss(
+      StandbyCluster.@Nullable Holder holder, StandbyState standby) {
     StandbyState.Replica replica = standby.replica();
-    if (holder.incarnation() != tenant.incarnation()
-        || holder.epoch() < replica.fencedEpoch()
-        || holder.mark() < replica.mark()) {
-      return false;
+    if (holder == null || holder.incarnation() != tenant.incarnation()) {
+      return Optional.of("its namespace or fence is missing");
+    }
+    if (holder.epoch() < replica.fencedEpoch()) {
+      return Optional.of(
+          "its fence has epoch %d, not %d".formatted(holder.epoch(), replica.fencedEpoch()));
+    }
+    if (holder.mark() < replica.mark()) {
+      return Optional.of(
+          "its mark is %s, not %s"
+              .formatted(
+                  Instant.ofEpochMilli(holder.mark()), Instant.ofEpochMilli(replica.mark())));
+    }
+    if (standby.hasJob(StandbyState.Activity.SWAP)) {
+      return Optional.empty();
+    }
+    if (holder.target().baselining()) {
+      return Optional.of("it records an unfinished baseline");
     }
     Set<String> tables =
         Sets.filter(holder.tables(), table -> !StagingTables.isStaging(table, replica));
-    return standby.hasJob(StandbyState.Activity.SWAP)
-        || (!holder.target().baselining()
-            && (standby.hasPendingStep()
-                || replica
-                    .staleTables()
-                    .keySet()
-                    .containsAll(Sets.symmetricDifference(tables, replica.tables().keySet()))));
+    Set<String> differing =
+        Sets.difference(
+            Sets.symmetricDifference(tables, replica.tables().keySet()),
+            replica.staleTables().keySet());
+    return standby.hasPendingStep() || differing.isEmpty()
+        ? Optional.empty()
+        : Optional.of("tables " + new TreeSet<>(differing) + " are missing or unexpected");
   }
 
-  private void discardCopy(StandbyState standby) throws IOException {
+  private void discardCopy(StandbyState standby, String evidence) throws IOException {
     StandbyControl.recordEvent(
         catalog,
         context.clock().millis(),
         Event.Type.STANDBY_DATA_LOSS,
-        "the standby no longer has the copy that it acknowledged; it will be re-baselined from the repository");
+        "the standby no longer has the copy that it acknowledged: %s; it will be re-baselined from the repository"
+            .formatted(evidence));
     catalog.updateStandby(
         state ->
             state.epoch() != standby.epoch()

@@ -20,6 +20,7 @@ final class FailingCluster implements StandbyCluster {
   private final StandbyCluster delegate;
   private final AtomicInteger remainingCalls = new AtomicInteger(-1);
   private final AtomicReference<String> failingMethod = new AtomicReference<>();
+  private final AtomicReference<Holder> staleHolder = new AtomicReference<>();
   private final Multiset<String> calls = ConcurrentHashMultiset.create();
 
   FailingCluster(StandbyCluster delegate) {
@@ -33,7 +34,17 @@ final class FailingCluster implements StandbyCluster {
 
   @Override
   public Optional<Holder> inspect(String namespace) throws IOException {
-    return delegate.inspect(namespace);
+    Holder stale = staleHolder.getAndSet(null);
+    return stale == null ? delegate.inspect(namespace) : Optional.of(stale);
+  }
+
+  /** Answers the next {@link #inspect} with {@code holder}. */
+  void injectStaleRead(Holder holder) {
+    staleHolder.set(holder);
+  }
+
+  boolean hasStaleRead() {
+    return staleHolder.get() != null;
   }
 
   @Override

@@ -15,9 +15,11 @@ import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.Operation;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.restore.TableLoader;
+import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
 import dev.tallow.hbase.standby.StandbyMarks;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.StandbyState.Phase;
+import dev.tallow.remote.standby.StandbyCluster;
 import dev.tallow.remote.standby.StandbyControl;
 import dev.tallow.remote.standby.StandbyReplica;
 import dev.tallow.remote.standby.StandbyStatus;
@@ -31,6 +33,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.RegionMetrics;
 import org.apache.hadoop.hbase.ServerName;
@@ -46,6 +50,7 @@ import org.apache.hadoop.hbase.ipc.RpcClientFactory;
 import org.apache.hadoop.hbase.security.User;
 import org.apache.hadoop.hbase.shaded.protobuf.generated.LockServiceProtos.LockService;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -343,6 +348,40 @@ class StandbyApplierIT extends StandbyRowCases {
     resources.register(cluster.claim(tenant.id, 100)).dropNamespace();
     tenant.applyAndCompare();
     assertThat(tenant.listEventTypes()).containsExactly("standby_data_loss");
+  }
+
+  @Test
+  void oneStaleReadOfTheMarkIsNotALoss() throws Exception {
+    ScriptedTenant tenant = createTenant("stale_read");
+    StandbyCluster.Holder earlier = cluster.inspect("stale_read").orElseThrow();
+    tenant.logCell(PUT, "r1", "d:q", 1);
+    tenant.applyAndCompare();
+    assertThat(tenant.getState().replica().mark()).isGreaterThan(earlier.mark());
+
+    cluster.injectStaleRead(earlier);
+    tenant.applyAndCompare();
+
+    assertThat(cluster.hasStaleRead()).isFalse();
+    assertThat(tenant.listEventTypes()).isEmpty();
+  }
+
+  /** The master treats a failed HDFS call for a table's directory like a missing directory. */
+  @Test
+  void tableThatTheMasterOmitsIsStillListed() throws Exception {
+    TableName table = createTenant("omitted").getTableName();
+    Path tableDirectory =
+        CommonFSUtils.getTableDir(CommonFSUtils.getRootDir(site.getConfiguration()), table);
+    FileSystem fileSystem = tableDirectory.getFileSystem(site.getConfiguration());
+    Path movedDirectory = new Path("/omitted");
+    assertThat(fileSystem.rename(tableDirectory, movedDirectory)).isTrue();
+    try {
+      assertThat(admin.listTableNamesByNamespace("omitted")).isEmpty();
+      assertThat(cluster.inspect("omitted").orElseThrow().tables()).containsExactly(TABLE);
+      assertThat(new HBaseSnapshotSource(site, () -> new Settings(Map.of())).listTables("omitted"))
+          .containsExactly(TABLE);
+    } finally {
+      assertThat(fileSystem.rename(movedDirectory, tableDirectory)).isTrue();
+    }
   }
 
   @Test
