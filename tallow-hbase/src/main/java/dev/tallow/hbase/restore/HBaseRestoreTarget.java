@@ -77,7 +77,8 @@ public final class HBaseRestoreTarget implements RestoreTarget {
   }
 
   @Override
-  public boolean checkTarget(String namespace, List<String> tables) throws IOException {
+  public boolean checkTarget(String namespace, List<String> tables, int regionCount)
+      throws IOException {
     if (namespace.equals(NamespaceDescriptor.SYSTEM_NAMESPACE_NAME_STR)
         || namespace.startsWith(SelectionSettings.STAGING_PREFIX)) {
       throw new ConfigException("the namespace " + namespace + " is reserved; choose another");
@@ -97,7 +98,11 @@ public final class HBaseRestoreTarget implements RestoreTarget {
           throw refuseOverwrite(name);
         }
       }
-      return NamespaceSettingsConverter.hasNamespace(admin, namespace);
+      boolean exists = NamespaceSettingsConverter.hasNamespace(admin, namespace);
+      if (exists) {
+        NamespaceLimits.requireCapacity(admin, namespace, tables.size(), regionCount);
+      }
+      return exists;
     }
   }
 

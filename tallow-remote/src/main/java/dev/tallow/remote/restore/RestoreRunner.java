@@ -251,12 +251,6 @@ public final class RestoreRunner {
   private RestoreJob.Change prepare(OpenRestore restore) throws IOException {
     Settings settings = context.settings().get();
     RestoreSpec spec = restore.getSpec();
-    // An older copy of the repository revives jobs that have published their tables.
-    restore
-        .getTarget()
-        .checkTarget(
-            spec.request().toNamespace(),
-            spec.tables().stream().map(RestoreSpec.Table::target).toList());
     store.createLayout(
         spec.id(),
         RestoreLayout.divide(
@@ -265,6 +259,13 @@ public final class RestoreRunner {
             settings.get(RestoreSettings.RANGE_SIZE),
             settings.get(RestoreSettings.THREADS) * context.ownership().getMembers().size()));
     RestoreLayout layout = restore.getLayout();
+    // An older copy of the repository revives jobs that have published their tables.
+    restore
+        .getTarget()
+        .checkTarget(
+            spec.request().toNamespace(),
+            spec.tables().stream().map(RestoreSpec.Table::target).toList(),
+            layout.splitKeys().stream().mapToInt(keys -> keys.size() + 1).sum());
     restore.getTarget().prepare(spec, restore.listTables(), layout.splitKeys());
     return new RestoreJob.Prepare(layout.ranges().size());
   }

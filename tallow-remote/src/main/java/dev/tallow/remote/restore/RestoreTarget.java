@@ -16,11 +16,12 @@ public interface RestoreTarget {
   record Totals(long rowCount, long rawBytes) {}
 
   /**
-   * Refuses invalid names and existing tables.
+   * Refuses invalid names, existing tables, and additions beyond the namespace's limits.
    *
+   * @param regionCount a lower bound of the regions that {@code tables} will have
    * @return whether {@code namespace} exists
    */
-  boolean checkTarget(String namespace, List<String> tables) throws IOException;
+  boolean checkTarget(String namespace, List<String> tables, int regionCount) throws IOException;
 
   /** Creates the staging tables; {@code tables} and {@code splitKeys} follow the spec's order. */
   void prepare(

@@ -344,7 +344,9 @@ public final class Restores {
         context
             .getTarget(request)
             .checkTarget(
-                request.toNamespace(), tables.stream().map(RestoreSpec.Table::target).toList());
+                request.toNamespace(),
+                tables.stream().map(RestoreSpec.Table::target).toList(),
+                tables.size());
     return new RestoreSpec(
         id, request, plan.tenant(), plan.cut(), started, !namespaceExists, tables, warnings);
   }

@@ -45,6 +45,7 @@ import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.io.compress.Compression;
 import org.apache.hadoop.hbase.io.encoding.DataBlockEncoding;
 import org.apache.hadoop.hbase.quotas.QuotaFilter;
@@ -142,6 +143,28 @@ class RestoreJobIT {
   @ValueSource(booleans = {false, true})
   void failedLoadRecoversAnOfflineStagingRegion(boolean onUnknownServer) throws IOException {
     StagingCases.checkRecovery(client.getSite(), onUnknownServer);
+  }
+
+  @Test
+  void namespaceLimitsAreCheckedBeforeAnyRowIsLoaded() throws IOException {
+    buildChain("limited", createDescriptor(family -> family), 3, NamespaceSettings.DEFAULT);
+    for (String limit : List.of("maxtables", "maxregions")) {
+      admin.createNamespace(
+          NamespaceDescriptor.create(limit)
+              .addConfiguration("hbase.namespace.quota." + limit, "1")
+              .build());
+    }
+    admin.createTable(
+        TableDescriptorBuilder.copy(
+            TableName.valueOf("maxtables:other"), createDescriptor(family -> family)));
+
+    assertThatThrownBy(() -> client.submit(createRequest("limited", null, "maxtables")))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("maxtables=1 and uses 1, and the restore adds at least 1");
+    RestoreStatus status =
+        client.waitUntilFinished(client.submit(createRequest("limited", null, "maxregions")).id());
+    assertThat(status.error()).contains("maxregions=1 and uses 0, and the restore adds at least 2");
+    assertThat(status.rowCount()).isZero();
   }
 
   @Test

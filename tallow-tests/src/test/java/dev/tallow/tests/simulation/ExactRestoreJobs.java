@@ -59,7 +59,8 @@ final class ExactRestoreJobs extends Invariant {
     }
 
     @Override
-    public boolean checkTarget(String namespace, List<String> tables) throws IOException {
+    public boolean checkTarget(String namespace, List<String> tables, int regionCount)
+        throws IOException {
       process.injectFault();
       if (publishedNamespaces.contains(namespace)) {
         throw new RefusedException("namespace " + namespace + " has the tables " + tables);
