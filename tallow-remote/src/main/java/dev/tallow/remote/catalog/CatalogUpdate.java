@@ -132,20 +132,36 @@ final class CatalogUpdate {
     reportGap(trimmed);
     for (TimedOperation timed : trimmed.operations()) {
       if (timed.operation() instanceof Operation.InvalidateTable invalidation) {
-        String message =
-            "table %s needs a new baseline: %s"
-                .formatted(invalidation.table(), invalidation.cause());
-        add(
-            new CatalogChange.AddEvent(
-                new Event(
-                    now,
-                    Event.Type.REBASELINE,
-                    tenant.name(),
-                    "backup",
-                    timed.commitTime(),
-                    null,
-                    message)));
+        reportInvalidation(invalidation, timed.commitTime());
       }
+    }
+  }
+
+  /**
+   * Reports each cause once per baseline of the table. The log has an operation at each end of a
+   * lost range, and for each region that shares the cause.
+   */
+  private void reportInvalidation(Operation.InvalidateTable invalidation, long commitTime) {
+    String table = invalidation.table();
+    String message = "table %s needs a new baseline: %s".formatted(table, invalidation.cause());
+    long baselineCut =
+        state.backups().stream()
+            .flatMap(backup -> backup.findStored().stream())
+            .filter(full -> full.tables() == null || full.tables().contains(table))
+            .mapToLong(Backup.Stored::cut)
+            .filter(cut -> cut < commitTime)
+            .max()
+            .orElse(0);
+    if (state.events().stream()
+        .noneMatch(
+            event ->
+                event.message().equals(message)
+                    && event.gapFrom() != null
+                    && event.gapFrom() > baselineCut)) {
+      add(
+          new CatalogChange.AddEvent(
+              new Event(
+                  now, Event.Type.REBASELINE, tenant.name(), "backup", commitTime, null, message)));
     }
   }
 

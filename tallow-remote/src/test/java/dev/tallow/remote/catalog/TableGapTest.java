@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
@@ -61,6 +62,20 @@ class TableGapTest {
     RestorePlan plan = Chains.planBackup(TENANT, catalog.refresh(), incremental.id());
     assertThat(plan.anchor().id()).isEqualTo(anchor.id());
     assertThat(plan.tableFulls()).containsExactly(tableFull);
+  }
+
+  @Test
+  void oneCauseIsReportedOncePerBaselineOfItsTable() throws IOException {
+    long first = invalidateTable("a");
+    invalidateTable("a");
+    long other = invalidateTable("b");
+    completeTableFull("a", "b");
+    long repeated = invalidateTable("a");
+
+    assertThat(catalog.refresh().events())
+        .filteredOn(event -> event.type() == Event.Type.REBASELINE)
+        .extracting(Event::gapFrom)
+        .containsExactly(first, other, repeated);
   }
 
   @Test
