@@ -9,6 +9,7 @@ import dev.tallow.plugin.source.NamespaceDirectories;
 import dev.tallow.plugin.source.ServerRecords;
 import dev.tallow.plugin.source.SpoolContinuity;
 import dev.tallow.plugin.source.StoreMarker;
+import dev.tallow.plugin.source.WalFileName;
 import dev.tallow.source.capture.WalSource.Loss;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -77,11 +78,12 @@ record SourceCluster(
     if (breach.isPresent()) {
       return new Loss(fileName, tenants, new Gap(Gap.Cause.CAP_BREACH, breach.get().message()));
     }
+    String file = WalFileName.describeFile(fileName);
     // An older spool lacks later holds, and its cursors precede files that were released.
     String message =
         SpoolContinuity.findResetSince(control, flags, holdTime)
-            .map(reset -> fileName + " was no longer held: " + reset)
-            .orElse(fileName + " was deleted before capture; run tallow check");
+            .map(reset -> file + " was no longer held: " + reset)
+            .orElse(file + " was deleted before capture; run tallow check");
     return createLoss(fileName, tenants, message);
   }
 

@@ -119,7 +119,7 @@ final class StreamReader implements Closeable {
     WalChain chain = getChain(batch, end);
     batch.position = new WalOffset(chain.getFirstFile(), 0);
     if (!chain.isContiguousFromStart()) {
-      addChainLoss(batch, "the start of its stream");
+      addChainLoss(batch);
     }
     return batch;
   }
@@ -129,15 +129,15 @@ final class StreamReader implements Closeable {
     WalChain chain = getChain(batch, end);
     batch.position = new WalOffset(chain.getNextFile(file), 0);
     if (!chain.isContiguousAfter(file)) {
-      addChainLoss(batch, file.toString());
+      addChainLoss(batch);
     }
   }
 
-  private void addChainLoss(Batch batch, String cursor) throws IOException {
+  private void addChainLoss(Batch batch) throws IOException {
     WalFileName file = batch.position.file();
     String message =
-        "the WALs between %s and %s were released, so the spool's cursor is outdated"
-            .formatted(cursor, file);
+        "the log before %s was released, so the spool's cursor is outdated"
+            .formatted(WalFileName.describeFile(file.toString()));
     batch.addLoss(SourceCluster.createLoss(file + "/link", cluster.listTenantsOn(server), message));
   }
 
@@ -214,7 +214,12 @@ final class StreamReader implements Closeable {
   private Loss createDamageLoss(Batch batch, WalOffset end, boolean open, IOException cause)
       throws IOException {
     String id = batch.position.file() + (open ? "@" + end.offset() : "");
-    return SourceCluster.createLoss(id, cluster.listTenantsOn(server), "" + cause.getMessage());
+    return SourceCluster.createLoss(
+        id,
+        cluster.listTenantsOn(server),
+        WalFileName.describeFile(batch.position.file().toString())
+            + " cannot be read: "
+            + cause.getMessage());
   }
 
   /** HBase closes a rolled file in the background, after the next one is in use. */

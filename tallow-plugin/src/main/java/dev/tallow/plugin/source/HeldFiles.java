@@ -133,7 +133,11 @@ final class HeldFiles {
   private void recordRelease(FileStatus file, Policy policy, Configuration configuration) {
     String cause =
         "%s (%d bytes) was released uncaptured: %d of %d bytes of held files were in use"
-            .formatted(file.getPath().getName(), file.getLen(), heldBytes, budget.getLimitBytes());
+            .formatted(
+                WalFileName.describeFile(file.getPath().getName()),
+                file.getLen(),
+                heldBytes,
+                budget.getLimitBytes());
     try {
       ControlDirectory control = ControlDirectory.open(configuration);
       policy.recordRelease(control, file, control.findAttachTime().isPresent(), cause);

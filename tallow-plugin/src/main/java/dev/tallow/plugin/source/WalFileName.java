@@ -2,6 +2,7 @@ package dev.tallow.plugin.source;
 
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,6 +30,16 @@ public record WalFileName(String server, String stream, long number)
   public static WalFileName parse(String name) {
     return tryParse(name)
         .orElseThrow(() -> new IllegalArgumentException("'" + name + "' is not a WAL file name"));
+  }
+
+  /** Describes a WAL by its server and creation time, and any other file by {@code name}. */
+  public static String describeFile(String name) {
+    return tryParse(name)
+        .map(
+            file ->
+                "the WAL that %s began at %s"
+                    .formatted(file.server, Instant.ofEpochMilli(file.number)))
+        .orElse(name);
   }
 
   @Override
