@@ -109,8 +109,8 @@ final class RestoreCommand extends Subcommand {
             allowOtherTenant);
     RestoreView job =
         getRemoteApi().post("/v1/restores", request, SUBMIT_TIMEOUT, RestoreView.class);
-    return RestoresCommand.reportJob(
-        this, detach ? job : RestoresCommand.waitForJob(getRemoteApi(), job.id()));
+    RestoresCommand.Client jobs = new RestoresCommand.Client(this);
+    return detach ? jobs.reportJob(job) : jobs.followJob(job.id());
   }
 
   /**

@@ -2,10 +2,8 @@ package dev.tallow.cli;
 
 import dev.tallow.common.config.Units;
 import dev.tallow.remote.restore.RestoreStatus;
-import dev.tallow.rpc.api.ApiClient;
 import dev.tallow.rpc.api.RestoreView;
 import java.io.IOException;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -39,89 +37,66 @@ final class RestoresCommand extends Subcommand {
       @Parameters(paramLabel = "ID") String id,
       @Option(names = "--wait", description = "Return when the job has ended.") boolean waitForEnd)
       throws IOException, InterruptedException {
-    return reportJob(
-        this, waitForEnd ? waitForJob(getRemoteApi(), id) : readJob(getRemoteApi(), id));
+    return waitForEnd ? new Client(this).followJob(id) : new Client(this).showJob(id);
   }
 
   @Command(name = "cancel", description = "Cancel a running job.")
   void cancelJob(@Parameters(paramLabel = "ID") String id)
       throws IOException, InterruptedException {
-    RestoreView job = changeJob(id, "cancel");
-    print(job, () -> formatJob(job));
+    new Client(this).cancelJob(id);
   }
 
   @Command(
       name = "resume",
       description = "Wait for a running job, continue a failed one, or restore its cut again.")
   int resumeJob(@Parameters(paramLabel = "ID") String id) throws IOException, InterruptedException {
-    return reportJob(this, waitForJob(getRemoteApi(), changeJob(id, "resume").id()));
+    return new Client(this).resumeJob(id);
   }
 
-  private RestoreView changeJob(String id, String action) throws IOException, InterruptedException {
-    return getRemoteApi()
-        .post(
-            ApiClient.formatPath("/v1/restores/%s/%s", id, action),
-            Map.of(),
-            RestoreCommand.SUBMIT_TIMEOUT,
-            RestoreView.class);
-  }
-
-  static RestoreView waitForJob(ApiClient api, String id) throws IOException, InterruptedException {
-    try (ProgressLine progress = new ProgressLine()) {
-      return new Poller(null)
-          .poll(
-              () -> {
-                RestoreView job = readJob(api, id);
-                progress.update(
-                    "restore "
-                        + id
-                        + ": "
-                        + ProgressLine.formatProgress(
-                            job.progress(),
-                            job.rawBytes(),
-                            job.bytesPerSecond(),
-                            job.etaSeconds()));
-                return Optional.of(job)
-                    .filter(candidate -> candidate.state() != RestoreStatus.State.RUNNING);
-              },
-              () -> "restore " + id + " is still running");
+  /** The client of restore jobs. */
+  static final class Client extends JobClient<RestoreView> {
+    Client(Subcommand command) {
+      super(command, "restore", RestoreView.class);
     }
-  }
 
-  /** Prints a job and returns the exit code. */
-  static int reportJob(Subcommand command, RestoreView job) throws IOException {
-    command.print(job, () -> formatJob(job));
-    job.warnings().forEach(warning -> System.err.println("tallow: warning: " + warning));
-    if (job.state() == RestoreStatus.State.RUNNING || job.state() == RestoreStatus.State.COMPLETE) {
-      return 0;
+    @Override
+    Summary summarizeJob(RestoreView job) {
+      boolean running = job.state() == RestoreStatus.State.RUNNING;
+      return new Summary(
+          job.id(),
+          running,
+          job.warnings(),
+          running || job.state() == RestoreStatus.State.COMPLETE
+              ? Optional.empty()
+              : Optional.of(Objects.requireNonNullElse(job.error(), "it was cancelled")));
     }
-    System.err.println(
-        "tallow: restore "
-            + job.id()
-            + " did not complete: "
-            + Objects.requireNonNullElse(job.error(), "it was cancelled"));
-    return TallowCommand.FAILURE;
-  }
 
-  private static RestoreView readJob(ApiClient api, String id)
-      throws IOException, InterruptedException {
-    return api.get(ApiClient.formatPath("/v1/restores/%s", id), RestoreView.class);
-  }
+    @Override
+    void showProgress(RestoreView job, ProgressLine progress) {
+      progress.update(
+          "restore "
+              + job.id()
+              + ": "
+              + ProgressLine.formatProgress(
+                  job.progress(), job.rawBytes(), job.bytesPerSecond(), job.etaSeconds()));
+    }
 
-  private static String formatJob(RestoreView job) {
-    return new TextTable()
-        .addRow("Restore", job.id())
-        .addRow("State", job.state())
-        .addRow("Cut", job.cut())
-        .addRow("Namespace", job.namespace())
-        .addRow("Tables", String.join(", ", job.tables()))
-        .addRow("Rows", job.rowCount())
-        .addRow(
-            "Loaded",
-            Units.formatSize(job.rawBytes())
-                + " at "
-                + Units.formatSize(job.bytesPerSecond())
-                + "/s")
-        .toString();
+    @Override
+    String formatJob(RestoreView job) {
+      return new TextTable()
+          .addRow("Restore", job.id())
+          .addRow("State", job.state())
+          .addRow("Cut", job.cut())
+          .addRow("Namespace", job.namespace())
+          .addRow("Tables", String.join(", ", job.tables()))
+          .addRow("Rows", job.rowCount())
+          .addRow(
+              "Loaded",
+              Units.formatSize(job.rawBytes())
+                  + " at "
+                  + Units.formatSize(job.bytesPerSecond())
+                  + "/s")
+          .toString();
+    }
   }
 }

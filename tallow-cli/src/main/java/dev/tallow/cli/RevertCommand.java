@@ -65,7 +65,7 @@ final class RevertCommand extends Subcommand {
     RevertView job =
         getRemoteApi()
             .post("/v1/reverts", request, RestoreCommand.SUBMIT_TIMEOUT, RevertView.class);
-    return RevertsCommand.reportJob(
-        this, detach ? job : RevertsCommand.waitForJob(getRemoteApi(), job.id()));
+    RevertsCommand.Client jobs = new RevertsCommand.Client(this);
+    return detach ? jobs.reportJob(job) : jobs.followJob(job.id());
   }
 }
