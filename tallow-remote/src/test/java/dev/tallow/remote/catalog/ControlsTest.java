@@ -12,6 +12,7 @@ import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.model.TimedOperation;
+import dev.tallow.common.store.ObjectStore;
 import dev.tallow.remote.receive.LogReceiver;
 import dev.tallow.remote.standby.StandbyControl;
 import java.io.IOException;
@@ -48,6 +49,26 @@ class ControlsTest {
     fixture.repository.open(TENANT).setHold(null);
     fixture.collect(Map.of("policy.retention", "1s"));
     assertThat(fixture.list("fulls")).hasSize(1);
+  }
+
+  @Test
+  void pendingCommitOfAFailedHoldCannotFollowARelease() throws IOException {
+    fixture.appendRow();
+    fixture.repository.open(TENANT).setHold(new Controls.Hold(fixture.time.get(), "test"));
+    ObjectStore objects = fixture.storage.objects();
+    String commitName =
+        fixture.list("catalog").stream()
+            .map(entry -> fixture.catalog.getDirectory() + "/catalog/" + entry.name())
+            .max(String::compareTo)
+            .orElseThrow();
+    byte[] pendingCommit = objects.read(commitName);
+    objects.delete(commitName);
+    assertThat(fixture.catalog.refresh().controls().hold()).isNull();
+
+    fixture.repository.open(TENANT).setHold(null);
+    objects.create(commitName, pendingCommit);
+
+    assertThat(fixture.catalog.refresh().controls().hold()).isNull();
   }
 
   @Test
