@@ -42,7 +42,18 @@ final class Campaign {
 
   /** Throws if the tenants do not recover; everything else that is wrong becomes a finding. */
   void run() throws IOException, InterruptedException {
-    waitForRecovery();
+    try (Loops supervisor = new Loops(log)) {
+      if (options.ownsCluster()) {
+        supervisor.start("supervisor", Duration.ofSeconds(1), rig.processes()::restartExitedNodes);
+      }
+      waitForRecovery();
+      runAuditedFaults();
+      checkFinalState();
+    }
+    recordSourceChanges();
+  }
+
+  private void runAuditedFaults() throws IOException, InterruptedException {
     try (Loops audits = new Loops(log)) {
       startAudits(audits);
       try (Loops samplers = new Loops(log)) {
@@ -62,8 +73,6 @@ final class Campaign {
       log.add("restores not attempted in time", copies.getPendingCount());
       recordSourceChanges();
     }
-    checkFinalState();
-    recordSourceChanges();
   }
 
   private void recordSourceChanges() {
@@ -79,9 +88,6 @@ final class Campaign {
         new Path(
             rig.cluster().loadConfiguration(Site.SOURCE).get(HConstants.HBASE_DIR),
             HConstants.HREGION_OLDLOGDIR_NAME);
-    if (options.ownsCluster()) {
-      loops.start("supervisor", Duration.ofSeconds(1), rig.processes()::restartExitedNodes);
-    }
     loops.start(
         "cap",
         Duration.ofMillis(500),
@@ -141,7 +147,7 @@ final class Campaign {
     if (hasSwap) {
       // The rollback takes away backups that are still to be checked.
       copies.waitUntilDrained(options.getRoundDuration().dividedBy(4));
-      events.pollEvents(rig.cli());
+      events.collectEvents(rig.cli());
       copies.runExclusively(() -> swaps.runSwap(swap));
       waitForRecovery();
     }
@@ -200,7 +206,7 @@ final class Campaign {
         }
       }
     }
-    events.pollEvents(rig.cli());
+    events.collectEvents(rig.cli());
     if (options.ownsCluster()) {
       rig.processes().checkPluginAborts();
     }

@@ -1,6 +1,8 @@
 package dev.tallow.bench.faults;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import dev.tallow.devcluster.client.TallowCli;
 import dev.tallow.workload.CheckResult;
 import dev.tallow.workload.Cut;
@@ -15,7 +17,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.hadoop.hbase.TableName;
@@ -36,7 +37,7 @@ final class CopyAudit {
   private final Map<String, Long> firstCuts = new ConcurrentHashMap<>();
   private final Queue<Check> queue = new ConcurrentLinkedQueue<>();
   private final Queue<Check> checkedBackups = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger pendingCount = new AtomicInteger();
+  private final Multiset<Long> pendingCuts = ConcurrentHashMultiset.create();
   private final ReadWriteLock rollbackLock = new ReentrantReadWriteLock(true);
 
   /** A cut that Tallow reported restorable at {@code reportTime}; a sampled time has no backup. */
@@ -55,12 +56,12 @@ final class CopyAudit {
   }
 
   int getPendingCount() {
-    return pendingCount.get();
+    return pendingCuts.size();
   }
 
   void waitUntilDrained(Duration timeout) throws InterruptedException {
     long deadline = System.nanoTime() + timeout.toNanos();
-    while (pendingCount.get() > 0 && System.nanoTime() < deadline) {
+    while (!pendingCuts.isEmpty() && System.nanoTime() < deadline) {
       Thread.sleep(500);
     }
   }
@@ -105,7 +106,7 @@ final class CopyAudit {
   void expireCheckedBackup() throws IOException, InterruptedException {
     Check oldest = checkedBackups.peek();
     long firstPendingCut =
-        queue.stream().mapToLong(Check::cut).min().orElse(System.currentTimeMillis());
+        pendingCuts.elementSet().stream().min(Long::compare).orElse(System.currentTimeMillis());
     if (oldest != null && oldest.cut() < firstPendingCut - 2 * SAMPLE_RANGE_MILLIS) {
       checkedBackups.remove();
       String id = Objects.requireNonNull(oldest.backup()).id();
@@ -115,7 +116,7 @@ final class CopyAudit {
   }
 
   private void addCheck(Check check) {
-    pendingCount.incrementAndGet();
+    pendingCuts.add(check.cut());
     queue.add(check);
   }
 
@@ -144,7 +145,7 @@ final class CopyAudit {
       }
     } finally {
       rollbackLock.readLock().unlock();
-      pendingCount.decrementAndGet();
+      pendingCuts.remove(check.cut());
     }
   }
 

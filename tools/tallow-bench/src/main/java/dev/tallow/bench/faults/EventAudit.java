@@ -66,6 +66,11 @@ final class EventAudit {
     }
   }
 
+  /** Polls until both sites have answered, so that no event up to now stays unchecked. */
+  void collectEvents(TallowCli cli) throws IOException, InterruptedException {
+    Loops.retryStep(() -> pollEvents(cli));
+  }
+
   void addEvent(Reported event) {
     String key =
         event.type()

@@ -73,7 +73,7 @@ record OverloadPhases(Rig rig, EventAudit events, SplittableRandom random) {
         return;
       }
       Thread.sleep(1000);
-      events.pollEvents(rig.cli());
+      events.collectEvents(rig.cli());
     }
   }
 
