@@ -66,6 +66,9 @@ record DeadServerSampler(SourceCluster cluster, ServerRegistry registry) {
               server, "intents", "stopped while it committed a bulk load or a major compaction"));
     }
     if (!records.isCovered()) {
+      for (WalFileName file : cluster.wals().listUnsplitFiles(server)) {
+        cluster.control().claimArchivedWal(file, cluster.wals().getLastWriteBound(file));
+      }
       registry.claimArchivedWals();
     }
     // Links come last and take precedence, because a cleaner also holds the file of a failed roll.

@@ -5,6 +5,7 @@ import dev.tallow.plugin.source.WalFileName;
 import java.io.Closeable;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds WAL files as HBase moves them from a server's directory to the archive. */
 final class WalDirectories implements Closeable {
   private static final String SPLITTING_SUFFIX = "-splitting";
+  private static final Duration SPLIT_TIMEOUT = Duration.ofSeconds(30);
 
   private final FileSystem fileSystem;
   private final Path live;
@@ -74,10 +76,27 @@ final class WalDirectories implements Closeable {
     return fileSystem.exists(new Path(live, server));
   }
 
-  /** HBase may leave the directory behind with only a WAL of hbase:meta in it. */
+  /**
+   * Whether HBase is still expected to close and archive a dead server's files. The wait is
+   * limited, because a crash procedure can fail and is then not repeated until a master starts.
+   */
   boolean isSplitting(String server) throws IOException {
+    return !listUnsplitFiles(server).isEmpty()
+        && System.currentTimeMillis() - getMembershipChangeTime() < SPLIT_TIMEOUT.toMillis();
+  }
+
+  /** Lists the files of a dead server that are not archived, except the WALs of hbase:meta. */
+  List<WalFileName> listUnsplitFiles(String server) throws IOException {
     return listDirectory(new Path(live, server + SPLITTING_SUFFIX)).stream()
-        .anyMatch(status -> WalFileName.tryParse(status.getPath().getName()).isPresent());
+        .flatMap(status -> WalFileName.tryParse(status.getPath().getName()).stream())
+        .toList();
+  }
+
+  /** Returns a time that no write to {@code file} follows. */
+  long getLastWriteBound(WalFileName file) throws IOException {
+    return findClosedLength(file).isEmpty()
+        ? Long.MAX_VALUE
+        : applyToFile(file, (system, path) -> system.getFileStatus(path).getModificationTime());
   }
 
   /** Lists the archived WAL files with their modification times. */
@@ -139,8 +158,8 @@ final class WalDirectories implements Closeable {
   }
 
   /**
-   * Starts lease recovery of an archived file of a dead server. An aborting RegionServer archives a
-   * WAL that it could not close, and HBase never recovers such a file.
+   * Starts lease recovery of a dead server's file that HBase does not split. An aborting
+   * RegionServer, for example, archives a WAL that it could not close.
    */
   void recoverAbandonedFile(WalFileName file) throws IOException {
     if (!isLive(file.server()) && !isSplitting(file.server())) {

@@ -27,6 +27,7 @@ import org.apache.hadoop.fs.FsShell;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
@@ -48,6 +49,8 @@ import org.apache.phoenix.hbase.index.util.VersionUtil;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Every acknowledged write is restored or lies in a reported gap, whatever happens to the spool.
@@ -176,20 +179,31 @@ class CaptureCompletenessIT {
     assertRestoreIsRefused(tenant, lostTime);
   }
 
-  @Test
-  void archivedWalThatWasLeftOpenIsCaptured() throws Exception {
-    Tenant tenant = createTenant("unclosed");
+  @ParameterizedTest
+  @ValueSource(strings = {"archived", "unsplit"})
+  void walThatHBaseLeavesOpenIsCaptured(String location) throws Exception {
+    Tenant tenant = createTenant(location);
     waitUntilCurrent(tenant);
     FIXTURE.getCluster().killNode(AGENT);
     tenant.putRows();
-    long startCode = Iterables.getOnlyElement(admin.getRegionServers()).getStartCode();
+    ServerName server = Iterables.getOnlyElement(admin.getRegionServers());
     FIXTURE.getCluster().killNode(REGION_SERVER);
     FIXTURE.getCluster().startNode(REGION_SERVER);
     assertThat(countRows(source, tenant.name)).isEqualTo(tenant.rowCount);
-    FileStatus[] wals = fileSystem.globStatus(new Path("/hbase/oldWALs/*" + startCode + ".[0-9]*"));
+    FileStatus[] wals =
+        fileSystem.globStatus(new Path("/hbase/oldWALs/*" + server.getStartCode() + ".[0-9]*"));
+    Path wal = wals[wals.length - 1].getPath();
+    Path splitting = new Path("/hbase/WALs/" + server + "-splitting");
+    if (location.equals("unsplit")) {
+      // This is what a crash procedure leaves that failed a minute ago.
+      fileSystem.mkdirs(splitting);
+      assertThat(fileSystem.rename(wal, splitting)).isTrue();
+      fileSystem.setTimes(splitting.getParent(), System.currentTimeMillis() - 60_000, -1);
+      wal = new Path(splitting, wal.getName());
+    }
 
     // This client holds the lease, as a RegionServer does that aborts without closing its WAL.
-    FSDataOutputStream output = fileSystem.append(wals[wals.length - 1].getPath());
+    FSDataOutputStream output = fileSystem.append(wal);
     try {
       FIXTURE.getCluster().startNode(AGENT);
 
@@ -197,6 +211,7 @@ class CaptureCompletenessIT {
       assertThat(listLosses(tenant.name)).isEmpty();
     } finally {
       IOUtils.closeStream(output);
+      fileSystem.delete(splitting, true);
     }
   }
 
