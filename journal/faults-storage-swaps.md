@@ -36,23 +36,37 @@ None found a wrong result.
 | commit, seed | faults | outcome |
 | --- | --- | --- |
 | a90b51f4, 71 | 1,013, complete | Four reported re-baselines of the bulk-loaded table were not justified. Two said that a file was deleted before capture, just after a spool rollback. Two said that a pending load's record was damaged or from an older spool, before any swap. See below. |
-| 7ee470c5, 73 | 333 | A fault of the campaign, still open: a delayed `hold` took effect after its `release`. |
+| 7ee470c5, 73 | 333 | A tenant stayed on hold after its `release`. The log is lost; both possible causes are fixed (see below). |
 | 7ee470c5, 192 | 269 | All tenants stalled, and then breached the cap. A RegionServer aborted while it created its first WAL, and archived the file without closing it. HBase had nothing to split, so only HDFS's hard lease limit would have closed it. The agent now starts lease recovery for an archived WAL of a dead server. |
-| 7ee470c5, 72 | 1,125, stopped before its last checks | Every tenant got `standby_data_loss` and a reload, 0.4 s after a remote master had initialized. The inferred cause is that the master's namespace cache was still empty, and its `NamespaceNotFoundException` was taken for a lost copy although the fence had just been read. That exception now fails the check, which is repeated. No test reproduces it. |
+| 7ee470c5, 72 | 1,125, stopped before its last checks | Every tenant got `standby_data_loss` and a reload, 0.4 s after a remote master had initialized. The cause is not proven (see below). |
+| 2d54825c, 201 | 564 | All tenants stalled, and then breached the cap. After two master failovers, HBase's crash procedure for a RegionServer failed with a `NullPointerException`, so its WAL was never split, and capture waited for that. Capture now waits 30 s. With the new agents, the stalled cluster recovered within 30 s. |
+| before b15046cc, 202 | 253, stopped | No finding. Stopped to free the machine. |
 
-## The four re-baselines of seed 71
+## A master's listing proves no absence
 
-A table's loss is two events, one at each end of its range, so there were two losses. The run's logs were
-not kept. The first cause is therefore inferred from the code, and reproduced only by unit tests.
+The first guess for seed 72 was an empty namespace cache in the new master. HBase's source refutes it:
+`TableNamespaceManager` fills the cache before the master answers.
 
-| candidate for the unusable record | verdict |
-| --- | --- |
-| It was read while it was written, was left by a killed server, or had a stale length. | Impossible. The content is an attribute, and the file is renamed into place afterwards. |
-| A region's opening listed a dead master's counter, and the new master deleted its copy before the comparison. | Probable, and fixed. The opening took that for an older spool and recorded a reset, without any gap. Every earlier pending record was then unusable. |
-| The NameNode refused the read of the attribute, as it does while it starts. | Fixed. Any refusal counted as "attributes are disabled", and the empty file then failed its checksum. No NameNode had been killed by then. |
+The source shows another way. `FSUtils.BlackListDirFilter` and `FSTableDescriptors.get` swallow an
+`IOException`, so a namespace's listing succeeds without each table whose HDFS call failed. A new master is
+the most exposed, because it has cached no descriptor. The standby took such a listing for a lost table. At
+the source, a full would have lacked the table, and a failback would have kept one that it must drop.
 
-The missing file is a true consequence of the rollback. The older cursor precedes a load that was sealed,
-released and compacted, and the older spool lacks later holds. The message sent the operator to
-`tallow check`; it now names the swap and when it was detected, and the campaign compares that time.
-Dropping such losses, because the swap's gap covers them, was rejected: a load that was recorded before the
-swap can commit after the re-baseline's snapshot.
+Listings now add the tables that have a state and a region in `hbase:meta`, where a failed read is an error.
+A state alone would not do, because clusters keep orphaned ones. A stale read from a paused RegionServer could
+also explain the run, so a loss of the standby now needs two reads, and its event names the evidence.
+
+## A hold after its release
+
+A repository rollback brings back the holds of its copy, and a hold is active for a third of each round. The
+campaign now repeats its releases, as the runbook tells operators to. Separately, a `release` without a hold
+committed nothing, so the commit of a `hold` that had failed with an unknown outcome could still follow it.
+Both commands now always commit, which takes that version. Ordering requests by time was rejected, because one
+wrong clock would then block a hold. A request that a live server is still processing after its client has lost
+the connection can still take effect later; `status` shows it.
+
+## Restore attempts
+
+In seed 201, 77 restore attempts failed, about half of them because the campaign had filled the repository. One
+check needed seven of its eight attempts, so a long run would fail by chance. An attempt that an injected quota
+refuses no longer counts.

@@ -137,11 +137,7 @@ final class CopyAudit {
         Thread.sleep(check.attempt() * 2000L);
         addCheck(
             new Check(
-                check.tenant(),
-                check.backup(),
-                check.cut(),
-                check.reportTime(),
-                nextAttempt));
+                check.tenant(), check.backup(), check.cut(), check.reportTime(), nextAttempt));
       } else {
         log.addFinding(check + " does not restore: " + e);
       }
