@@ -145,6 +145,9 @@ final class HFileSetWriter implements Closeable {
   public void close() throws IOException {
     try (fileSystem) {
       finishFiles();
+    } catch (IOException e) {
+      // HDFS rethrows the instance that failed a write, which try-with-resources cannot suppress.
+      throw new IOException("cannot finish the HFiles in " + directory + ": " + e.getMessage(), e);
     }
   }
 
