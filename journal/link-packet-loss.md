@@ -49,6 +49,15 @@ together, because one agent's doubling succeeds at the others' expense. A limit 
 left about 900 in all, but gave 612 at 1% and 716 at 0.01% with 6 + 6 on the busy host. On separate machines it gave 765, 774 and 761 at
 0.01%, 0.1% and 1%, with 781, 797 and 1,213 connections and 2.4 to 2.9 cores (one run each), so it is used.
 
+## Bursts of log beside a full
+
+The transport's benchmark keeps every pool busy. The whole product does not: in the `compressed` profile, with 2 + 2 processes, 240 Mbps and 0.01% loss,
+a full beside the log got 19 to 25 MB/s, of about 29 MB/s of TCP payload. Each agent had 18 to 26 connections in all. By reading, a burst of log
+waits for its pool, fulls pause meanwhile, and the burst ends before a probe can show a gain.
+
+Raising a pool's minimum from one connection per 50 Mbps to one per 10 Mbps, and nothing else, gave 26 to 28 MB/s in the same run, with about 50 connections
+per agent. At 800 Mbps the minimum rises from 16 to 32. The tables above predate it.
+
 ## Costs
 
 - One other CUBIC flow on a congested, lossless 200 Mbps link got 66 Mbps beside the old transport, and 3 to 18 Mbps beside

@@ -16,8 +16,11 @@ final class StripeLimit {
   private static final int MAX_INITIAL_COUNT = 32;
   private static final int MAX_COUNT = 640;
 
-  /** The limit starts at one connection for each 50 Mbps of {@code link.bandwidth}. */
-  private static final long INITIAL_BYTES_PER_SECOND = 6_250_000;
+  /**
+   * The limit is at least one connection for each 10 Mbps of {@code link.bandwidth}. Log arrives in
+   * bursts that end before a probe does, and fulls pause while it waits.
+   */
+  private static final long INITIAL_BYTES_PER_SECOND = 1_250_000;
 
   /** It grows to at most one connection for each 1.25 Mbps. */
   private static final long MIN_BYTES_PER_SECOND = 156_250;

@@ -169,8 +169,8 @@ class ServerSessionTest implements ServerSession.Events {
     measureRate(5);
     assertThat(measureRate(100)).isGreaterThan(linkRate * 98 / 100);
     assertThat(channels)
-        .as("the control connection, 16 others and one probe")
-        .hasSizeLessThanOrEqualTo(33);
+        .as("the control connection, the minimum of 32 others and one probe")
+        .hasSizeLessThanOrEqualTo(65);
   }
 
   @Test

@@ -52,11 +52,10 @@ class ManualIT {
             .findFirst()
             .orElseThrow();
     int end = tour.indexOf("bin/tallow dev down");
-    try {
+    AutoCloseable shutdown = () -> guide.runExample(tour.substring(end));
+    try (shutdown) {
       assertThat(guide.runExample(tour.substring(0, end))).contains(TENANT, "copy");
       runOperatorPages(cluster);
-    } finally {
-      guide.runExample(tour.substring(end));
     }
   }
 
