@@ -23,6 +23,11 @@ public final class CatalogSettings {
           "repository.compacted-segment-size",
           "16GiB",
           "raw size at which log compaction stops merging");
+  public static final Setting<Long> SCRUB_STEP_SIZE =
+      Setting.ofSize(
+          "repository.scrub-step-size",
+          "2GiB",
+          "stored bytes of one tenant that a scrub reads in each maintenance pass");
   public static final Setting<Duration> ORPHAN_AGE =
       Setting.ofDuration(
           "repository.orphan-age", "6h", "age at which an object that no commit took is deleted");

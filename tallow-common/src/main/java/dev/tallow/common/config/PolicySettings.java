@@ -42,6 +42,12 @@ public final class PolicySettings {
       Setting.ofDuration(
           "policy.drill-interval", "30d", "time between drills; tenants are spread over it");
 
+  public static final Setting<Duration> SCRUB_INTERVAL =
+      Setting.ofDuration(
+          "policy.scrub-interval",
+          "14d",
+          "time between checks of the fulls' chunks; tenants are spread over it");
+
   private PolicySettings() {}
 
   private static int parsePriority(String text) {

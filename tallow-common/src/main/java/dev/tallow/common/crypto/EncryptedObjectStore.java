@@ -37,6 +37,11 @@ public final class EncryptedObjectStore implements ObjectStore {
   }
 
   @Override
+  public void replaceDurably(String name, byte[] content) throws IOException {
+    store.replaceDurably(name, encrypt(name, content));
+  }
+
+  @Override
   public void createUnique(String name, byte[] content) throws IOException {
     store.createUnique(name, encrypt(name, content));
   }

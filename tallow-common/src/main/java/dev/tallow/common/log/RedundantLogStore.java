@@ -39,6 +39,11 @@ public final class RedundantLogStore implements ObjectStore {
   }
 
   @Override
+  public void replaceDurably(String name, byte[] content) throws IOException {
+    store.replaceDurably(name, encode(name, content));
+  }
+
+  @Override
   public void createUnique(String name, byte[] content) throws IOException {
     store.createUnique(name, encode(name, content));
   }

@@ -60,6 +60,16 @@ public final class FileObjectStore extends StagedObjectStore {
     Files.move(stage(content), target, StandardCopyOption.ATOMIC_MOVE);
   }
 
+  @Override
+  public void replaceDurably(String name, byte[] content) throws IOException {
+    Path target = resolve(name);
+    Path parent = createParent(target);
+    Path staged = stage(content);
+    syncPath(staged);
+    Files.move(staged, target, StandardCopyOption.ATOMIC_MOVE);
+    syncPath(parent);
+  }
+
   private Path stage(byte[] content) throws IOException {
     Path staged = resolve(newStagingName());
     createParent(staged);

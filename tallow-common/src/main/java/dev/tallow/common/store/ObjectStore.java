@@ -31,6 +31,11 @@ public interface ObjectStore {
   /** Atomically replaces an advisory object, such as a status report. Not synced to disk. */
   void replace(String name, byte[] content) throws IOException;
 
+  /** As {@link #replace}, and synced to disk, for the repair of a damaged object. */
+  default void replaceDurably(String name, byte[] content) throws IOException {
+    replace(name, content);
+  }
+
   /** Reads a whole object, or throws {@link java.io.FileNotFoundException}. */
   byte[] read(String name) throws IOException;
 

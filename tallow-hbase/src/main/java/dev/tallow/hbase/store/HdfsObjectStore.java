@@ -88,6 +88,11 @@ final class HdfsObjectStore extends StagedObjectStore {
     publish(stage(content, EnumSet.of(CreateFlag.CREATE)), target, Options.Rename.OVERWRITE);
   }
 
+  @Override
+  public void replaceDurably(String name, byte[] content) throws IOException {
+    publish(stage(content, getSyncFlags()), resolve(name), Options.Rename.OVERWRITE);
+  }
+
   private Path stage(byte[] content, EnumSet<CreateFlag> flags) throws IOException {
     Path staged = resolve(newStagingName());
     writeFile(staged, content, flags);

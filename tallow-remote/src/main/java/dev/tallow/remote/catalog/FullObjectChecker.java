@@ -1,5 +1,6 @@
 package dev.tallow.remote.catalog;
 
+import com.google.common.collect.Lists;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.FullManifest.Chunk;
 import dev.tallow.common.model.ObjectRef;
@@ -7,6 +8,7 @@ import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.store.Checksums;
 import dev.tallow.common.store.ChunkIndexes;
 import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.store.Storage;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -22,6 +24,9 @@ import java.util.Optional;
  * runs once.
  */
 final class FullObjectChecker {
+  /** A full of 10 TB has 10,000 indexes, which are read in parallel groups of this size. */
+  private static final int MAX_SEQUENTIAL_COUNT = 64;
+
   private final Storage storage;
   private final String fullDirectory;
 
@@ -40,6 +45,9 @@ final class FullObjectChecker {
    */
   static void requireObjects(TenantRepository catalog, String backupId, Backup.Stored stored)
       throws IOException {
+    if (isStored(catalog, backupId)) {
+      return;
+    }
     Optional<String> missingPath;
     try {
       missingPath =
@@ -51,14 +59,17 @@ final class FullObjectChecker {
               .formatted(backupId));
     }
     // Another server may have stored the full with another manifest.
-    if (missingPath.isPresent()
-        && Chains.requireBackup(catalog.getTenant(), catalog.refresh(), backupId)
-            .findStored()
-            .isEmpty()) {
+    if (missingPath.isPresent() && !isStored(catalog, backupId)) {
       catalog.reportDamage(missingPath.get(), "it is missing or unreadable");
       throw new RefusedException(
           "full %s cannot be stored without object %s".formatted(backupId, missingPath.get()));
     }
+  }
+
+  private static boolean isStored(TenantRepository catalog, String backupId) throws IOException {
+    return Chains.requireBackup(catalog.getTenant(), catalog.refresh(), backupId)
+        .findStored()
+        .isPresent();
   }
 
   /**
@@ -69,8 +80,16 @@ final class FullObjectChecker {
   private Optional<String> findMissingObject(String manifestName) throws IOException {
     FullManifest manifest =
         storage.readDocument(fullDirectory + "/" + manifestName, FullManifest.class);
-    return findMissingInChunks(
-        manifest.tables().stream().flatMap(table -> table.chunks().stream()).toList());
+    List<Chunk> entries =
+        manifest.tables().stream().flatMap(table -> table.chunks().stream()).toList();
+    if (entries.size() <= MAX_SEQUENTIAL_COUNT) {
+      return findMissingInChunks(entries);
+    }
+    return IoFutures.mapAll(
+            Lists.partition(entries, MAX_SEQUENTIAL_COUNT), this::findMissingInChunks)
+        .stream()
+        .flatMap(Optional::stream)
+        .findFirst();
   }
 
   private Optional<String> findMissingInChunks(List<Chunk> chunks) throws IOException {
@@ -100,7 +119,7 @@ final class FullObjectChecker {
     }
   }
 
-  private boolean isListed(String path) throws IOException {
+  private synchronized boolean isListed(String path) throws IOException {
     int separatorIndex = path.lastIndexOf('/');
     String directory = path.substring(0, separatorIndex);
     long[] hashes = listings.get(directory);

@@ -1,9 +1,6 @@
 package dev.tallow.remote.catalog;
 
 import com.google.common.collect.Sets;
-import dev.tallow.common.model.FullManifest;
-import dev.tallow.common.model.FullManifest.Chunk;
-import dev.tallow.common.store.ChunkIndexes;
 import dev.tallow.common.store.CorruptObjectException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -81,21 +78,15 @@ final class SharedObjects {
    * Returns the names, in the tenant's directory, of other fulls' objects that {@code full} uses.
    */
   static Set<String> readNames(TenantRepository catalog, Backup full) throws IOException {
-    String directory = catalog.getFullDirectory(full.id());
-    ChunkIndexes indexes = new ChunkIndexes(catalog.getStorage(), directory);
-    String manifest = directory + "/" + full.findStored().orElseThrow().manifest();
     Set<String> names = new HashSet<>();
-    for (FullManifest.TableBaseline table :
-        catalog.getStorage().readDocument(manifest, FullManifest.class).tables()) {
-      for (Chunk entry : table.chunks()) {
-        for (Chunk chunk :
-            entry.index() == null ? List.of(entry) : indexes.readChunks(entry.index())) {
-          if (chunk.extent() != null && chunk.extent().backupId() != null) {
-            names.add(getDirectory(chunk.extent().backupId()) + "/" + chunk.runs().get(0).name());
-          }
-        }
-      }
-    }
+    StoredChunks.readManifest(catalog, full)
+        .visitChunks(
+            (table, chunk) -> {
+              if (chunk.extent() != null && chunk.extent().backupId() != null) {
+                names.add(
+                    getDirectory(chunk.extent().backupId()) + "/" + chunk.runs().get(0).name());
+              }
+            });
     return names;
   }
 

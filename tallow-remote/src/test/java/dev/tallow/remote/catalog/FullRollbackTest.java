@@ -101,6 +101,16 @@ class FullRollbackTest {
     assertUnrestorable(Backup.State.RUNNING);
   }
 
+  @Test
+  void retryOfAStoredFullReadsNoObject() throws IOException {
+    storeFull();
+    deleteObject("manifest");
+
+    storeFull();
+
+    assertThat(fixture.getBackup(backupId).findStored()).contains(stored);
+  }
+
   private void storeFull() throws IOException {
     catalog.storeFull(backupId, stored, 1, 1);
   }

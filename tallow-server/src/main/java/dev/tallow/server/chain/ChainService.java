@@ -1,5 +1,6 @@
 package dev.tallow.server.chain;
 
+import dev.tallow.remote.catalog.Scrubber;
 import dev.tallow.common.config.CatalogSettings;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.remote.catalog.ChainScheduler;
@@ -11,11 +12,15 @@ import dev.tallow.server.ServerContext;
 import java.time.Duration;
 import java.util.function.Supplier;
 
-/** Runs the schedule, proofs, compaction and collection of the tenants that this server owns. */
+/**
+ * Runs the schedule, proofs, scrubs, compaction and collection of the tenants that this server
+ * owns.
+ */
 public final class ChainService {
   private static final Duration SCHEDULE_INTERVAL = Duration.ofSeconds(1);
   private static final int THREAD_COUNT = 8;
   private static final int PROOF_THREAD_COUNT = 4;
+  private static final int SCRUB_THREAD_COUNT = 2;
 
   private ChainService() {}
 
@@ -34,6 +39,9 @@ public final class ChainService {
         "net-proof", () -> SCHEDULE_INTERVAL, PROOF_THREAD_COUNT, prover::runOnce);
     tasks.repeatForEach(
         "collection", interval, THREAD_COUNT, context::listOwnedTenants, collector::runOnce);
+    Scrubber scrubber = new Scrubber(repository, context.settings(), context.clock());
+    tasks.repeatForEach(
+        "scrub", interval, SCRUB_THREAD_COUNT, context::listOwnedTenants, scrubber::runOnce);
     int compactionThreadCount = context.settings().get().get(CatalogSettings.COMPACTION_THREADS);
     tasks.repeatForEach(
         "compaction",

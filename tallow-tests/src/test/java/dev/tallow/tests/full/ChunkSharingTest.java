@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.resolve.CellResolver;
@@ -13,12 +14,14 @@ import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Collector;
 import dev.tallow.remote.catalog.Eraser;
+import dev.tallow.remote.catalog.Scrubber;
 import dev.tallow.remote.catalog.Verifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -165,6 +168,79 @@ class ChunkSharingTest extends FullSimulationTestBase {
   }
 
   @Test
+  void scrubReadsSharedRunsOnceInEachIntervalAndResumesAfterRestarts() throws Exception {
+    start(1, SETTINGS);
+    putRows(table, 3_000, 1, 200);
+    Backup first = simulation.runFull(catalog);
+    simulation.source.rangeCount = 7;
+    simulation.runFull(catalog);
+    simulation.runFull(catalog);
+    expireAndCollect(first);
+    assertThat(runScrubSteps()).containsOnly(0L);
+
+    for (int round = 0; round < 2; round++) {
+      simulation.now += 18 * 24 * HOUR;
+      List<Long> stepBytes = runScrubSteps();
+
+      assertThat(stepBytes).allMatch(byteCount -> byteCount < first.storedBytes() / 2);
+      assertThat(stepBytes.stream().mapToLong(Long::longValue).sum())
+          .isBetween(first.storedBytes() * 95 / 100, first.storedBytes() * 120 / 100);
+      assertThat(runScrubSteps()).containsOnly(0L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void scrubFindsDamageAndRepairsItFromTheNextFull(long seed) throws Exception {
+    start(seed, SETTINGS);
+    putRows(table, 3_000, 1, 200);
+    simulation.faultProbability = 0.01;
+    Backup first = simulation.runFull(catalog);
+    simulation.source.rangeCount = 5;
+    Backup second = simulation.runFull(catalog);
+    List<Cell> expected = simulation.restoreTable(catalog, second, TABLE);
+    Path pack = getFirstObject(first);
+    if (seed % 2 == 0) {
+      expireAndCollect(first);
+      Files.delete(pack);
+    } else {
+      Files.write(pack, new byte[10], StandardOpenOption.WRITE);
+      // The pack's other runs then have no copy.
+      updateCells(index -> index > 200);
+    }
+
+    simulation.now += 18 * 24 * HOUR;
+    runScrubSteps();
+    assertThat(listStates(second)).containsExactly(Backup.State.FAILED);
+    assertRestores(simulation.runFull(catalog));
+    runScrubSteps();
+
+    assertThat(listStates(second)).containsExactly(Backup.State.COMPLETE);
+    assertThat(simulation.restoreTable(catalog, second, TABLE).equals(expected)).isTrue();
+    assertThat(verifyTenant().problems()).isEmpty();
+    assertThat(listEventTypes()).contains("corruption", "corruption_repaired");
+  }
+
+  @Test
+  void runIsNotRepairedFromRowsThatHaveChanged() throws Exception {
+    start(1, SETTINGS);
+    putRows(table, 3_000, 1, 200);
+    Backup first = simulation.runFull(catalog);
+    Backup second = simulation.runFull(catalog);
+    Path pack = getFirstObject(first);
+    Files.write(pack, new byte[10], StandardOpenOption.WRITE);
+    byte[] damagedContent = Files.readAllBytes(pack);
+    updateCells(index -> index == 0);
+    verifyTenant();
+    assertRestores(simulation.runFull(catalog));
+
+    runScrubSteps();
+
+    assertThat(listStates(first, second)).containsOnly(Backup.State.FAILED);
+    assertThat(pack).hasBinaryContent(damagedContent);
+  }
+
+  @Test
   void runningFullDropsChunksThatAreDamagedAfterItSharedThem() throws Exception {
     start(1, SETTINGS);
     putRows(table, 3_000, 1, 200);
@@ -231,6 +307,19 @@ class ChunkSharingTest extends FullSimulationTestBase {
             () -> simulation.settings,
             () -> Instant.ofEpochMilli(simulation.now))
         .runOnce(catalog.getTenant());
+  }
+
+  /** Runs each step in a new process, and returns the bytes that each has read. */
+  private List<Long> runScrubSteps() throws IOException {
+    Settings settings = new Settings(Map.of("repository.scrub-step-size", "100KB"));
+    List<Long> stepBytes = new ArrayList<>();
+    for (int step = 0; step < 20; step++) {
+      stepBytes.add(
+          new Scrubber(
+                  simulation.repository, () -> settings, () -> Instant.ofEpochMilli(simulation.now))
+              .runOnce(catalog.getTenant()));
+    }
+    return stepBytes;
   }
 
   private Verifier.Report verifyTenant() throws IOException {

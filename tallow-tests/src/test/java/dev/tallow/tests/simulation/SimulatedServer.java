@@ -11,6 +11,7 @@ import dev.tallow.remote.catalog.ChainScheduler;
 import dev.tallow.remote.catalog.Collector;
 import dev.tallow.remote.catalog.LogCompactor;
 import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.catalog.Scrubber;
 import dev.tallow.remote.full.FullServer;
 import dev.tallow.remote.image.NetSegmentProver;
 import dev.tallow.remote.receive.LogReceiver;
@@ -91,6 +92,9 @@ final class SimulatedServer {
     repeatForOwned(
         maintenanceTicks, new LogCompactor(repository, () -> frequentCompaction)::runOnce);
 
+    Settings frequentScrubs = new Settings(Map.of("policy.scrub-interval", "1m"));
+    repeatForOwned(
+        4 * maintenanceTicks, new Scrubber(repository, () -> frequentScrubs, process)::runOnce);
     RestoreContext restoreContext =
         new RestoreContext(
             settings,
