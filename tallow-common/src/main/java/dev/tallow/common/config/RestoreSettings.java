@@ -5,7 +5,7 @@ import java.time.Duration;
 /** Restores. */
 public final class RestoreSettings {
   public static final Setting<Integer> THREADS =
-      Setting.ofCount("restore.threads", 4, "key ranges that one server restores at once");
+      Setting.ofCount("restore.threads", 8, "key ranges that one server restores at once");
   public static final Setting<Long> RANGE_SIZE =
       Setting.ofSize(
           "restore.range-size",

@@ -40,6 +40,8 @@ public record ChunkRequest(
   public enum Step {
     /** Asks the server to store the first rows unread, if their store files are unchanged. */
     REUSE,
+    /** Stores the chain's rows if they have the digest. Neither side keeps cells for a repair. */
+    CONFIRM,
     /** Builds the server's candidate and compares digests. */
     COMPARE,
     /** Carries cells that the candidate lacks; they supersede and mask as log does. */

@@ -1,73 +1,35 @@
 package dev.tallow.common.full;
 
-import com.dynatrace.hash4j.hashing.HashStream64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
-import com.google.common.hash.Hasher;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.resolve.CellResolver;
-import dev.tallow.common.resolve.LayeredHistory;
 import dev.tallow.common.resolve.MaskedCells;
 import dev.tallow.common.store.RunFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/**
- * Canonical and {@link MaskedCells} in memory, with a hash of each row. Hashes leave out sequence
- * ids, except layers.
- */
+/** Canonical and {@link MaskedCells} in memory, with a hash of each row. */
 public final class Rows {
-  private static final int DIGEST_LENGTH = 16;
-
   private final List<Cell> cells;
-  private final long[] hashes;
-  private final int[] ends;
-  private int rowCount;
+  private final RowHasher hasher = new RowHasher();
 
   public Rows(List<Cell> cells) {
     this.cells = cells;
-    hashes = new long[cells.size()];
-    ends = new int[cells.size()];
-    HashStream64 stream = Hashing.xxh3_64().hashStream();
-    for (int i = 0; i < cells.size(); i++) {
-      Cell cell = cells.get(i);
-      putColumn(stream, cell);
-      if (LayeredHistory.getLayer(cell) < 0) {
-        stream.putLong(LayeredHistory.getLayer(cell));
-      }
-      if (i + 1 == cells.size() || !Arrays.equals(cell.row(), cells.get(i + 1).row())) {
-        hashes[rowCount] = stream.putByteArray(cell.row()).getAsLong();
-        ends[rowCount++] = i + 1;
-        stream.reset();
-      }
-    }
-  }
-
-  static int hashCell(Cell cell) {
-    return putColumn(Hashing.xxh3_64().hashStream(), cell).putByteArray(cell.row()).getAsInt();
-  }
-
-  private static HashStream64 putColumn(HashStream64 stream, Cell cell) {
-    return stream
-        .putByteArray(cell.family())
-        .putByteArray(cell.qualifier())
-        .putLong(cell.timestamp())
-        .putByte((byte) cell.type().ordinal())
-        .putByteArray(cell.value())
-        .putByteArray(cell.tags());
+    cells.forEach(hasher::addCell);
+    hasher.finishRow();
   }
 
   /** Reads and closes {@code cursor}, stopping at the first cell beyond {@code maxRawBytes}. */
@@ -96,6 +58,11 @@ public final class Rows {
     for (Cell cell : cells) {
       writer.append(table, toStoredCell(cell));
     }
+    return finishChunk(writer);
+  }
+
+  /** Completes a chunk's run, and names it. */
+  public static RunFormat.Encoded finishChunk(RunFormat.Writer writer) {
     RunFormat.Encoded run = writer.finish();
     ObjectRef object = run.object();
     // An HDFS directory holds 2^20 files by default, and 10 TB are 600,000 chunks per snapshot.
@@ -104,7 +71,8 @@ public final class Rows {
         new ObjectRef(name, object.size(), object.checksum(), object.rawBytes()), run.content());
   }
 
-  private static Cell toStoredCell(Cell cell) {
+  /** Returns the form in which a chunk holds {@code cell}. */
+  public static Cell toStoredCell(Cell cell) {
     return MaskedCells.isMarked(cell) ? cell : CellResolver.clearPosition(cell);
   }
 
@@ -119,17 +87,15 @@ public final class Rows {
   }
 
   public int getRowCount() {
-    return rowCount;
+    return hasher.getRowCount();
   }
 
   public long getRawBytes() {
-    return cells.stream().mapToLong(Cell::rawSize).sum();
+    return hasher.getRawBytes();
   }
 
   public byte[] computeDigest() {
-    Hasher hasher = com.google.common.hash.Hashing.sha256().newHasher();
-    Arrays.stream(hashes, 0, rowCount).forEach(hasher::putLong);
-    return Arrays.copyOf(hasher.hash().asBytes(), DIGEST_LENGTH);
+    return hasher.computeDigest();
   }
 
   /** Returns what a restore of these cells has at {@code ttlTime}. */
@@ -161,22 +127,27 @@ public final class Rows {
   private Map<ByteBuffer, Long> hashPuts() {
     Rows puts = new Rows(cells.stream().filter(cell -> cell.type() == CellType.PUT).toList());
     Map<ByteBuffer, Long> hashByRow = new HashMap<>();
-    for (int row = 0; row < puts.rowCount; row++) {
-      hashByRow.put(ByteBuffer.wrap(puts.cells.get(puts.ends[row] - 1).row()), puts.hashes[row]);
+    for (int row = 0; row < puts.getRowCount(); row++) {
+      hashByRow.put(
+          ByteBuffer.wrap(puts.cells.get(puts.hasher.getStart(row)).row()),
+          puts.hasher.getHash(row));
     }
     return hashByRow;
   }
 
   public long[] listRowIds() {
-    return Arrays.stream(hashes, 0, rowCount).map(RowSketch::toId).toArray();
+    return IntStream.range(0, getRowCount())
+        .mapToLong(hasher::getHash)
+        .map(RowSketch::toId)
+        .toArray();
   }
 
   /** Returns the cells of the rows whose ids satisfy {@code predicate}. */
   public List<Cell> selectRows(LongPredicate predicate) {
     List<Cell> selected = new ArrayList<>();
-    for (int row = 0; row < rowCount; row++) {
-      if (predicate.test(RowSketch.toId(hashes[row]))) {
-        selected.addAll(cells.subList(row == 0 ? 0 : ends[row - 1], ends[row]));
+    for (int row = 0; row < getRowCount(); row++) {
+      if (predicate.test(RowSketch.toId(hasher.getHash(row)))) {
+        selected.addAll(cells.subList(hasher.getStart(row), hasher.getStart(row + 1)));
       }
     }
     return selected;

@@ -36,13 +36,13 @@ public final class SequenceProbes {
   /** Returns the probes' hashes. */
   public byte[] pack() {
     ByteBuffer buffer = ByteBuffer.allocate(ranks.length * Integer.BYTES);
-    Arrays.stream(ranks).forEach(rank -> buffer.putInt(Rows.hashCell(newestFirst.get(rank))));
+    Arrays.stream(ranks).forEach(rank -> buffer.putInt(RowHasher.hashCell(newestFirst.get(rank))));
     return buffer.array();
   }
 
   /** Returns a bit for each of the {@code packed} probes that is not among {@code cells}. */
   static byte[] findMissingProbes(byte[] packed, List<Cell> cells) {
-    int[] hashes = cells.stream().mapToInt(Rows::hashCell).sorted().toArray();
+    int[] hashes = cells.stream().mapToInt(RowHasher::hashCell).sorted().toArray();
     ByteBuffer probes = ByteBuffer.wrap(packed);
     BitSet missing = new BitSet();
     for (int i = 0; probes.hasRemaining(); i++) {

@@ -9,6 +9,7 @@ import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
+import dev.tallow.hbase.Procedures;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.adapt.NamespaceAdapter;
 import dev.tallow.hbase.adapt.TableAdapter;
@@ -35,6 +36,8 @@ import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.RegionInfo;
+import org.apache.hadoop.hbase.client.SnapshotDescription;
+import org.apache.hadoop.hbase.client.SnapshotType;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.constraint.ConstraintException;
@@ -175,7 +178,7 @@ public final class HBaseRestoreTarget implements RestoreTarget {
             if (!admin.isTableDisabled(staging)) {
               // Closing a region on an unknown server never ends.
               RegionRepair.recoverUnknownServers(admin, staging);
-              admin.disableTable(staging);
+              Procedures.waitForProcedure(admin, admin.disableTableAsync(staging));
             }
             LayerOrder.requireAscendingLoads(site.getConfiguration(), admin.getDescriptor(staging));
             admin.modifyTable(
@@ -186,7 +189,11 @@ public final class HBaseRestoreTarget implements RestoreTarget {
                         spec.request().site() == RestoreRequest.Site.SOURCE
                             ? TableAdapter.Purpose.SOURCE_SERVING
                             : TableAdapter.Purpose.REMOTE_SERVING));
-            admin.snapshot(getSnapshotName(spec, index), staging);
+            Procedures.waitForProcedure(
+                admin,
+                admin.snapshotAsync(
+                    new SnapshotDescription(
+                        getSnapshotName(spec, index), staging, SnapshotType.FLUSH)));
           }
         });
   }
@@ -300,7 +307,8 @@ public final class HBaseRestoreTarget implements RestoreTarget {
       throws IOException {
     TableName target = getTargetName(spec, index);
     if (!admin.tableExists(target)) {
-      admin.cloneSnapshot(getSnapshotName(spec, index), target);
+      Procedures.waitForProcedure(
+          admin, admin.cloneSnapshotAsync(getSnapshotName(spec, index), target));
     } else if (admin.getRegions(target).isEmpty()) {
       throw new IOException("table " + target + " is being created");
     } else if (!isPublished(admin, spec, index)) {

@@ -12,6 +12,7 @@ import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.work.ObjectPool;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
+import dev.tallow.hbase.Procedures;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -84,7 +85,8 @@ public final class TableLoader {
   public void createTable(TableDescriptor descriptor, List<byte[]> splitKeys) throws IOException {
     try (Admin admin = site.getConnection().getAdmin()) {
       byte[][] keys = splitKeys.stream().filter(key -> key.length > 0).toArray(byte[][]::new);
-      admin.createTable(descriptor, keys.length == 0 ? null : keys);
+      Procedures.waitForProcedure(
+          admin, admin.createTableAsync(descriptor, keys.length == 0 ? null : keys));
     }
   }
 

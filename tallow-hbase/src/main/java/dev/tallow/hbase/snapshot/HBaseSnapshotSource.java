@@ -2,6 +2,7 @@ package dev.tallow.hbase.snapshot;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Comparators;
 import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.full.SnapshotSource;
@@ -13,6 +14,7 @@ import dev.tallow.common.resolve.CellResolver;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.NamespaceTables;
+import dev.tallow.hbase.Procedures;
 import dev.tallow.plugin.FlushProbe;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -22,11 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -157,11 +156,6 @@ public final class HBaseSnapshotSource implements SnapshotSource {
           admin.snapshotAsync(
               new SnapshotDescription(snapshotName, name, type, null, -1, -1, properties)),
           timeout);
-    } catch (ExecutionException | TimeoutException e) {
-      throw new IOException(
-          "the snapshot of table %s failed or exceeded full.snapshot-timeout=%ds: %s"
-              .formatted(name, timeout.toSeconds(), e),
-          e);
     }
     long chunkBytes = settings.get().get(FullSettings.CHUNK_SIZE);
     return Optional.of(
@@ -169,25 +163,29 @@ public final class HBaseSnapshotSource implements SnapshotSource {
   }
 
   private static void waitForSnapshot(
-      Admin admin, TableName table, Future<Void> snapshot, Duration timeout)
-      throws IOException, InterruptedException, ExecutionException, TimeoutException {
+      Admin admin, TableName table, Future<Void> snapshot, Duration timeout) throws IOException {
     long deadline = System.nanoTime() + timeout.toNanos();
     Optional<String> previous = Optional.empty();
-    while (true) {
-      try {
-        snapshot.get(
-            Math.min(REGION_CHECK_INTERVAL.toNanos(), timeout.toNanos()), TimeUnit.NANOSECONDS);
-        return;
-      } catch (TimeoutException e) {
-        Optional<String> offline = OfflineRegions.describeRegions(admin, table);
-        if (offline.isPresent() && offline.equals(previous)) {
-          throw new IOException(offline.get(), e);
-        }
-        if (System.nanoTime() - deadline >= 0) {
-          throw e;
-        }
-        previous = offline;
+    while (!tryWaitForSnapshot(table, snapshot, Comparators.min(REGION_CHECK_INTERVAL, timeout))) {
+      Optional<String> offline = OfflineRegions.describeRegions(admin, table);
+      if (offline.isPresent() && offline.equals(previous)) {
+        throw new IOException(offline.get());
       }
+      if (System.nanoTime() - deadline >= 0) {
+        throw new IOException(
+            "the snapshot of table %s exceeded full.snapshot-timeout=%ds"
+                .formatted(table, timeout.toSeconds()));
+      }
+      previous = offline;
+    }
+  }
+
+  private static boolean tryWaitForSnapshot(
+      TableName table, Future<Void> snapshot, Duration timeout) throws IOException {
+    try {
+      return Procedures.tryWaitForProcedure(snapshot, timeout);
+    } catch (IOException e) {
+      throw new IOException("the snapshot of table %s failed: %s".formatted(table, e), e);
     }
   }
 

@@ -4,9 +4,12 @@ import com.google.common.io.Closer;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.hbase.CellConverter;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import org.apache.hadoop.hbase.KeyValueUtil;
@@ -43,7 +46,10 @@ final class RegionCursor implements CellCursor {
               ? null
               : CellConverter.fromHBase(next, Math.max(0, next.getSequenceId()), cell);
       scanner.shipped();
-      return cell != null && keys.endsAfter(cell.row());
+      if (cell != null && !keys.endsAfter(cell.row())) {
+        cell = null;
+      }
+      return cell != null;
     }
   }
 
@@ -54,11 +60,17 @@ final class RegionCursor implements CellCursor {
   static RegionCursor open(SnapshotFiles files, KeyRange keys, long readPoint) throws IOException {
     RegionCursor cursor = new RegionCursor(readPoint);
     try {
-      for (SnapshotFiles.StoreFile file : files.getRegion(keys.start()).files()) {
-        if (file.keys().overlaps(keys)) {
-          cursor.addFile(files.openFile(file.link()), file.keys().intersect(keys));
-        }
-      }
+      List<SnapshotFiles.StoreFile> overlapping =
+          files.getRegion(keys.start()).files().stream()
+              .filter(file -> file.keys().overlaps(keys))
+              .toList();
+      // Each file takes about ten round trips to open and seek.
+      IoFutures.mapAll(
+              overlapping,
+              file -> cursor.openScan(files.openFile(file.link()), file.keys().intersect(keys)))
+          .stream()
+          .filter(scan -> scan.cell != null)
+          .forEach(cursor.scans::add);
       return cursor;
     } catch (IOException | RuntimeException e) {
       cursor.close();
@@ -66,14 +78,19 @@ final class RegionCursor implements CellCursor {
     }
   }
 
-  private void addFile(HStoreFile file, KeyRange keys) throws IOException {
-    resources.register(() -> file.closeStoreFile(false));
+  private FileScan openScan(HStoreFile file, KeyRange keys) throws IOException {
+    registerResource(() -> file.closeStoreFile(false));
     StoreFileScanner scanner = file.getStreamScanner(false, false, false, Long.MAX_VALUE, 0, false);
-    resources.register(scanner);
+    registerResource(scanner);
     FileScan scan = new FileScan(scanner, keys, file.getMaxSequenceId());
-    if (scanner.seek(KeyValueUtil.createFirstOnRow(keys.start())) && scan.advance()) {
-      scans.add(scan);
+    if (scanner.seek(KeyValueUtil.createFirstOnRow(keys.start()))) {
+      scan.advance();
     }
+    return scan;
+  }
+
+  private synchronized void registerResource(Closeable resource) {
+    resources.register(resource);
   }
 
   /** Of cells with equal keys and sequence ids, HBase shows the first in the newest file. */

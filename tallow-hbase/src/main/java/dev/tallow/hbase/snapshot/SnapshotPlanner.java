@@ -6,6 +6,7 @@ import dev.tallow.common.full.TableSnapshot;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.SourceFile;
+import dev.tallow.common.store.IoFutures;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,9 +44,11 @@ final class SnapshotPlanner {
   private final long rangeBytes;
   private final long mobBytesPerRegion;
   private final double mobExpansion;
-  private final List<FullManifest.Cutoff> cutoffs = new ArrayList<>();
-  private final List<SourceFile> sourceFiles = new ArrayList<>();
-  private final List<TableSnapshot.Range> ranges = new ArrayList<>();
+
+  private record RegionPlan(
+      List<FullManifest.Cutoff> cutoffs,
+      List<TableSnapshot.Range> ranges,
+      List<SourceFile> files) {}
 
   private SnapshotPlanner(SnapshotFiles files, long chunkBytes) throws IOException {
     this.files = files;
@@ -61,9 +64,8 @@ final class SnapshotPlanner {
   static TableSnapshot plan(SnapshotFiles files, String name, boolean enabled, long chunkBytes)
       throws IOException {
     SnapshotPlanner planner = new SnapshotPlanner(files, chunkBytes);
-    for (SnapshotFiles.Region region : files.getRegions()) {
-      planner.addRegion(region);
-    }
+    // Opening a store file takes several round trips, and a large table has thousands of files.
+    List<RegionPlan> regions = IoFutures.mapAll(files.getRegions(), planner::planRegion);
     List<byte[]> splitKeys =
         files.getRegions().stream().skip(1).map(region -> region.keys().start()).toList();
     return new TableSnapshot(
@@ -71,16 +73,17 @@ final class SnapshotPlanner {
         files.getSchema(),
         enabled,
         splitKeys,
-        planner.cutoffs,
-        planner.ranges,
-        planner.sourceFiles);
+        regions.stream().flatMap(region -> region.cutoffs().stream()).toList(),
+        regions.stream().flatMap(region -> region.ranges().stream()).toList(),
+        regions.stream().flatMap(region -> region.files().stream()).toList());
   }
 
   private static long sum(List<SnapshotFiles.StoreFile> storeFiles) {
     return storeFiles.stream().mapToLong(SnapshotFiles.StoreFile::size).sum();
   }
 
-  private void addRegion(SnapshotFiles.Region region) throws IOException {
+  private RegionPlan planRegion(SnapshotFiles.Region region) throws IOException {
+    List<SourceFile> sourceFiles = new ArrayList<>();
     Map<byte[], Long> maxSequenceIds = new TreeMap<>(Arrays::compareUnsigned);
     NavigableMap<byte[], Long> blockSizes = new TreeMap<>(Arrays::compareUnsigned);
     long regionBytes = sum(region.files()) + mobBytesPerRegion;
@@ -102,9 +105,13 @@ final class SnapshotPlanner {
         file.closeStoreFile(false);
       }
     }
+    List<FullManifest.Cutoff> cutoffs = new ArrayList<>();
     maxSequenceIds.forEach(
         (family, id) -> cutoffs.add(new FullManifest.Cutoff(region.keys(), family, id)));
-    addRanges(region.keys(), regionBytes, rawBytes / Math.max(1, regionBytes), blockSizes);
+    return new RegionPlan(
+        cutoffs,
+        divideRegion(region.keys(), regionBytes, rawBytes / Math.max(1, regionBytes), blockSizes),
+        sourceFiles);
   }
 
   /** Returns empty if the region has no row in the file. */
@@ -192,8 +199,9 @@ final class SnapshotPlanner {
    * Divides {@code regionBytes}, which include a share of the MOB files, as the blocks divide the
    * rows.
    */
-  private void addRanges(
+  private List<TableSnapshot.Range> divideRegion(
       KeyRange keys, long regionBytes, double expansion, Map<byte[], Long> blockSizes) {
+    List<TableSnapshot.Range> ranges = new ArrayList<>();
     double scale =
         (double) regionBytes
             / Math.max(1, blockSizes.values().stream().mapToLong(Long::longValue).sum());
@@ -214,5 +222,6 @@ final class SnapshotPlanner {
     ranges.add(
         new TableSnapshot.Range(
             new KeyRange(start, keys.end()), remainingBytes, (long) (remainingBytes * expansion)));
+    return ranges;
   }
 }

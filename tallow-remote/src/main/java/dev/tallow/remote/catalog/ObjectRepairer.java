@@ -1,11 +1,11 @@
 package dev.tallow.remote.catalog;
 
-import dev.tallow.common.model.KeyRanges;
 import com.google.common.collect.Comparators;
 import dev.tallow.common.full.Rows;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.FullManifest.Chunk;
 import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.KeyRanges;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.store.Checksums;
 import dev.tallow.common.store.CorruptObjectException;
@@ -17,7 +17,6 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,12 +38,13 @@ final class ObjectRepairer {
   private final List<StoredChunks> fulls = new ArrayList<>();
 
   /** A run at {@code offset} in its object, and the bounds of the chunks that use it. */
-private record UsedRun(ObjectRef reference, int offset, String table, KeyRange keys) {
-UsedRun extendKeys(UsedRun other) {
-byte[] start = Comparators.min(keys, other.keys, KeyRanges.BY_START).start();
-boolean endsFirst = keys.end().length > 0 && other.keys.endsAfter(keys.end());
-return new UsedRun(reference, offset, table, new KeyRange(start, endsFirst ? other.keys.end() : keys.end()));
-}
+  private record UsedRun(ObjectRef reference, int offset, String table, KeyRange keys) {
+    UsedRun extendKeys(UsedRun other) {
+      byte[] start = Comparators.min(keys, other.keys, KeyRanges.BY_START).start();
+      boolean endsFirst = keys.end().length > 0 && other.keys.endsAfter(keys.end());
+      return new UsedRun(
+          reference, offset, table, new KeyRange(start, endsFirst ? other.keys.end() : keys.end()));
+    }
 
     int getSize() {
       return Math.toIntExact(reference.size());
@@ -102,7 +102,10 @@ return new UsedRun(reference, offset, table, new KeyRange(start, endsFirst ? oth
               if (paths.contains(path)) {
                 runsByPath
                     .computeIfAbsent(path, key -> new TreeMap<>())
-                    .merge(chunk.getOffset(), new UsedRun(run, Math.toIntExact(chunk.getOffset()), table, chunk.range()), UsedRun::extendKeys);
+                    .merge(
+                        chunk.getOffset(),
+                        new UsedRun(run, Math.toIntExact(chunk.getOffset()), table, chunk.range()),
+                        UsedRun::extendKeys);
               }
             }
           });
@@ -141,23 +144,23 @@ return new UsedRun(reference, offset, table, new KeyRange(start, endsFirst ? oth
   }
 
   private Optional<byte[]> findCopy(UsedRun run) throws IOException {
-    
-      for (StoredChunks full : fulls) {
-        try {
-          byte[] content = Rows.encode(format, run.table(), readCells(full, run)).content();
-          if (run.matches(content)) {
-            return Optional.of(content);
-          }
-        } catch (FileNotFoundException | CorruptObjectException e) {
-          LOG.debug("{} has no intact copy of rows {}", full.indexes().directory(), run.keys(), e);
-}
-}
+
+    for (StoredChunks full : fulls) {
+      try {
+        byte[] content = Rows.encode(format, run.table(), readCells(full, run)).content();
+        if (run.matches(content)) {
+          return Optional.of(content);
+        }
+      } catch (FileNotFoundException | CorruptObjectException e) {
+        LOG.debug("{} has no intact copy of rows {}", full.indexes().directory(), run.keys(), e);
+      }
+    }
     return Optional.empty();
   }
 
   /** Stops beyond the raw size of {@code run}, as the cells are then no copy of it. */
   private List<Cell> readCells(StoredChunks full, UsedRun run) throws IOException {
-KeyRange keys = run.keys();
+    KeyRange keys = run.keys();
     List<SortedRun.Piece> pieces = new ArrayList<>();
     for (Chunk chunk : full.listChunks(run.table(), keys)) {
       for (ObjectRef copy : chunk.runs()) {

@@ -2,6 +2,7 @@ package dev.tallow.remote.full;
 
 import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.full.Candidate;
+import dev.tallow.common.full.ChunkRequest;
 import dev.tallow.common.full.FullRemote;
 import dev.tallow.common.full.Rows;
 import dev.tallow.common.model.Cell;
@@ -197,6 +198,25 @@ final class CandidateSource implements Closeable {
       return new Offer(
           new Candidate(new Rows(List.of()), false, false, List.of()), null, List.of());
     }
+  }
+
+  /** Returns durable chunks of the request's rows, if the chain's cells have its digest. */
+  Optional<ChunkBatch> confirmChunk(FullState state, ChunkRequest request) throws IOException {
+    TableProgress table = state.requireTable(request.range());
+    KeyRange keys = request.keys();
+    try {
+      TenantImage.TableImage image = findTable(getBasis(state, table), table).orElse(null);
+      if (image != null) {
+        KeyRange span = getSpanKeys(table, request.range());
+        return new ChainScan(context, image, keys, request.digest(), getMaxRawBytes())
+            .buildChunks(
+                stored -> image.readAsOf(table.describeSnapshot(keys), stored, keys, span),
+                createSharer(image.getChunks(), ChunkSharer.Listing.MANIFEST));
+      }
+    } catch (CorruptObjectException | FileNotFoundException e) {
+      LOG.warn("full {} cannot confirm rows {}: {}", backupId, keys, e.toString());
+    }
+    return Optional.empty();
   }
 
   /** A full that can prove an unbroken chain reuses nothing, because it must compare every row. */

@@ -31,7 +31,7 @@ import java.util.function.Supplier;
  * committed position.
  */
 final class ChunkCommitter {
-  private static final long MAX_PENDING_MILLIS = 5_000;
+  private static final long MAX_PENDING_MILLIS = 20_000;
   private static final long MAX_PENDING_LINK_BYTES = 256 << 10;
 
   private final Storage storage;
@@ -100,8 +100,7 @@ final class ChunkCommitter {
     Pending pending = pendingBatches.get(range);
     ChunkBatch batch = prependPending(range, added);
     long startTime = pending == null ? now : pending.startTime();
-    KeyRange rangeKeys =
-        log.getCached().state().requireTable(range).snapshot().ranges().get(range.index()).keys();
+    KeyRange rangeKeys = getRangeKeys(range);
     if (Math.abs(now - startTime) < MAX_PENDING_MILLIS
         && batch.linkBytes() < MAX_PENDING_LINK_BYTES
         && !Arrays.equals(batch.getKeys().end(), rangeKeys.end())) {
@@ -113,7 +112,7 @@ final class ChunkCommitter {
 
   /** Commits the range's next chunks, with those that wait in memory. */
   void commitChunks(RangeId range, ChunkBatch added) throws IOException {
-    ChunkBatch batch = prependPending(range, added);
+    ChunkBatch batch = maybeIndexSharedChunks(range, prependPending(range, added));
     FullChange change =
         new FullChange.AddChunks(range.snapshot(), range.index(), batch, clock.millis());
     FullState committed =
@@ -128,6 +127,27 @@ final class ChunkCommitter {
     if (table.needsIndex(range.index())) {
       indexChunks(table, range.index());
     }
+  }
+
+  /** Indexes a whole range that has nothing to pack before its commit, which saves a second one. */
+  private ChunkBatch maybeIndexSharedChunks(RangeId range, ChunkBatch batch) throws IOException {
+    if (batch.chunks().size() < TableProgress.MIN_INDEXED_COUNT
+        || !batch.getKeys().equals(getRangeKeys(range))
+        || !batch.chunks().stream().allMatch(chunk -> chunk.isEmpty() || chunk.extent() != null)) {
+      return batch;
+    }
+    Chunk index = new ChunkIndexes(storage, directory).writeIndex(batch.chunks());
+    return new ChunkBatch(List.of(index), batch.sharing(), batch.linkBytes(), batch.mismatches());
+  }
+
+  private KeyRange getRangeKeys(RangeId range) throws IOException {
+    return log.getCached()
+        .state()
+        .requireTable(range)
+        .snapshot()
+        .ranges()
+        .get(range.index())
+        .keys();
   }
 
   private ChunkBatch prependPending(RangeId range, ChunkBatch added) {

@@ -237,6 +237,9 @@ final class ChunkReceiver {
       if (request.step() == Step.RUN || request.step() == Step.LAST_RUN) {
         return storeRun();
       }
+      if (request.step() == Step.CONFIRM) {
+        return confirmChunk();
+      }
       Comparison comparison = session.comparison;
       // A later step starts a comparison that was lost with its server: only the digest decides.
       if (comparison == null) {
@@ -278,6 +281,13 @@ final class ChunkReceiver {
       return addRuns(List.of(run.object()), rows);
     }
 
+    private ChunkReply confirmChunk() throws IOException {
+      Optional<ChunkBatch> chunks = full.getCandidates().confirmChunk(state, request);
+      // The commit needs no memory, so another chunk may take the session's slot meanwhile.
+      sessions.remove(request.range(), session);
+      return chunks.isPresent() ? recordChunks(chunks.get()) : ChunkReply.of(Outcome.DIFFERS);
+    }
+
     private ChunkReply storeRun() throws IOException {
       Rows rows = decodePayload();
       requireDigest(request, rows);
@@ -310,18 +320,21 @@ final class ChunkReceiver {
     }
 
     private ChunkReply addChunks(ChunkBatch chunks, Rows rows) throws IOException {
+      Comparison comparison = session.comparison;
+      boolean mismatch =
+          comparison != null
+              && comparison.contradictsChain(
+                  rows,
+                  table.snapshot().schema(),
+                  table.cut(),
+                  () -> full.getCandidates().openHistory(state, request.range(), request.keys()));
+      return recordChunks(mismatch ? chunks.withMismatch() : chunks);
+    }
+
+    private ChunkReply recordChunks(ChunkBatch chunks) throws IOException {
       ChunkReply reply = ChunkReply.of(Outcome.STORED);
       ChunkBatch batch =
           chunks.withLinkBytes(session.linkBytes.get() + storage.documents().encode(reply).length);
-      Comparison comparison = session.comparison;
-      if (comparison != null
-          && comparison.contradictsChain(
-              rows,
-              table.snapshot().schema(),
-              table.cut(),
-              () -> full.getCandidates().openHistory(state, request.range(), request.keys()))) {
-        batch = batch.withMismatch();
-      }
       if (request.step() == Step.LAST_RUN) {
         full.getChunkCommitter().commitChunks(request.range(), batch);
       } else {

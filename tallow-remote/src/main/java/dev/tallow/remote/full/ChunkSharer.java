@@ -9,10 +9,8 @@ import dev.tallow.common.store.IoFutures;
 import dev.tallow.remote.catalog.Sharing;
 import dev.tallow.remote.image.TableChunks;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -53,16 +51,9 @@ record ChunkSharer(
    * @param cells what {@code base} has in {@code keys}
    */
   Optional<ChunkBatch> shareChunks(KeyRange keys, List<Cell> cells) throws IOException {
-    Deque<Cell> remaining = new ArrayDeque<>(cells);
-    return shareMeasuredChunks(
-        keys,
-        chunk -> {
-          long rawBytes = 0;
-          while (!remaining.isEmpty() && chunk.range().endsAfter(remaining.element().row())) {
-            rawBytes += remaining.remove().rawSize();
-          }
-          return rawBytes;
-        });
+    ChunkSizes sizes = new ChunkSizes(base, keys);
+    cells.forEach(sizes::addCell);
+    return shareMeasuredChunks(keys, sizes::getRawBytes);
   }
 
   /** As {@link #shareChunks}, for rows that the caller has not read. */
@@ -71,8 +62,8 @@ record ChunkSharer(
   }
 
   /** {@code measure} returns the raw bytes that each chunk, in order, has in {@code keys}. */
-  private Optional<ChunkBatch> shareMeasuredChunks(
-      KeyRange keys, IoFutures.Mapper<Chunk, Long> measure) throws IOException {
+  Optional<ChunkBatch> shareMeasuredChunks(KeyRange keys, IoFutures.Mapper<Chunk, Long> measure)
+      throws IOException {
     List<Chunk> shared = new ArrayList<>();
     Set<String> holders = new TreeSet<>();
 

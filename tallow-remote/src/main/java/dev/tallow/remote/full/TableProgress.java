@@ -34,7 +34,7 @@ record TableProgress(
     List<Part> parts,
     Sharing sharing) {
   /** A stored range of fewer chunks is not worth an index. */
-  private static final int MIN_INDEXED_COUNT = 4;
+  static final int MIN_INDEXED_COUNT = 4;
 
   /** The rows that were stored from a snapshot before a newer one replaced it. */
   record Part(

@@ -1,10 +1,13 @@
 package dev.tallow.remote.image;
 
 import com.google.common.util.concurrent.Futures;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.store.LogPart;
+import dev.tallow.common.store.RunFormat;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,11 +23,15 @@ import org.jspecify.annotations.Nullable;
 final class LogIndex {
   private static final int MAX_PENDING_READS = 32;
 
+  /** The block indexes of this much log take about 15 MB. A larger log keeps one entry per part. */
+  private static final long MAX_INDEXED_RAW_BYTES = 128L << 30;
+
   private final RunOpener opener;
   private final String directory;
   private final List<Segment> log;
   private final long cut;
   private final Executor executor;
+  private final long rawBytes;
   private @Nullable Map<String, List<LogPart>> partsByTable;
 
   LogIndex(RunOpener opener, String directory, List<Segment> log, long cut, Executor executor) {
@@ -33,6 +40,7 @@ final class LogIndex {
     this.directory = directory;
     this.log = log;
     this.cut = cut;
+    rawBytes = log.stream().mapToLong(Segment::getRawBytes).sum();
   }
 
   /** Lists the parts that may hold cells of {@code table} committed at or after {@code time}. */
@@ -64,7 +72,34 @@ final class LogIndex {
   }
 
   private List<LogPart> readIndex(ObjectRef object, long from, long to) throws IOException {
-    return LogPart.splitByTable(opener.open(directory, object), from, to);
+    List<LogPart> parts = LogPart.splitByTable(opener.open(directory, object), from, to);
+    if (rawBytes <= MAX_INDEXED_RAW_BYTES) {
+      return parts;
+    }
+    List<RunFormat.Block> summaries = parts.stream().map(LogIndex::summarizeBlocks).toList();
+    return LogPart.splitByTable(
+        new RunFormat.Reader() {
+          @Override
+          public List<RunFormat.Block> getBlocks() {
+            return summaries;
+          }
+
+          @Override
+          public CellCursor read(String table, KeyRange range) throws IOException {
+            return opener.open(directory, object).read(table, range);
+          }
+        },
+        from,
+        to);
+  }
+
+  private static RunFormat.Block summarizeBlocks(LogPart part) {
+    List<RunFormat.Block> blocks = part.blocks();
+    return new RunFormat.Block(
+        part.getTable(),
+        blocks.get(0).firstRow(),
+        blocks.get(blocks.size() - 1).lastRow(),
+        part.toPiece().rawBytes());
   }
 
   private static void addParts(Future<List<LogPart>> read, Map<String, List<LogPart>> partsOfTables)

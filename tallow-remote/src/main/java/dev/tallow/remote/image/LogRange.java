@@ -7,7 +7,6 @@ import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.store.LogPart;
 import dev.tallow.common.store.RunFormat;
-import dev.tallow.common.store.SortedRun;
 import dev.tallow.common.store.Storage;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.TenantCatalog;
@@ -25,6 +24,9 @@ import java.util.concurrent.Executor;
 
 /** The raw cells that a tenant committed in {@code (from, to]}, merged per table. */
 public final class LogRange implements Closeable {
+  /** The raw size of the blocks that a cursor holds. A log with more is merged on disk first. */
+  public static final long MAX_OPEN_BLOCK_BYTES = 64L << 20;
+
   private final RunOpener opener;
   private final LogIndex index;
   private final SpillFile spill = new SpillFile();
@@ -105,9 +107,13 @@ public final class LogRange implements Closeable {
   private synchronized TableLog getTableLog(String table) throws IOException {
     TableLog log = tableLogs.get(table);
     if (log == null) {
-      List<SortedRun.Piece> pieces =
-          index.listParts(table, 0).stream().map(LogPart::toPiece).toList();
-      log = new TableLog(table, pieces, opener.getFormat(), spill);
+      log =
+          new TableLog(
+              index.listParts(table, 0),
+              KeyRange.ALL,
+              opener.getFormat(),
+              spill,
+              MAX_OPEN_BLOCK_BYTES);
       tableLogs.put(table, log);
     }
     return log;

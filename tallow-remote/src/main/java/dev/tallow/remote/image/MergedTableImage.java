@@ -11,8 +11,6 @@ import dev.tallow.common.model.SourceFile;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.resolve.MaskedCells;
 import dev.tallow.common.store.LogPart;
-import dev.tallow.common.store.RunFormat;
-import dev.tallow.common.store.SortedRun;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -27,8 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class MergedTableImage implements TenantImage.TableImage {
   private static final int GROUPS_PER_RANGE = 4;
 
-  /** An open run of the log takes about 5 MB, and a server compares eight chunks at once. */
-  private static final int COMPARISON_FAN_IN = 8;
+  /** An open block takes about twice its raw size, and a server loads up to 16 ranges at once. */
+  private static final long MAX_OPEN_BLOCK_BYTES = 24L << 20;
+
+  /** A server compares eight chunks at once, and may hold their cells. */
+  private static final long MAX_COMPARISON_BLOCK_BYTES = 16L << 20;
 
   private final TableHistory history;
   private final Inputs inputs;
@@ -86,7 +87,9 @@ final class MergedTableImage implements TenantImage.TableImage {
   public List<KeyRange> divide(KeyRange rows, long rawBytes, long maxCount) throws IOException {
     TreeMap<byte[], Long> sizes = sumChunks(rows, rawBytes, maxCount);
     for (LogPart part : listParts()) {
-      part.blocks().forEach(block -> sizes.merge(block.firstRow(), block.rawBytes(), Long::sum));
+      part.blocks().stream()
+          .filter(block -> rows.contains(block.firstRow()))
+          .forEach(block -> sizes.merge(block.firstRow(), block.rawBytes(), Long::sum));
     }
     return LogRange.divideRows(sizes, rawBytes).stream()
         .filter(rows::overlaps)
@@ -165,20 +168,13 @@ final class MergedTableImage implements TenantImage.TableImage {
   private synchronized TableLog getLog(KeyRange span) throws IOException {
     TableLog log = logsBySpan.get(span);
     if (log == null) {
-      List<SortedRun.Piece> pieces =
-          listParts().stream()
-              .map(LogPart::toPiece)
-              .filter(piece -> piece.range().overlaps(span))
-              .map(piece -> piece.restrict(span))
-              .toList();
-      String table = getSchema().name();
-      RunFormat format = inputs.opener().getFormat();
-      if (inputs.exact()) {
-        log = new TableLog(table, pieces, format, inputs.spill());
-      } else {
-        SpillFile spill = spillsBySpan.computeIfAbsent(span, key -> inputs.spill().createChild());
-        log = new TableLog(table, pieces, format, spill, COMPARISON_FAN_IN);
-      }
+      log =
+          new TableLog(
+              listParts(),
+              span,
+              inputs.opener().getFormat(),
+              spillsBySpan.computeIfAbsent(span, key -> inputs.spill().createChild()),
+              inputs.exact() ? MAX_OPEN_BLOCK_BYTES : MAX_COMPARISON_BLOCK_BYTES);
       logsBySpan.put(span, log);
     }
     return log;

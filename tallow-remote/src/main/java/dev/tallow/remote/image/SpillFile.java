@@ -91,6 +91,7 @@ final class SpillFile implements ObjectStore, Closeable {
 
   @Override
   public synchronized void close() throws IOException {
+    extents.clear();
     try (children) {
       if (file != null) {
         file.close();

@@ -1,65 +1,105 @@
 package dev.tallow.remote.image;
 
-import com.google.common.collect.Lists;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellCursors;
 import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.store.LogPart;
 import dev.tallow.common.store.RunFormat;
 import dev.tallow.common.store.SortedRun;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One table's log as at most {@link #MAX_FAN_IN} sorted runs. More runs are merged once, into a
- * spill file: a cursor holds one block per run, and a small part has a block that every key range
- * would decode again. Threads that read at the same time share that work.
+ * One table's log in a span of rows, as few enough sorted runs that a cursor can hold a block of
+ * each. The smallest runs beyond that are merged once, into a spill file. Threads that read at the
+ * same time share that work.
  */
 final class TableLog {
+  /** A small part has one block, which every key range would decode again. */
   private static final int MAX_FAN_IN = 32;
+
+  /** A larger block is one huge cell, which no merge shrinks, or stands for a whole part. */
+  private static final long MAX_BLOCK_BYTES = 4 << 20;
+
+  private static final long SPILL_BLOCK_BYTES = 256 << 10;
   private static final long SPILL_PIECE_BYTES = 16 << 20;
   private static final String SPILL_DIRECTORY = "spill";
+  private static final String SPILL_TABLE = "log";
 
-  private final String table;
   private final RunFormat format;
   private final SpillFile spill;
   private final List<Node> roots;
   private final ResumingSource resumingSource;
 
-  TableLog(String table, List<SortedRun.Piece> pieces, RunFormat format, SpillFile spill) {
-    this(table, pieces, format, spill, MAX_FAN_IN);
-  }
-
-  /**
-   * A cursor opens at most {@code partFanIn} runs of {@code pieces}, whose blocks are larger than a
-   * spill's.
-   */
+  /** A cursor or a merge holds blocks of at most {@code maxBlockBytes} raw bytes in all. */
   TableLog(
-      String table,
-      List<SortedRun.Piece> pieces,
-      RunFormat format,
-      SpillFile spill,
-      int partFanIn) {
-    this.table = table;
+      List<LogPart> parts, KeyRange span, RunFormat format, SpillFile spill, long maxBlockBytes) {
     this.format = format;
     this.spill = spill;
-    List<Node> nodes =
-        SortedRun.arrange(pieces).stream()
-            .sorted(Comparator.comparingLong(SortedRun::getRawBytes))
-            .map(run -> new Node(List.of(), run))
-            .toList();
-    for (int fanIn = partFanIn; nodes.size() > fanIn; fanIn = MAX_FAN_IN) {
-      nodes =
-          Lists.partition(nodes, fanIn).stream()
-              .map(group -> group.size() == 1 ? group.get(0) : new Node(group, null))
-              .toList();
-    }
-    this.roots = nodes;
+    roots = planMerges(arrangeParts(parts, span), maxBlockBytes);
     resumingSource = new ResumingSource(this::read);
+  }
+
+  /** Returns the sorted runs of {@code parts}, smallest first. */
+  private List<Node> arrangeParts(List<LogPart> parts, KeyRange span) {
+    List<SortedRun.Piece> pieces = new ArrayList<>();
+    Map<SortedRun.Piece, Long> blockSizes = new HashMap<>();
+    for (LogPart part : parts) {
+      SortedRun.Piece whole = part.toPiece();
+      if (whole.range().overlaps(span)) {
+        SortedRun.Piece piece = whole.restrict(span);
+        pieces.add(piece);
+        blockSizes.put(
+            piece, part.blocks().stream().mapToLong(RunFormat.Block::rawBytes).max().orElseThrow());
+      }
+    }
+    return SortedRun.arrange(pieces).stream()
+        .sorted(Comparator.comparingLong(SortedRun::getRawBytes))
+        .map(
+            run ->
+                new Node(
+                    List.of(),
+                    run,
+                    Math.min(
+                        MAX_BLOCK_BYTES,
+                        run.pieces().stream()
+                            .mapToLong(piece -> blockSizes.getOrDefault(piece, 0L))
+                            .max()
+                            .orElseThrow())))
+        .toList();
+  }
+
+  /** Merges the first nodes until the others fit. A merged run joins the end of the queue. */
+  private List<Node> planMerges(List<Node> runs, long maxBlockBytes) {
+    Deque<Node> nodes = new ArrayDeque<>(runs);
+    long excessBytes = runs.stream().mapToLong(node -> node.blockBytes).sum() - maxBlockBytes;
+    int excessCount = runs.size() - MAX_FAN_IN;
+    while (nodes.size() > 1 && (excessBytes > 0 || excessCount > 0)) {
+      List<Node> group = new ArrayList<>();
+      long groupBytes = 0;
+      excessBytes += SPILL_BLOCK_BYTES;
+      while (group.size() < 2
+          || (!nodes.isEmpty()
+              && group.size() < MAX_FAN_IN
+              && groupBytes + nodes.element().blockBytes <= maxBlockBytes
+              && (groupBytes < excessBytes || excessCount > 0))) {
+        groupBytes += nodes.element().blockBytes;
+        group.add(nodes.remove());
+      }
+      nodes.add(new Node(group, null, SPILL_BLOCK_BYTES));
+      excessBytes -= groupBytes;
+      excessCount -= group.size();
+    }
+    return List.copyOf(nodes);
   }
 
   CellCursor read(KeyRange range) throws IOException {
@@ -90,12 +130,12 @@ final class TableLog {
     while (cell != null) {
       RunFormat.Writer writer = format.newWriter(RunFormat.Effort.FAST);
       for (; cell != null && writer.getRawBytes() < SPILL_PIECE_BYTES; cell = cells.next()) {
-        writer.append(table, cell);
+        writer.append(SPILL_TABLE, cell);
       }
       RunFormat.Encoded encoded = writer.finish();
       spill.replace(SPILL_DIRECTORY + "/" + encoded.object().name(), encoded.content());
       RunFormat.Reader reader = format.open(spill, SPILL_DIRECTORY, encoded.object());
-      pieces.add(SortedRun.Piece.of(reader.getBlocks(), range -> reader.read(table, range)));
+      pieces.add(SortedRun.Piece.of(reader.getBlocks(), range -> reader.read(SPILL_TABLE, range)));
     }
     return new SortedRun(pieces);
   }
@@ -104,9 +144,11 @@ final class TableLog {
   private final class Node {
     private final ReentrantLock lock = new ReentrantLock();
     private final List<Node> children;
+    private final long blockBytes;
     private @Nullable SortedRun run;
 
-    Node(List<Node> children, @Nullable SortedRun run) {
+    Node(List<Node> children, @Nullable SortedRun run, long blockBytes) {
+      this.blockBytes = blockBytes;
       this.children = children;
       this.run = run;
     }

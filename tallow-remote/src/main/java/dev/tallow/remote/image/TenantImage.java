@@ -76,10 +76,7 @@ public interface TenantImage extends Closeable {
         FullManifest.TableBaseline snapshot, CellCursor chunkCells, KeyRange range, KeyRange span)
         throws IOException;
 
-    /**
-     * Frees the merged log of the spans that will not be read again; an exact image keeps its disk
-     * space.
-     */
+    /** Frees the merged log of the spans that will not be read again. */
     void releaseSpans(Predicate<KeyRange> finished) throws IOException;
 
     /** Returns the table's chunks in the full; none if the log holds the whole table. */

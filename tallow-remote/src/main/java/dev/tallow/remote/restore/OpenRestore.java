@@ -8,6 +8,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,15 @@ final class OpenRestore implements Closeable {
 
   TenantImage.TableImage getTable(int index) throws IOException {
     return getImage().findTable(spec.tables().get(index).source()).orElseThrow();
+  }
+
+  /**
+   * Frees the merged log that no unloaded range needs, in the table of range {@code rangeIndex}.
+   */
+  void releaseLoadedSpans(int rangeIndex, Set<Integer> loadedIndexes) throws IOException {
+    RestoreLayout ranges = getLayout();
+    int tableIndex = ranges.ranges().get(rangeIndex).tableIndex();
+    getTable(tableIndex).releaseSpans(span -> ranges.isSpanLoaded(tableIndex, span, loadedIndexes));
   }
 
   synchronized RestoreLayout getLayout() throws IOException {

@@ -1,11 +1,13 @@
 package dev.tallow.remote.restore;
 
+import com.google.common.collect.Lists;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.remote.image.TenantImage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 
@@ -16,7 +18,10 @@ import java.util.stream.IntStream;
  */
 public record RestoreLayout(List<List<byte[]>> splitKeys, List<Range> ranges) {
   private static final long MIN_RANGE_BYTES = 8 << 20;
-  private static final int RANGES_PER_THREAD = 4;
+  private static final int RANGES_PER_THREAD = 2;
+
+  /** Bounds the log that a server merges onto its disk before it loads a range. */
+  private static final int MAX_RANGES_PER_SPAN = 32;
 
   /** Keeps a region's store files under HBase's default limit for blocking writes. */
   private static final int MAX_RANGES_PER_REGION = 14;
@@ -45,17 +50,32 @@ public record RestoreLayout(List<List<byte[]>> splitKeys, List<Range> ranges) {
     return share;
   }
 
-  /** Returns the rows from the first to the last of {@code share} in the table of {@code range}. */
+  /**
+   * Returns the rows of the consecutive ranges of {@code share} that merge their log with {@code
+   * range}.
+   */
   KeyRange getSpan(Range range, List<Integer> share) {
     List<Range> sameTable =
         share.stream()
             .map(ranges::get)
             .filter(other -> other.tableIndex() == range.tableIndex())
             .toList();
-    return sameTable.contains(range)
-        ? new KeyRange(
-            sameTable.get(0).rows().start(), sameTable.get(sameTable.size() - 1).rows().end())
-        : range.rows();
+    int position = sameTable.indexOf(range);
+    List<Range> span =
+        position < 0
+            ? List.of(range)
+            : Lists.partition(sameTable, MAX_RANGES_PER_SPAN).get(position / MAX_RANGES_PER_SPAN);
+    return new KeyRange(span.get(0).rows().start(), span.get(span.size() - 1).rows().end());
+  }
+
+  /** Whether {@code loadedIndexes} has every range of the table that overlaps {@code span}. */
+  boolean isSpanLoaded(int tableIndex, KeyRange span, Set<Integer> loadedIndexes) {
+    return IntStream.range(0, ranges.size())
+        .filter(
+            index ->
+                ranges.get(index).tableIndex() == tableIndex
+                    && ranges.get(index).rows().overlaps(span))
+        .allMatch(loadedIndexes::contains);
   }
 
   /** Divides {@code rows} of each table, finely enough to keep {@code threadCount} threads busy. */

@@ -176,7 +176,10 @@ public final class RestoreRunner {
   public void loadRange(Step step) throws IOException {
     if (isPending(store.readJob(step.id()), step)) {
       OpenRestore restore = openJob(step.id());
-      runStep(step, () -> loadCells(restore, step.rangeIndex()));
+      RestoreJob job = runStep(step, () -> loadCells(restore, step.rangeIndex()));
+      if (job.isIn(RestoreJob.Phase.LOADING) && !isPending(job, step)) {
+        restore.releaseLoadedSpans(step.rangeIndex(), job.loadedRanges());
+      }
     }
   }
 

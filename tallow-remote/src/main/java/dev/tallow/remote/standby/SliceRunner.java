@@ -1,5 +1,6 @@
 package dev.tallow.remote.standby;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
 import dev.tallow.common.model.CellCursors;
 import dev.tallow.common.model.KeyRange;
@@ -8,13 +9,18 @@ import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.image.TenantImage;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.LoggerFactory;
 
 /** What one server has open for one epoch of a job, and the writing of its slices. Thread-safe. */
 final class SliceRunner implements Closeable {
+  /** Bounds the log that a share of a load merges onto the disk at once. */
+  private static final int SLICES_PER_SPAN = 16;
+
   private final StandbyContext context;
   private final CatalogState state;
   private final JobPlan plan;
@@ -22,6 +28,7 @@ final class SliceRunner implements Closeable {
   private final UnindexedPuts unindexedPuts;
   private final Closer resources = Closer.create();
   private final Map<Long, StepInput> inputsByEnd = new HashMap<>();
+  private final Map<TableRange, KeyRange> spansByShare = new ConcurrentHashMap<>();
 
   /** {@code state} has the pending job. */
   SliceRunner(StandbyContext context, CatalogState state, JobPlan plan, UnindexedPuts unindexedPuts)
@@ -70,11 +77,22 @@ final class SliceRunner implements Closeable {
     long cut = state.standby().target();
     TenantImage.TableImage table = openInput(cut, cut).openImage(range.table());
     KeyRange remaining = new KeyRange(share.nextRow(), range.rows().end());
-    KeyRange rows = table.divide(remaining, JobPlanner.getLoadSliceBytes(context), 1).get(0);
+    long sliceBytes = JobPlanner.getLoadSliceBytes(context);
+    KeyRange span = spansByShare.get(range);
+    if (span == null || !span.contains(remaining.start())) {
+      span =
+          new KeyRange(
+              remaining.start(),
+              Iterables.getLast(table.divide(remaining, sliceBytes, SLICES_PER_SPAN)).end());
+      spansByShare.put(range, span);
+    }
+    KeyRange rows = table.divide(remaining.intersect(span), sliceBytes, 1).get(0);
     TableWriter writer = new TableWriter(replica, table.getSchema(), share.tombstones());
     replica.loadCells(
-        range.destination(),
-        CellCursors.map(table.read(rows, range.rows(), cut), writer::trackTombstone));
+        range.destination(), CellCursors.map(table.read(rows, span, cut), writer::trackTombstone));
+    if (Arrays.equals(rows.end(), span.end())) {
+      table.releaseSpans(span::equals);
+    }
     return share.withCompletedSlice(
         rows.equals(remaining) ? ShareState.Status.DONE : ShareState.Status.RUNNING,
         rows.end(),

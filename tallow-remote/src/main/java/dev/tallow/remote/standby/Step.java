@@ -8,6 +8,7 @@ import dev.tallow.common.model.TimedOperation;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.image.LogRange;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -23,7 +24,7 @@ record Step(long from, long to, List<Operation> operations) {
   private static final long MAX_RAW_BYTES = 512L << 20;
 
   /** Bounds the memory of each thread that merges a step or a slice. One segment may exceed it. */
-  static final long MAX_OPEN_BLOCK_BYTES = 64L << 20;
+  static final long MAX_OPEN_BLOCK_BYTES = LogRange.MAX_OPEN_BLOCK_BYTES;
 
   private static final long BLOCK_BYTES = 4L << 20;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallow.common.model.KeyRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,17 @@ class RestoreLayoutTest {
     for (int member = 0; member < 4; member++) {
       assertThat(layout.listShare(member, 4)).hasSize(2);
     }
+  }
+
+  @Test
+  void largeShareHasSeveralSpansThatEndSeparately() {
+    RestoreLayout layout = createLayout(100);
+    List<Integer> share = layout.listShare(0, 1);
+    Set<Integer> loadedIndexes = Set.copyOf(share.subList(0, 63));
+    assertThat(layout.getSpan(layout.ranges().get(40), share)).isEqualTo(createRange(32, 64));
+    assertThat(layout.getSpan(layout.ranges().get(99), share)).isEqualTo(createRange(96, 100));
+    assertThat(layout.isSpanLoaded(0, createRange(0, 32), loadedIndexes)).isTrue();
+    assertThat(layout.isSpanLoaded(0, createRange(32, 64), loadedIndexes)).isFalse();
   }
 
   @Test

@@ -1,12 +1,12 @@
 package dev.tallow.server.chain;
 
-import dev.tallow.remote.catalog.Scrubber;
 import dev.tallow.common.config.CatalogSettings;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.remote.catalog.ChainScheduler;
 import dev.tallow.remote.catalog.Collector;
 import dev.tallow.remote.catalog.LogCompactor;
 import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.catalog.Scrubber;
 import dev.tallow.remote.image.NetSegmentProver;
 import dev.tallow.server.ServerContext;
 import java.time.Duration;

@@ -53,6 +53,8 @@ public final class RestoreService implements Closeable {
     Map<RestoreRequest.Site, HBaseSite> sites = new ConcurrentHashMap<>();
     Function<RestoreRequest.Site, HBaseSite> loadSource =
         site -> HBaseSite.load(context.settings().get(), SiteSettings.SOURCE_HBASE_CONFIG);
+    // One instance, because it pools bulk loaders, which are expensive to create.
+    HBaseRestoreTarget remoteTarget = new HBaseRestoreTarget(context.site(), ddl);
     RestoreContext restoreContext =
         new RestoreContext(
             context.settings(),
@@ -63,7 +65,7 @@ public final class RestoreService implements Closeable {
             new RestoreStore(context.storage()),
             site ->
                 site == RestoreRequest.Site.REMOTE
-                    ? new HBaseRestoreTarget(context.site(), ddl)
+                    ? remoteTarget
                     : new HBaseRestoreTarget(sites.computeIfAbsent(site, loadSource), ddl, budget));
     RestoreRunner runner =
         new RestoreRunner(restoreContext, tasks.newExecutor("restore-index", INDEX_THREADS));

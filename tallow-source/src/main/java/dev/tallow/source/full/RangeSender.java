@@ -186,6 +186,14 @@ public final class RangeSender {
     long chunkBytes = context.settings().get().get(FullSettings.CHUNK_SIZE);
     ChunkSender sender = new ChunkSender(context.remote(), format, task, pipeline, chunkBytes / 4);
     KeyRange remaining = keys;
+    if (task.compare() && !task.baseline()) {
+      ChunkConfirmer.Result confirmed =
+          new ChunkConfirmer(context, task, pipeline, readThrottle).confirmChunks(keys, sliceEnd);
+      remaining = new KeyRange(confirmed.end(), keys.end());
+      if (!confirmed.needsCells()) {
+        return Arrays.equals(confirmed.end(), keys.end()) ? null : remaining;
+      }
+    }
     do {
       ChunkReply reply = sender.requestReuse(remaining);
       KeyRange prefix = reply.getPrefix(remaining);

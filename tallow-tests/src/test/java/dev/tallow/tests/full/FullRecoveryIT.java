@@ -1,5 +1,8 @@
 package dev.tallow.tests.full;
 
+import dev.tallow.devcluster.Site;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
 import static dev.tallow.tests.full.FullTestTenant.FAMILY;
 import static dev.tallow.tests.full.FullTestTenant.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,6 +31,26 @@ class FullRecoveryIT {
               .withLinkMbps(200)
               .withSetting("full.chunk-size", "256KiB")
               .withSetting("policy.standby", "false"));
+
+  @Test
+  void scrubFindsALostChunkAndRepairsItFromAnotherFull() throws Exception {
+    FullTestTenant tenant = new FullTestTenant(FIXTURE, "scrubbed");
+    TableName table = tenant.createTable("t", ColumnFamilyDescriptorBuilder.of(FAMILY));
+    tenant.putRows(table, IntStream.range(0, 100), 100);
+    tenant.waitUntilBackedUp();
+    JsonNode full = FIXTURE.runJson("backup", "start", tenant.name, "--full", "--resend", "--wait");
+    Path runs = new Path("%s/tenants/*/fulls/%s/*/*.run".formatted(FIXTURE.getCluster().getRepositoryUri(), full.get("id").asText()));
+    try (FileSystem files = FileSystem.newInstance(runs.toUri(), FIXTURE.getCluster().loadConfiguration(Site.REMOTE))) {
+      assertThat(files.delete(files.globStatus(runs)[0].getPath(), false)).isTrue();
+    }
+
+    FIXTURE.getCluster().updateSetting("tenants.scrubbed.scrub-interval", "1s");
+    await().atMost(TIMEOUT).until(() -> tenant.listEventTypes().contains("corruption"));
+    tenant.runFull();
+
+    await().atMost(TIMEOUT).until(() -> tenant.listEventTypes().contains("corruption_repaired"));
+    tenant.assertRestores(full);
+  }
 
   @Test
   void aSlowFullResumesAfterFaultsAndDelaysNoOtherTenant() throws Exception {

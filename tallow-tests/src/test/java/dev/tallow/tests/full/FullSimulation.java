@@ -288,7 +288,7 @@ final class FullSimulation implements CaptureClock {
           Ownership.selectOwner(
               SERVERS,
               Objects.requireNonNullElse(chunk.routingKey(), chunk.range().full().tenant().name()));
-      if (chunk.step() == ChunkRequest.Step.COMPARE) {
+      if (chunk.step() == ChunkRequest.Step.COMPARE || chunk.step() == ChunkRequest.Step.CONFIRM) {
         comparingServers.add(server);
       }
       return server;

@@ -1,5 +1,7 @@
 package dev.tallow.tests.link;
 
+import static org.awaitility.Awaitility.await;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tallow.common.link.TrafficClass;
@@ -16,8 +18,10 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Sends a first full beside live log, prints the link's utilization and the full's time against its
- * bound, and restores it. Arguments: an empty directory, link Mbps, round trip in ms, the table's
- * MB, and the live log's Mbps. System properties are those of {@link LinkBenchmark}.
+ * bound, times a second full of the unchanged table, and restores both. Arguments: an empty
+ * directory, link Mbps, round trip in ms, the table's MB, and the live log's Mbps. System
+ * properties are those of {@link LinkBenchmark}, and {@code ranges}, the snapshot's number of key
+ * ranges.
  */
 final class FullBenchmark {
   private static final int LIVE_TENANT_COUNT = 40;
@@ -38,9 +42,11 @@ final class FullBenchmark {
       ScheduledExecutorService writers = startLiveLog(rig, liveMbps);
       Thread.sleep(2000L * SEAL_SECONDS);
       Backup full = measureFull(rig, fulls, linkMbps * 125_000.0, liveMbps * 125_000.0);
+      Backup unchangedFull = measureUnchangedFull(fulls);
       writers.shutdown();
       slowStorage.setEnabled(false);
       fulls.verifyRows(full, rowCount);
+      fulls.verifyRows(unchangedFull, rowCount);
     } finally {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
@@ -66,6 +72,19 @@ final class FullBenchmark {
           TimeUnit.MILLISECONDS);
     }
     return writers;
+  }
+
+  private static Backup measureUnchangedFull(FullRig fulls) throws IOException {
+    long startNanos = System.nanoTime();
+    Backup started = fulls.startFull();
+    Backup full =
+        await()
+            .forever()
+            .until(
+                () -> fulls.refreshBackup(started),
+                backup -> backup.state() != Backup.State.RUNNING);
+    System.out.printf("unchanged full in %.1f s%n", (System.nanoTime() - startNanos) / 1e9);
+    return full;
   }
 
   private static Backup measureFull(LinkRig rig, FullRig fulls, double linkRate, double liveRate)

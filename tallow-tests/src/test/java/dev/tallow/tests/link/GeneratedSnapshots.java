@@ -26,7 +26,7 @@ final class GeneratedSnapshots implements SnapshotSource {
   static final int VALUE_BYTES = 1000;
 
   private static final int RANDOM_BYTES = 440;
-  private static final int RANGE_COUNT = 32;
+  private static final int RANGE_COUNT = Integer.getInteger("ranges", 32);
   private static final int ROWS_PER_READ = 1000;
   private static final byte[] FAMILY = {'f'};
 

@@ -29,12 +29,15 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TenantImageTest {
   private Storage storage;
@@ -138,6 +141,27 @@ class TenantImageTest {
       }
       assertThat(actual).hasSize(103).isEqualTo(readLatest());
     }
+  }
+
+  /** The parts have 80 MB of first blocks. With 1 TB declared for each, no block index is kept. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_000_000_000_000L})
+  void mergesPartsWhoseBlocksExceedTheMemoryOfACursor(long extraRawBytes) throws IOException {
+    storeFull(0, 0, List.of(), createCell("a", "f", 1, 0));
+    TreeSet<String> expected = new TreeSet<>(List.of("a/f/1"));
+    for (int index = 0; index < 40; index++) {
+      List<Cell> cells = new ArrayList<>();
+      for (String prefix : List.of("b", "m", "y")) {
+        String row = "%s%02d".formatted(prefix, index);
+        cells.add(createPut(row, "f", "q", 1, new byte[1_000_000]));
+        expected.add(row + "/f/1");
+      }
+      ObjectRef part = chain.storePart("t", cells, chain.getLogEnd() + 1);
+      chain.appendPart(
+          new ObjectRef(
+              part.name(), part.size(), part.checksum(), part.rawBytes() + extraRawBytes));
+    }
+    assertThat(read(chain.getLogEnd(), 10_000_000)).containsExactlyElementsOf(expected);
   }
 
   @Test
