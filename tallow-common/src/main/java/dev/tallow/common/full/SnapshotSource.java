@@ -53,6 +53,11 @@ public interface SnapshotSource {
    */
   long measurePinnedBytes(String snapshotName, List<KeyRange> excludedRanges) throws IOException;
 
+  /** Returns an upper bound on {@link #measurePinnedBytes}, at a cost that suits any table. */
+  default long boundPinnedBytes(String snapshotName) throws IOException {
+    return measurePinnedBytes(snapshotName, List.of());
+  }
+
   /** Deletes a snapshot. A missing snapshot is not an error. */
   void deleteSnapshot(String snapshotName) throws IOException;
 }

@@ -2,7 +2,6 @@ package dev.tallow.hbase.snapshot;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.Comparators;
 import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.full.SnapshotSource;
@@ -19,11 +18,11 @@ import dev.tallow.plugin.FlushProbe;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
@@ -32,9 +31,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
-import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Get;
@@ -45,7 +42,6 @@ import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.mob.MobUtils;
 import org.apache.hadoop.hbase.snapshot.SnapshotDoesNotExistException;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
-import org.apache.hadoop.hbase.util.HFileArchiveUtil;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -166,7 +162,8 @@ public final class HBaseSnapshotSource implements SnapshotSource {
       Admin admin, TableName table, Future<Void> snapshot, Duration timeout) throws IOException {
     long deadline = System.nanoTime() + timeout.toNanos();
     Optional<String> previous = Optional.empty();
-    while (!tryWaitForSnapshot(table, snapshot, Comparators.min(REGION_CHECK_INTERVAL, timeout))) {
+    while (!tryWaitForSnapshot(
+        table, snapshot, Collections.min(List.of(REGION_CHECK_INTERVAL, timeout)))) {
       Optional<String> offline = OfflineRegions.describeRegions(admin, table);
       if (offline.isPresent() && offline.equals(previous)) {
         throw new IOException(offline.get());
@@ -241,22 +238,18 @@ public final class HBaseSnapshotSource implements SnapshotSource {
   public long measurePinnedBytes(String snapshotName, List<KeyRange> excludedRanges)
       throws IOException {
     try {
-      SnapshotFiles files = getFiles(snapshotName);
-      Set<String> names =
-          Stream.concat(
-                  files.getMobFiles().stream(),
-                  files.getRegions().stream().flatMap(region -> region.files().stream()))
-              .filter(file -> excludedRanges.stream().noneMatch(file.keys()::overlaps))
-              .map(file -> file.link().getArchivePath().getName())
-              .collect(Collectors.toSet());
-      Path archive = HFileArchiveUtil.getTableArchivePath(configuration, files.getTable());
-      long bytes = 0;
-      for (RemoteIterator<LocatedFileStatus> archived = getFileSystem().listFiles(archive, true);
-          archived.hasNext(); ) {
-        LocatedFileStatus file = archived.next();
-        bytes += names.contains(file.getPath().getName()) ? file.getLen() : 0;
-      }
-      return bytes;
+      return getFiles(snapshotName).measureArchivedBytes(excludedRanges);
+    } catch (FileNotFoundException e) {
+      return 0;
+    }
+  }
+
+  @Override
+  public long boundPinnedBytes(String snapshotName) throws IOException {
+    try {
+      return getFileSystem()
+          .getContentSummary(getFiles(snapshotName).getArchiveDirectory())
+          .getLength();
     } catch (FileNotFoundException e) {
       return 0;
     }

@@ -13,8 +13,12 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.CellUtil;
@@ -34,6 +38,7 @@ import org.apache.hadoop.hbase.shaded.protobuf.generated.SnapshotProtos.Snapshot
 import org.apache.hadoop.hbase.snapshot.SnapshotDescriptionUtils;
 import org.apache.hadoop.hbase.snapshot.SnapshotManifest;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.apache.hadoop.hbase.util.HFileArchiveUtil;
 
 /** The files of one snapshot or one store, wherever compactions have moved them since. */
 final class SnapshotFiles {
@@ -123,6 +128,43 @@ final class SnapshotFiles {
 
   List<StoreFile> getMobFiles() {
     return mobFiles;
+  }
+
+  Path getArchiveDirectory() throws IOException {
+    return HFileArchiveUtil.getTableArchivePath(configuration, table);
+  }
+
+  /** Returns the size of the archived files, without those of the rows {@code excludedRanges}. */
+  long measureArchivedBytes(List<KeyRange> excludedRanges) throws IOException {
+    Set<String> names =
+        Stream.concat(
+                mobFiles.stream(),
+                regions.values().stream().flatMap(region -> region.files().stream()))
+            .filter(file -> excludedRanges.stream().noneMatch(file.keys()::overlaps))
+            .map(file -> file.link().getArchivePath().getName())
+            .collect(Collectors.toSet());
+    return measureFiles(fileSystem, getArchiveDirectory(), names);
+  }
+
+  /** Sums the files under {@code directory} that have one of {@code names}. */
+  static long measureFiles(FileSystem fileSystem, Path directory, Set<String> names)
+      throws IOException {
+    FileStatus[] children;
+    try {
+      children = fileSystem.listStatus(directory);
+    } catch (FileNotFoundException e) {
+      // HBase's cleaner deletes empty directories at any time, and the others must still count.
+      return 0;
+    }
+    long bytes = 0;
+    for (FileStatus child : children) {
+      if (child.isDirectory()) {
+        bytes += measureFiles(fileSystem, child.getPath(), names);
+      } else if (names.contains(child.getPath().getName())) {
+        bytes += child.getLen();
+      }
+    }
+    return bytes;
   }
 
   /** Opens a file, which the caller closes with {@code closeStoreFile(false)}. */

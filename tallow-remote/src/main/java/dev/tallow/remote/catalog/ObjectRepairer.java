@@ -1,6 +1,5 @@
 package dev.tallow.remote.catalog;
 
-import com.google.common.collect.Comparators;
 import dev.tallow.common.full.Rows;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.FullManifest.Chunk;
@@ -17,6 +16,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,7 +40,7 @@ final class ObjectRepairer {
   /** A run at {@code offset} in its object, and the bounds of the chunks that use it. */
   private record UsedRun(ObjectRef reference, int offset, String table, KeyRange keys) {
     UsedRun extendKeys(UsedRun other) {
-      byte[] start = Comparators.min(keys, other.keys, KeyRanges.BY_START).start();
+      byte[] start = Collections.min(List.of(keys, other.keys), KeyRanges.BY_START).start();
       boolean endsFirst = keys.end().length > 0 && other.keys.endsAfter(keys.end());
       return new UsedRun(
           reference, offset, table, new KeyRange(start, endsFirst ? other.keys.end() : keys.end()));

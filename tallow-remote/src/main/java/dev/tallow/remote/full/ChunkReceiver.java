@@ -9,8 +9,11 @@ import dev.tallow.common.full.ChunkRequest.Step;
 import dev.tallow.common.full.Comparison;
 import dev.tallow.common.full.FullRemote;
 import dev.tallow.common.full.FullRemote.RangeId;
+import dev.tallow.common.full.RowHasher;
 import dev.tallow.common.full.RowSketch;
 import dev.tallow.common.full.Rows;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.ObjectRef;
@@ -41,7 +44,7 @@ final class ChunkReceiver {
 
   private static final int SMALL_SESSION_COUNT = 8;
 
-  /** Decoded chunks take several times their raw size in memory. */
+  /** Bounds the cores and the memory that the decoding of uploads takes. */
   private static final int MAX_VERIFYING_COUNT = 4;
 
   private final Semaphore verifying = new Semaphore(MAX_VERIFYING_COUNT, true);
@@ -113,7 +116,13 @@ final class ChunkReceiver {
         throw new CorruptObjectException(
             getPayloadRef(request).name(), "it holds the tables " + tables + "; expected one");
       }
-      requireDigest(request, Rows.read(reader.read(tables.get(0), request.keys()), Long.MAX_VALUE));
+      RowHasher hasher = new RowHasher();
+      try (CellCursor cells = reader.read(tables.get(0), request.keys())) {
+        for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
+          hasher.addCell(cell);
+        }
+      }
+      requireDigest(request, hasher.computeDigest());
     } finally {
       verifying.release();
     }
@@ -170,8 +179,9 @@ final class ChunkReceiver {
     return storage.getRunFormat(request.range().full().tenant()).open(run.name(), payload);
   }
 
-  private static void requireDigest(ChunkRequest request, Rows rows) throws CorruptObjectException {
-    if (!Arrays.equals(rows.computeDigest(), request.digest())) {
+  private static void requireDigest(ChunkRequest request, byte[] digest)
+      throws CorruptObjectException {
+    if (!Arrays.equals(digest, request.digest())) {
       throw new CorruptObjectException(
           getPayloadRef(request).name(), "its cells in " + request.keys() + " have another digest");
     }
@@ -290,7 +300,7 @@ final class ChunkReceiver {
 
     private ChunkReply storeRun() throws IOException {
       Rows rows = decodePayload();
-      requireDigest(request, rows);
+      requireDigest(request, rows.computeDigest());
       if (rows.getRowCount() == 0) {
         return addRuns(List.of(), rows);
       }

@@ -208,9 +208,13 @@ public record DrillRunner(
             .takeSnapshot(job.namespace(), name, snapshots.newSnapshotName())
             .orElseThrow(
                 () -> new RefusedException("restore " + job.id() + " lacks table " + name));
-    for (KeyRange range : table.divide(settings.get().get(RestoreSettings.RANGE_SIZE))) {
+    List<KeyRange> ranges = table.divide(settings.get().get(RestoreSettings.RANGE_SIZE));
+    for (int index = 0; index < ranges.size(); index++) {
+      KeyRange range = ranges.get(index);
+      KeyRange span = RestoreLayout.findSpan(ranges, index);
+      table.releaseSpans(other -> !other.equals(span));
       HashCode expected =
-          digestPuts(CellCursors.map(table.read(range, job.cut()), CellTtl::removeTtl));
+          digestPuts(CellCursors.map(table.read(range, span, job.cut()), CellTtl::removeTtl));
       HashCode actual = digestPuts(new SnapshotReader(snapshots, snapshot, range, job.cut()));
       if (!actual.equals(expected)) {
         return Optional.of(

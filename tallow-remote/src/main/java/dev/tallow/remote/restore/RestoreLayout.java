@@ -61,11 +61,18 @@ public record RestoreLayout(List<List<byte[]>> splitKeys, List<Range> ranges) {
             .filter(other -> other.tableIndex() == range.tableIndex())
             .toList();
     int position = sameTable.indexOf(range);
-    List<Range> span =
-        position < 0
-            ? List.of(range)
-            : Lists.partition(sameTable, MAX_RANGES_PER_SPAN).get(position / MAX_RANGES_PER_SPAN);
-    return new KeyRange(span.get(0).rows().start(), span.get(span.size() - 1).rows().end());
+    return position < 0
+        ? range.rows()
+        : findSpan(Lists.transform(sameTable, Range::rows), position);
+  }
+
+  /**
+   * Returns the rows of the span that has range {@code index} of the consecutive {@code ranges}.
+   */
+  static KeyRange findSpan(List<KeyRange> ranges, int index) {
+    List<KeyRange> span =
+        Lists.partition(ranges, MAX_RANGES_PER_SPAN).get(index / MAX_RANGES_PER_SPAN);
+    return new KeyRange(span.get(0).start(), span.get(span.size() - 1).end());
   }
 
   /** Whether {@code loadedIndexes} has every range of the table that overlaps {@code span}. */

@@ -1,6 +1,5 @@
 package dev.tallow.remote.standby;
 
-import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
 import dev.tallow.common.model.CellCursors;
 import dev.tallow.common.model.KeyRange;
@@ -80,10 +79,8 @@ final class SliceRunner implements Closeable {
     long sliceBytes = JobPlanner.getLoadSliceBytes(context);
     KeyRange span = spansByShare.get(range);
     if (span == null || !span.contains(remaining.start())) {
-      span =
-          new KeyRange(
-              remaining.start(),
-              Iterables.getLast(table.divide(remaining, sliceBytes, SLICES_PER_SPAN)).end());
+      List<KeyRange> slices = table.divide(remaining, sliceBytes, SLICES_PER_SPAN);
+      span = new KeyRange(remaining.start(), slices.get(slices.size() - 1).end());
       spansByShare.put(range, span);
     }
     KeyRange rows = table.divide(remaining.intersect(span), sliceBytes, 1).get(0);

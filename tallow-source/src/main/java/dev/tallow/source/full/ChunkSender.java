@@ -6,6 +6,7 @@ import dev.tallow.common.full.ChunkReply.Outcome;
 import dev.tallow.common.full.ChunkRequest;
 import dev.tallow.common.full.ChunkRequest.Step;
 import dev.tallow.common.full.FullRemote;
+import dev.tallow.common.full.RowHasher;
 import dev.tallow.common.full.RowSketch;
 import dev.tallow.common.full.Rows;
 import dev.tallow.common.full.SequenceProbes;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the server store one range's chunks, sending as little as it can. */
@@ -48,23 +50,68 @@ final class ChunkSender {
     this.minUploadRawBytes = minUploadRawBytes;
   }
 
-  /** The piece is durable at the remote site once the pipeline has completed. */
-  void send(ChunkCutter.Piece piece) throws IOException, InterruptedException {
-    Transfer transfer = new Transfer(piece);
-    boolean wholeChunk = !piece.continues() && earlierRuns.isEmpty();
-    if (task.compare() && wholeChunk) {
+  /**
+   * Reads and sends the cutter's next piece, which is durable at the remote site once the pipeline
+   * has completed.
+   *
+   * @param readThrottle may block for the raw bytes that were read
+   */
+  ChunkCutter.Bounds sendNextPiece(ChunkCutter cutter, LongConsumer readThrottle)
+      throws IOException, InterruptedException {
+    return task.compare()
+        ? compareNextPiece(cutter, readThrottle)
+        : encodeNextPiece(cutter, readThrottle);
+  }
+
+  private ChunkCutter.Bounds encodeNextPiece(ChunkCutter cutter, LongConsumer readThrottle)
+      throws IOException {
+    RowHasher hasher = new RowHasher();
+    RunFormat.Writer writer = format.newWriter(RunFormat.Effort.LINK);
+    ChunkCutter.Bounds piece =
+        cutter.streamNextPiece(
+            cell -> {
+              hasher.addCell(cell);
+              writer.append(task.table(), Rows.toStoredCell(cell));
+            });
+    readThrottle.accept(hasher.getRawBytes());
+    enqueueRun(piece, hasher.computeDigest(), Rows.finishChunk(writer));
+    return piece;
+  }
+
+  private ChunkCutter.Bounds compareNextPiece(ChunkCutter cutter, LongConsumer readThrottle)
+      throws IOException, InterruptedException {
+    List<Cell> cells = new ArrayList<>();
+    ChunkCutter.Bounds piece = cutter.streamNextPiece(cells::add);
+    Transfer transfer = new Transfer(piece.keys(), new Rows(cells));
+    readThrottle.accept(transfer.rows.getRawBytes());
+    if (isWholeChunk(piece)) {
       // The server compares only a range's next chunk.
       pipeline.waitUntilEmpty();
       if (transfer.sendDifferences()) {
-        return;
+        return piece;
       }
     }
-    // The background requests refer to the encoded run only, so the cells are freed.
-    RunFormat.Encoded run = transfer.getEncoded();
+    enqueueRun(piece, transfer.digest, transfer.getEncoded());
+    return piece;
+  }
+
+  private boolean isWholeChunk(ChunkCutter.Bounds piece) {
+    return !piece.continues() && earlierRuns.isEmpty();
+  }
+
+  private ChunkRequest buildRunRequest(
+      Step step, KeyRange keys, byte[] digest, RunFormat.Encoded run) {
+    List<ObjectRef> runs = new ArrayList<>(earlierRuns);
+    runs.add(run.object());
+    return new ChunkRequest(
+        task.id(), keys, step, digest, 0, runs, task.baseline(), task.routingKey());
+  }
+
+  private void enqueueRun(ChunkCutter.Bounds piece, byte[] digest, RunFormat.Encoded run) {
     byte[] payload = run.content();
-    if (wholeChunk && !task.compare() && run.object().rawBytes() > minUploadRawBytes) {
-      ChunkRequest upload = transfer.buildRunRequest(Step.UPLOAD, run);
-      ChunkRequest commit = transfer.buildRunRequest(Step.COMMIT, run);
+    if (isWholeChunk(piece) && !task.compare() && run.object().rawBytes() > minUploadRawBytes) {
+      ChunkRequest upload = buildRunRequest(Step.UPLOAD, piece.keys(), digest, run);
+      ChunkRequest commit = buildRunRequest(Step.COMMIT, piece.keys(), digest, run);
       pipeline.addUpload(
           payload.length,
           () -> remote.sendChunk(upload, payload),
@@ -72,7 +119,7 @@ final class ChunkSender {
       return;
     }
     ChunkRequest request =
-        transfer.buildRunRequest(piece.continues() ? Step.RUN : Step.LAST_RUN, run);
+        buildRunRequest(piece.continues() ? Step.RUN : Step.LAST_RUN, piece.keys(), digest, run);
     pipeline.addOrdered(payload.length, () -> remote.sendChunk(request, payload));
     if (piece.continues()) {
       earlierRuns.add(run.object());
@@ -99,9 +146,9 @@ final class ChunkSender {
     private final byte[] digest;
     private RunFormat.@Nullable Encoded encoded;
 
-    Transfer(ChunkCutter.Piece piece) {
-      keys = piece.keys();
-      rows = new Rows(piece.cells());
+    Transfer(KeyRange keys, Rows rows) {
+      this.keys = keys;
+      this.rows = rows;
       digest = rows.computeDigest();
     }
 
@@ -170,14 +217,7 @@ final class ChunkSender {
 
     private ChunkReply sendRun(Step step, RunFormat.Encoded run)
         throws IOException, InterruptedException {
-      return remote.sendChunk(buildRunRequest(step, run), run.content());
-    }
-
-    ChunkRequest buildRunRequest(Step step, RunFormat.Encoded run) {
-      List<ObjectRef> runs = new ArrayList<>(earlierRuns);
-      runs.add(run.object());
-      return new ChunkRequest(
-          task.id(), keys, step, digest, 0, runs, task.baseline(), task.routingKey());
+      return remote.sendChunk(buildRunRequest(step, keys, digest, run), run.content());
     }
 
     private ChunkReply call(Step step, int symbolIndex, byte[] payload)

@@ -8,7 +8,6 @@ import dev.tallow.common.full.ChunkReply;
 import dev.tallow.common.full.FullRemote;
 import dev.tallow.common.full.FullRemote.RangeId;
 import dev.tallow.common.full.FullRemote.RangeTask;
-import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.RefusedException;
@@ -218,9 +217,7 @@ public final class RangeSender {
       ChunkCutter cutter =
           new ChunkCutter(cells, keys, context.settings().get().get(FullSettings.CHUNK_SIZE));
       while (true) {
-        ChunkCutter.Piece piece = cutter.nextPiece();
-        readThrottle.accept(piece.cells().stream().mapToLong(Cell::rawSize).sum());
-        sender.send(piece);
+        ChunkCutter.Bounds piece = sender.sendNextPiece(cutter, readThrottle);
         pipeline.waitForCapacity();
         if (!piece.continues()
             && (Arrays.equals(piece.keys().end(), keys.end())

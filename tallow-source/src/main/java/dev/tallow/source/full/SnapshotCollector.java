@@ -4,6 +4,7 @@ import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.full.FullRemote;
 import dev.tallow.common.model.KeyRange;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,9 +28,21 @@ public final class SnapshotCollector {
    */
   private static final int SLACK_DIVISOR = 20;
 
+  /**
+   * Measuring lists two directories for each region. Archives of this size are therefore measured
+   * only every {@link #LARGE_ARCHIVE_INTERVAL}, as long as all their files together fit the cap.
+   */
+  private static final long LARGE_ARCHIVE_BYTES = 10_000_000_000L;
+
+  private static final Duration LARGE_ARCHIVE_INTERVAL = Duration.ofMinutes(5);
+
   private final FullAgentContext context;
   private final SnapshotTaker taker;
   private volatile long pinnedBytes;
+  private volatile long measurementTime;
+
+  /** The {@link #measurementTime} as of the last check of the files of sent rows. */
+  private long checkedMeasurementTime;
 
   public SnapshotCollector(FullAgentContext context) {
     this.context = context;
@@ -52,6 +65,7 @@ public final class SnapshotCollector {
     // A snapshot that is committed after this line was uncommitted here, so one check keeps it.
     Set<String> uncommitted = taker.listUncommittedSnapshots();
     Map<String, FullRemote.SnapshotNames> needed = new HashMap<>();
+    long newestMeasurementTime = measurementTime;
     for (Map.Entry<String, String> snapshot : tenants.entrySet()) {
       String tenant = snapshot.getValue();
       if (!context.ownership().owns(tenant) || uncommitted.contains(snapshot.getKey())) {
@@ -68,6 +82,7 @@ public final class SnapshotCollector {
         LOG.warn("snapshot {} of {} stays for now: {}", snapshot.getKey(), tenant, e.toString());
       }
     }
+    checkedMeasurementTime = newestMeasurementTime;
   }
 
   /** A snapshot pins a whole table, so the files of its sent rows are released by renewing it. */
@@ -77,6 +92,7 @@ public final class SnapshotCollector {
     return needed.names().contains(name)
         && (unsent == null
             || pinnedBytes <= slackBytes
+            || measurementTime == checkedMeasurementTime
             || context.source().measurePinnedBytes(name, unsent) <= slackBytes);
   }
 
@@ -90,16 +106,20 @@ public final class SnapshotCollector {
   /** Measures pinned files, and deletes the snapshots that pin most until the rest fit the cap. */
   public void enforcePinnedCap() throws IOException {
     Map<String, String> tenants = context.source().listSnapshots();
+    if (canDeferMeasurement(tenants.keySet())) {
+      return;
+    }
     Map<String, Long> sizes = new HashMap<>();
     for (String name : tenants.keySet()) {
       sizes.put(name, context.source().measurePinnedBytes(name, List.of()));
     }
     long total = sizes.values().stream().mapToLong(Long::longValue).sum();
     pinnedBytes = total;
+    measurementTime = context.clock().millis();
     List<Map.Entry<String, Long>> largestFirst = new ArrayList<>(sizes.entrySet());
     largestFirst.sort(Map.Entry.<String, Long>comparingByValue().reversed());
     for (Map.Entry<String, Long> snapshot : largestFirst) {
-      if (total <= getPinnedCap() - getPinnedCap() / SLACK_DIVISOR) {
+      if (fitsCap(total)) {
         break;
       }
       if (context.ownership().owns(Objects.requireNonNull(tenants.get(snapshot.getKey())))) {
@@ -112,6 +132,20 @@ public final class SnapshotCollector {
       }
       total -= snapshot.getValue();
     }
+  }
+
+  private boolean canDeferMeasurement(Set<String> snapshotNames) throws IOException {
+    long maxBytes = 0;
+    for (String name : snapshotNames) {
+      maxBytes += context.source().boundPinnedBytes(name);
+    }
+    return maxBytes >= Math.max(LARGE_ARCHIVE_BYTES, pinnedBytes)
+        && fitsCap(maxBytes)
+        && Math.abs(context.clock().millis() - measurementTime) < LARGE_ARCHIVE_INTERVAL.toMillis();
+  }
+
+  private boolean fitsCap(long byteCount) {
+    return byteCount <= getPinnedCap() - getPinnedCap() / SLACK_DIVISOR;
   }
 
   private long getPinnedCap() {

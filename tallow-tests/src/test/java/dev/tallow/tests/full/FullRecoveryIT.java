@@ -1,8 +1,5 @@
 package dev.tallow.tests.full;
 
-import dev.tallow.devcluster.Site;
-import org.apache.hadoop.fs.FileSystem;
-import org.apache.hadoop.fs.Path;
 import static dev.tallow.tests.full.FullTestTenant.FAMILY;
 import static dev.tallow.tests.full.FullTestTenant.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,11 +8,14 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.DevCluster;
+import dev.tallow.devcluster.Site;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.junit.jupiter.api.Test;
@@ -39,8 +39,12 @@ class FullRecoveryIT {
     tenant.putRows(table, IntStream.range(0, 100), 100);
     tenant.waitUntilBackedUp();
     JsonNode full = FIXTURE.runJson("backup", "start", tenant.name, "--full", "--resend", "--wait");
-    Path runs = new Path("%s/tenants/*/fulls/%s/*/*.run".formatted(FIXTURE.getCluster().getRepositoryUri(), full.get("id").asText()));
-    try (FileSystem files = FileSystem.newInstance(runs.toUri(), FIXTURE.getCluster().loadConfiguration(Site.REMOTE))) {
+    Path runs =
+        new Path(
+            "%s/tenants/*/fulls/%s/*/*.run"
+                .formatted(FIXTURE.getCluster().getRepositoryUri(), full.get("id").asText()));
+    try (FileSystem files =
+        FileSystem.newInstance(runs.toUri(), FIXTURE.getCluster().loadConfiguration(Site.REMOTE))) {
       assertThat(files.delete(files.globStatus(runs)[0].getPath(), false)).isTrue();
     }
 

@@ -160,6 +160,12 @@ final class FullSimulation implements CaptureClock {
     throw new AssertionError("full " + full.id() + " did not end");
   }
 
+  /** Checks the pinned cap, and returns the pinned bytes that the agent then reports. */
+  long enforcePinnedCap() throws IOException {
+    collector.enforcePinnedCap();
+    return collector.getPinnedBytes();
+  }
+
   boolean needsEarlySeal(TenantCatalog catalog) throws IOException {
     return servers.get(SERVERS.get(0)).needsEarlySeal(catalog.getTenant());
   }

@@ -124,6 +124,23 @@ class LargeFullTest {
   }
 
   @Test
+  void largeArchiveIsMeasuredRarelyUntilItNearsThePinnedCap() throws Exception {
+    simulation.source.takeSnapshot("acme", TABLE, "large");
+    simulation.source.extraPinnedBytes = Units.parseSize("20GB");
+    assertThat(simulation.enforcePinnedCap()).isEqualTo(Units.parseSize("20GB"));
+
+    simulation.source.extraPinnedBytes = Units.parseSize("1800GB");
+    assertThat(simulation.enforcePinnedCap()).isEqualTo(Units.parseSize("20GB"));
+    simulation.now += 300_000;
+    assertThat(simulation.enforcePinnedCap()).isEqualTo(Units.parseSize("1800GB"));
+    assertThat(simulation.source.snapshots).containsKey("large");
+
+    simulation.source.extraPinnedBytes = Units.parseSize("1950GB");
+    simulation.enforcePinnedCap();
+    assertThat(simulation.source.snapshots).isEmpty();
+  }
+
+  @Test
   void tenantOverTheLimitIsRefusedBeforeItsSnapshots() throws Exception {
     simulation.source.extraTenantBytes = Units.parseSize("101TB");
 

@@ -49,6 +49,9 @@ final class SimulatedSource implements SnapshotSource {
   /** Added to the measured size of each tenant. */
   long extraTenantBytes;
 
+  /** Added to the pinned size of each snapshot. */
+  long extraPinnedBytes;
+
   record Snapshot(String tenant, String table, List<Cell> cells) {}
 
   static TableSchema createSchema(String table) {
@@ -150,11 +153,13 @@ final class SimulatedSource implements SnapshotSource {
   public long measurePinnedBytes(String snapshotName, List<KeyRange> excludedRanges) {
     Snapshot snapshot = snapshots.get(snapshotName);
     TreeSet<Cell> live = getTable(snapshot.tenant(), snapshot.table());
-    return measureBytes(
-        snapshot.cells().stream()
-            .filter(cell -> excludedRanges.stream().noneMatch(keys -> keys.contains(cell.row())))
-            .filter(cell -> !cell.equals(live.ceiling(cell)))
-            .toList());
+    return extraPinnedBytes
+        + measureBytes(
+            snapshot.cells().stream()
+                .filter(
+                    cell -> excludedRanges.stream().noneMatch(keys -> keys.contains(cell.row())))
+                .filter(cell -> !cell.equals(live.ceiling(cell)))
+                .toList());
   }
 
   @Override

@@ -47,7 +47,7 @@ final class LargeTableBenchmark {
   private static final int VALUE_BYTES = 100;
   private static final int ROW_BYTES = COLUMN_COUNT * (VALUE_BYTES + 37);
   private static final int CORES_PER_DAEMON = 4;
-  private static final int UPDATE_ROUND_COUNT = 50;
+  private static final int UPDATE_ROUND_COUNT = 40;
 
   private final String executable;
   private final String directory;
@@ -95,8 +95,7 @@ final class LargeTableBenchmark {
     runTallow("dev link --rtt-ms 60");
     try (Connection source = openConnection("source");
         Connection remote = openConnection("remote")) {
-      measureFull("first unchanged full");
-      measureFull("second unchanged full");
+      measureFull("unchanged full");
       measureRestore("restore of a full", "first", source, remote);
       updateRows(source);
       runTallow("backup start large --incremental --wait");
@@ -162,7 +161,7 @@ final class LargeTableBenchmark {
   /** Changes a quarter as many random rows as the table has; a tenth of the changes delete. */
   private void updateRows(Connection source) throws IOException, InterruptedException {
     for (int round = 0; round < UPDATE_ROUND_COUNT; round++) {
-      long endTime = System.currentTimeMillis() + 600;
+      long endTime = System.currentTimeMillis() + 500;
       IoFutures.mapAll(
           regionIndexes,
           regionIndex -> {
