@@ -9,8 +9,11 @@ A full that found 313 wrong rows added one event. The backups stayed complete an
 | **Store a disproof that ends this chain and all older ones at the last full** | Chosen. Windows, the next baseline and retention follow from `Chains` without further rules. |
 
 The comparison does not say when the chain went wrong, so all of it is withdrawn, at the first mismatch and not when the
-full ends, which can be a day later. The previous full counts as proven, although the few seconds of log
-inside its own window are not.
+full ends, which can be a day later.
+
+At first the previous full counted as proven, and a promotion returned to it. But its cut adds the log of its own window to the
+snapshots, and the lost write can be there. Its comparison proved the chain before it only up to the start of that window, so that is now
+the last proven cut. After a tenant's first full there is none, and a promotion must ask for the suspect copy with `--keep-copy`.
 
 ## False alarms now cost backups
 

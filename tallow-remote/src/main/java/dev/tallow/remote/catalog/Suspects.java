@@ -10,7 +10,8 @@ import java.util.stream.Stream;
 
 /**
  * Withdraws the cuts of a disproved chain. The evidence does not say when the chain went wrong, so
- * every cut after its full is suspect. Their data stays, for a restore that asks for it explicitly.
+ * every cut that depends on its log is suspect. That includes the cut of its full, which adds log to
+ * the snapshots. Their data stays, for a restore that asks for it explicitly.
  */
 public final class Suspects {
   private Suspects() {}
@@ -28,22 +29,27 @@ public final class Suspects {
                     update,
                     new Disproof(
                         anchor.requireCut(),
-                        anchor.requireCut(),
+                        getLogStart(anchor),
                         update.getTime(),
                         "full %s found that the chain differs from the source, first in %s"
                             .formatted(fullId, difference))));
+  }
+
+  /** A full compares the chain before it with the source only up to this time. */
+  private static long getLogStart(Backup anchor) {
+    return anchor.findStored().orElseThrow().logFrom();
   }
 
   private static boolean isQuarantined(CatalogState state, Backup backup) {
     return state.getQuarantine().backupIds().contains(backup.id());
   }
 
-  /** Withdraws the chain of {@code plan}, with its anchor if the plan restored only that. */
+  /** Withdraws the chain of {@code plan}. */
   static void recordWrongRestore(CatalogUpdate update, RestorePlan plan, String cause) {
     long anchorCut = plan.anchor().requireCut();
     withdrawCuts(
         update,
-        new Disproof(anchorCut, Math.min(anchorCut, plan.cut() - 1), update.getTime(), cause));
+        new Disproof(anchorCut, Math.min(getLogStart(plan.anchor()), plan.cut() - 1), update.getTime(), cause));
   }
 
   private static void withdrawCuts(CatalogUpdate update, Disproof disproof) {

@@ -1,5 +1,6 @@
 package dev.tallow.remote.standby;
 
+import dev.tallow.remote.catalog.Suspects;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
@@ -164,8 +165,8 @@ public final class StandbyApplier implements Closeable {
     if (standby.promotionRequested()
         && syncPoint > 0
         && (skipsLoads
-            || window.isEmpty()
-            || (!standby.hasPendingStep() && window.get().to() <= syncPoint))) {
+            || (window.isEmpty() && Suspects.findUnrepairedDisproof(state).isEmpty())
+            || (!standby.hasPendingStep() && window.filter(newest -> newest.to() <= syncPoint).isPresent()))) {
       return Optional.of(() -> promoteCopy(standby, standby.watermark()));
     }
     return (standby.promotionRequested()

@@ -1,5 +1,6 @@
 package dev.tallow.remote.standby;
 
+import dev.tallow.remote.catalog.Suspects;
 import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.StandbySettings;
@@ -60,8 +61,21 @@ public final class StandbyControl {
    * becomes PROMOTED when that is done; the watermark is then the last time that the copy holds.
    */
   public static void requestPromotion(TenantCatalog catalog) throws IOException {
-    checkPromotable(catalog.getTenant(), catalog.refresh());
+    CatalogState state = catalog.refresh();
+    checkPromotable(catalog.getTenant(), state);
+    checkProven(catalog.getTenant(), state);
     catalog.updateStandby(StandbyState::withPromotionRequested);
+  }
+
+  /** Throws {@link RefusedException} if the copy is suspect, and no proven cut can replace it. */
+  public static void checkProven(TenantId tenant, CatalogState state) {
+    if (!state.standby().isFinal()
+        && Suspects.findUnrepairedDisproof(state).isPresent()
+        && Chains.findNewestWindow(state).isEmpty()) {
+      throw new RefusedException(
+          "the standby copy and every backup of tenant %s are suspect and may hold wrong rows; wait for the next full, or add --keep-copy to promote that copy"
+              .formatted(tenant.name()));
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.tallow.remote.catalog;
 
+import dev.tallow.remote.standby.StandbyControl;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,14 +19,16 @@ class SuspectsTest {
 
   private RepositoryFixture fixture;
   private Backup oldest;
-  private Backup proven;
+  private Backup previous;
   private Backup incremental;
+  private long provenTo;
 
   @BeforeEach
   void createChains(@TempDir Path directory) throws IOException {
     fixture = new RepositoryFixture(directory);
     oldest = fixture.completeFull();
-    proven = fixture.completeFull();
+    previous = fixture.completeFull();
+    provenTo = previous.findStored().orElseThrow().logFrom();
     long logEnd = fixture.appendRow();
     incremental = fixture.catalog.commitIncremental();
     fixture.catalog.updateStandby(
@@ -37,20 +40,20 @@ class SuspectsTest {
   }
 
   @Test
-  void mismatchWithdrawsTheCutsSinceTheLastFullFromEveryChainAndTheStandby() throws IOException {
+  void mismatchWithdrawsTheCutsSinceTheLastFullBeganFromEveryChainAndTheStandby() throws IOException {
     startMismatchingFull();
 
     CatalogState state = fixture.catalog.refresh();
     assertThat(Chains.listWindows(state))
-        .containsExactly(new Window(oldest.requireCut(), proven.requireCut()));
+        .containsExactly(new Window(oldest.requireCut(), provenTo));
     assertThat(fixture.getBackup(incremental.id()).state()).isEqualTo(Backup.State.SUSPECT);
     assertThatThrownBy(() -> Chains.planBackup(TENANT, state, incremental.id()))
         .hasMessageContaining("--allow-suspect");
-    assertThatThrownBy(() -> Chains.planRestore(TENANT, state, proven.requireCut() + 1))
+    assertThatThrownBy(() -> Chains.planRestore(TENANT, state, provenTo + 1))
         .hasMessageContainingAll("table orders", "--allow-suspect");
     assertThatThrownBy(fixture.catalog::commitIncremental).isInstanceOf(RefusedException.class);
     assertThat(state.standby().phase()).isEqualTo(StandbyState.Phase.NEEDS_BASELINE);
-    assertThat(state.standby().watermark()).isEqualTo(proven.requireCut());
+    assertThat(state.standby().watermark()).isEqualTo(provenTo);
     assertThat(Suspects.findUnrepairedDisproof(state)).isPresent();
   }
 
@@ -64,7 +67,7 @@ class SuspectsTest {
     CatalogState state = fixture.catalog.refresh();
     assertThat(Chains.listWindows(state))
         .containsExactly(
-            new Window(oldest.requireCut(), proven.requireCut()),
+            new Window(oldest.requireCut(), provenTo),
             new Window(repair.requireCut(), logEnd));
     assertThat(state.events()).extracting(Event::type).containsOnlyOnce(Event.Type.CHAIN_MISMATCH);
     assertThat(Suspects.findUnrepairedDisproof(state)).isEmpty();
@@ -77,12 +80,12 @@ class SuspectsTest {
 
     fixture.collect(Map.of("policy.retention", "1m"));
 
-    assertThat(fixture.getBackup(oldest.id()).state()).isEqualTo(Backup.State.EXPIRED);
-    assertThatThrownBy(() -> fixture.catalog.expire(proven.id()))
+    assertThat(fixture.getBackup(previous.id()).state()).isEqualTo(Backup.State.SUSPECT);
+    assertThatThrownBy(() -> fixture.catalog.expire(oldest.id()))
         .hasMessageContaining("last proven chain");
     CatalogState trusting = Suspects.includeSuspectCuts(fixture.catalog.refresh());
     assertThat(fixture.readLog(Chains.planBackup(TENANT, trusting, incremental.id())))
-        .containsExactly(proven.requireCut(), incremental.requireCut());
+        .containsExactly(previous.requireCut(), incremental.requireCut());
 
     fixture.time.addAndGet(120_000);
     fixture.collect(Map.of("policy.retention", "1m"));
@@ -95,13 +98,26 @@ class SuspectsTest {
   @Test
   void wrongRestoreOfAFullWithdrawsThatFull() throws IOException {
     fixture.catalog.reportWrongRestore(
-        Chains.planBackup(TENANT, fixture.catalog.refresh(), proven.id()), "digests differ");
+        Chains.planBackup(TENANT, fixture.catalog.refresh(), previous.id()), "digests differ");
     fixture.collect(Map.of());
 
-    assertThat(fixture.getBackup(proven.id()).state()).isEqualTo(Backup.State.SUSPECT);
+    assertThat(fixture.getBackup(previous.id()).state()).isEqualTo(Backup.State.SUSPECT);
     assertThat(Chains.listWindows(fixture.catalog.refresh()))
-        .containsExactly(new Window(oldest.requireCut(), proven.requireCut() - 1));
+        .containsExactly(new Window(oldest.requireCut(), provenTo));
     assertThat(fixture.list("fulls")).hasSize(2);
+  }
+
+  @Test
+  void promotionWithoutAProvenCutMustAskForTheSuspectCopy() throws IOException {
+    fixture.catalog.expire(oldest.id());
+    startMismatchingFull();
+
+    assertThatThrownBy(() -> StandbyControl.requestPromotion(fixture.catalog))
+        .hasMessageContainingAll("suspect", "--keep-copy");
+    assertThat(fixture.catalog.refresh().standby().promotionRequested()).isFalse();
+
+    StandbyControl.requestPromotionWithoutLoads(fixture.catalog);
+    assertThat(fixture.catalog.refresh().standby().promotionRequested()).isTrue();
   }
 
   private String startMismatchingFull() throws IOException {

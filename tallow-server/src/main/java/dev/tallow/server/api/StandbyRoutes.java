@@ -65,6 +65,9 @@ record StandbyRoutes(Repository catalog, InstantSource clock, HBaseSite site) {
     state = tenantCatalog.getState();
     StandbyControl.checkPromotable(tenant, state);
     boolean keepsCopy = request.isSet("keep_copy") || state.standby().skipsLoads();
+    if (!keepsCopy) {
+      StandbyControl.checkProven(tenant, state);
+    }
     if (!request.isSet("dry_run") && keepsCopy) {
       StandbyControl.requestPromotionWithoutLoads(tenantCatalog);
     } else if (!request.isSet("dry_run")) {

@@ -348,8 +348,9 @@ class MonitoringIT {
                   .asInt())
           .isEqualTo(4);
       assertThat(countStandbyRows("acme")).isEqualTo(14);
+      // The incremental and its full.
       assertThat(readMetrics(SERVER))
-          .contains("tallow_tenant_suspect_backups{site=\"remote\",tenant=\"acme\"} 1");
+          .contains("tallow_tenant_suspect_backups{site=\"remote\",tenant=\"acme\"} 2");
       waitUntil(() -> alerts.contains("chain_mismatch FIRING [acme]"));
     } finally {
       receiver.stop(0);
