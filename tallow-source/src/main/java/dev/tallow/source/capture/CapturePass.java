@@ -1,5 +1,6 @@
 package dev.tallow.source.capture;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.tallow.common.model.Gap;
@@ -124,6 +125,23 @@ final class CapturePass {
       }
     }
     return lookahead;
+  }
+
+  /** Whether the sampled servers answer again, and report no loss since their samples. */
+  boolean confirmSamples() {
+    try {
+      Map<String, WalSource.Sample> current =
+          calls.callEach("sample", samples.keySet(), SAMPLE_TIMEOUT, source::sample);
+      return listLossIds(current).equals(listLossIds(samples));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  private static Map<String, Set<String>> listLossIds(Map<String, WalSource.Sample> samples) {
+    return Maps.transformValues(
+        samples, sample -> Set.copyOf(Lists.transform(sample.losses(), WalSource.Loss::id)));
   }
 
   /** Whether the read of the most delayed stream did not fit. */

@@ -1,5 +1,6 @@
 package dev.tallow.source.capture;
 
+import java.util.function.BooleanSupplier;
 import com.google.common.primitives.Bytes;
 import dev.tallow.common.store.Checksums;
 import dev.tallow.common.store.CommitLog;
@@ -55,7 +56,16 @@ public final class Shard {
 
   /** Commits {@code change} unless another followed {@code base}; returns the newest state. */
   public ShardState commit(ShardState base, ShardChange change) throws IOException {
-    return log.commit(state -> state.isSameRevision(base) ? List.of(change) : List.of()).state();
+    return commitIf(base, change, () -> true);
+  }
+
+  /** As {@link #commit}, if {@code condition} holds after the current state has been read. */
+  ShardState commitIf(ShardState base, ShardChange change, BooleanSupplier condition)
+      throws IOException {
+    return log.commit(
+            state ->
+                state.isSameRevision(base) && condition.getAsBoolean() ? List.of(change) : List.of())
+        .state();
   }
 
   /**

@@ -24,6 +24,9 @@ public final class ShardCapture {
    */
   private static final long ROLLBACK_MARGIN_MILLIS = 1_000;
 
+  /** A shorter pass cannot span a copy of the spool, a shipment and a rollback to that copy. */
+  private static final long MAX_UNCONFIRMED_PASS_MILLIS = 5_000;
+
   private final Shards shards;
   private final Shard shard;
   private final WalSource source;
@@ -37,6 +40,7 @@ public final class ShardCapture {
 
   private long lastPass;
   private long minLossEndTime;
+  private boolean lastPassDiscarded;
 
   /** How a pass ended. */
   public enum Outcome {
@@ -67,6 +71,7 @@ public final class ShardCapture {
   }
 
   public Outcome runOnce() throws IOException, InterruptedException {
+    long startTime = clock.millis();
     ShardState base = shard.refresh();
     if (base.pass() == 0 || base.pass() < lastPass) {
       shards.restoreLayout();
@@ -103,7 +108,7 @@ public final class ShardCapture {
       }
       change = pass.finish(servers, pendingSamples);
     }
-    ShardState committed = shard.commit(base, change);
+    ShardState committed = shard.commitIf(base, change, () -> admitPass(pass, startTime));
     if (committed.sampleTime() == sampleTime && committed.servers().equals(change.servers())) {
       pendingSamples.recordCommit(base.pass() + 1);
     }
@@ -121,6 +126,19 @@ public final class ShardCapture {
     return change.walBytes() > 0 && committed.isBacklogged() && hasSpace
         ? Outcome.BACKLOGGED
         : Outcome.WAITING;
+  }
+
+  /**
+   * Discards a pass that a rollback of the spool may have overtaken. Another agent may have shipped
+   * its entries with other commit times, and its samples lack the loss that hides the difference.
+   * Two consecutive passes are never discarded, so repeated losses cannot stop capture.
+   */
+  private boolean admitPass(CapturePass pass, long startTime) {
+    lastPassDiscarded =
+        !lastPassDiscarded
+            && clock.millis() - startTime > MAX_UNCONFIRMED_PASS_MILLIS
+            && !pass.confirmSamples();
+    return !lastPassDiscarded;
   }
 
   private boolean release(String server, ServerCursor cursor) throws IOException {

@@ -1,5 +1,6 @@
 package dev.tallow.source.spool;
 
+import dev.tallow.common.model.Gap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.config.Settings;
@@ -115,6 +116,40 @@ class ShardSpaceTest {
 
     assertThat(shard.getState().isBacklogged()).isTrue();
     assertThat(retiredServers).isEmpty();
+  }
+
+  @Test
+  void passThatWasSampledBeforeASpoolRollbackResolvesNothing() throws Exception {
+    Settings settings = new Settings(Map.of("log.cap", "40MB"));
+    Shards shards = Shards.open(Storages.open(new FileObjectStore(directory)), () -> settings);
+    Shard shard = shards.listShards().get(0);
+    AtomicLong time = new AtomicLong(ENTRY_COUNT);
+    InstantSource clock = () -> Instant.ofEpochMilli(time.get());
+    List<WalSource.Loss> losses = new ArrayList<>();
+    Gap gap = new Gap(Gap.Cause.CAPTURE_LOSS, "an older copy replaced the spool");
+    // After each sample the agent pauses, and the spool returns to the pass's base.
+    WalSource source =
+        new Backlog() {
+          @Override
+          public Sample sample(String server) {
+            Sample sample =
+                new Sample(super.sample(server).ends(), false, Set.of(), List.copyOf(losses));
+            losses.add(new Loss("rollback" + time.addAndGet(60_000), Set.of("tenant"), gap));
+            return sample;
+          }
+        };
+    ShardCapture capture =
+        new ShardCapture(
+            shards, shard, source, new SingleMember(), clock, new Stalls(clock), Runnable::run);
+
+    capture.runOnce();
+    assertThat(shard.getState().getProgress("tenant").time()).isZero();
+
+    capture.runOnce();
+    assertThat(shard.getState().getProgress("tenant").time()).isPositive();
+    assertThat(shard.getState().servers().values())
+        .singleElement()
+        .satisfies(cursor -> assertThat(cursor.lossIds()).contains(losses.get(0).id()));
   }
 
   private static Shard findServerShard(Shards shards) throws Exception {
