@@ -83,14 +83,15 @@ public final class BackfillReceiver {
     if (!repository.isErased(watermark.tenant())) {
       TenantRepository catalog = repository.open(watermark.tenant());
       catalog.refresh();
-      catalog.commit(update -> recordLoss(update, watermark));
+      List<TenantId> tenants = repository.listTenants();
+      catalog.commit(update -> recordLoss(update, watermark, tenants));
     }
   }
 
-  private static void recordLoss(CatalogUpdate update, BackfillRemote.Watermark watermark) {
+  private static void recordLoss(CatalogUpdate update, BackfillRemote.Watermark watermark, List<TenantId> tenants) {
     for (Segment segment : update.getState().log()) {
       if (segment.isPending() && segment.to() <= watermark.time()) {
-        Gap gap = watermark.loss().assignId(update.getTime(), segment.from());
+        Gap gap = resolveLoss(update.getState(), segment, watermark, tenants).assignId(update.getTime(), segment.from());
         Superseded lost = Objects.requireNonNull(segment.superseded()).withLoss(gap);
         update.replaceLog(List.of(segment), List.of(segment.withSuperseded(lost)));
         update.add(
@@ -104,6 +105,24 @@ public final class BackfillReceiver {
         update.settleRunningFull();
       }
     }
+  }
+
+  /** The source cannot tell an older spool from an older repository, which also lacks later log. */
+  private static Gap resolveLoss(
+      CatalogState state, Segment segment, BackfillRemote.Watermark watermark, List<TenantId> tenants) {
+    TenantId tenant = watermark.tenant();
+    // The watermark continues through the log of the namespace's later ids.
+    boolean isNewestId =
+        tenants.stream()
+            .noneMatch(other -> other.name().equals(tenant.name()) && other.compareTo(tenant) > 0);
+    boolean lacksConfirmedLog =
+        (isNewestId && watermark.time() > state.logEnd())
+            || state.listSegments(segment.to(), state.logEnd()).stream()
+                .map(Segment::gap)
+                .anyMatch(gap -> gap != null && gap.cause() == Gap.Cause.REPOSITORY_LOSS);
+    return watermark.loss().cause() == Gap.Cause.CAPTURE_LOSS && lacksConfirmedLog
+        ? new Gap(Gap.Cause.REPOSITORY_LOSS, watermark.loss().message())
+        : watermark.loss();
   }
 
   /** Lists the tenants of {@code ownership} that await backfill. */

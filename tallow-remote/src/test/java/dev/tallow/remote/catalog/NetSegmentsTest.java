@@ -117,6 +117,22 @@ class NetSegmentsTest {
         .hasMessageContaining(BREACH.message());
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 0, CAPTURE_LOSS", "1000, 0, REPOSITORY_LOSS", "1000, 1000, REPOSITORY_LOSS"})
+  void backfillThatTheSourceDoesNotKnowIsLostByTheStoreThatWentBack(
+      long releasedMillis, long reportedMillis, Gap.Cause expectedCause) throws IOException {
+    Segment segment = appendNetSegment(1);
+    fixture.catalog.appendSegments(List.of(), segment.to() + reportedMillis);
+
+    receiver.receiveWatermark(
+        new BackfillRemote.Watermark(
+            TENANT, segment.to() + releasedMillis, new Gap(Gap.Cause.CAPTURE_LOSS, "unknown")));
+
+    assertThat(fixture.catalog.refresh().listSegments(from, segment.to()))
+        .extracting(net -> net.superseded().loss().cause())
+        .containsExactly(expectedCause);
+  }
+
   @Test
   void rangeThatWasDividedAgainCompletesBothSegments() throws IOException {
     Segment first = appendNetSegment(1);

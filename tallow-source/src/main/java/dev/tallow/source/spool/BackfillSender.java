@@ -30,9 +30,10 @@ public final class BackfillSender {
   /** Bounds one pass, so that tenants take turns. */
   private static final int MAX_PASS_PART_COUNT = 32;
 
+  /** The remote site replaces the cause if it has evidence that the repository went back. */
   private static final Gap UNRECORDED_LOSS =
       new Gap(
-          Gap.Cause.REPOSITORY_LOSS,
+          Gap.Cause.CAPTURE_LOSS,
           "the source no longer has the backfill of this range, so the repository or the spool was replaced by an older copy");
 
   private final CappedSpool spool;
