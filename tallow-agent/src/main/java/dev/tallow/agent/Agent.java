@@ -98,6 +98,6 @@ public final class Agent {
         new AgentContext(file, clock, membership, tasks, site, storage, spool);
     FailoverService.start(hashedContext, link.getClient(), capture);
     FullService fulls = FullService.start(hashedContext, link.getClient(), capture);
-    daemon.register(AgentApi.start(context, capture, fulls));
+    daemon.register(AgentApi.start(context, walSource, capture, fulls));
   }
 }

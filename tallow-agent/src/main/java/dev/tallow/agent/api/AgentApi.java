@@ -1,5 +1,7 @@
 package dev.tallow.agent.api;
 
+import dev.tallow.source.sequence.ModeRecord;
+import dev.tallow.source.capture.WalSource;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.agent.capture.CaptureService;
 import dev.tallow.agent.full.FullService;
@@ -35,13 +37,15 @@ import java.util.stream.Stream;
 public final class AgentApi {
 
   private final AgentContext context;
+  private final WalSource source;
 
-  private AgentApi(AgentContext context) {
+  private AgentApi(AgentContext context, WalSource source) {
     this.context = context;
+    this.source = source;
   }
 
   /** Starts publishing reports and serving on {@code api.listen}. */
-  public static ApiServer start(AgentContext context, CaptureService capture, FullService fulls)
+  public static ApiServer start(AgentContext context, WalSource source, CaptureService capture, FullService fulls)
       throws IOException {
     SourceProbe probe = AgentProbe.start(context, capture, fulls);
     Supplier<Settings> settings = context.settings();
@@ -56,7 +60,7 @@ public final class AgentApi {
             settings,
             context.clock(),
             site.newReaderPool());
-    AgentApi api = new AgentApi(context);
+    AgentApi api = new AgentApi(context, source);
     List<Route> routes = new ArrayList<>();
     routes.add(Route.ofGet("/metrics", request -> api.readMetrics(reporter)));
 
@@ -118,10 +122,11 @@ public final class AgentApi {
               .formatted(tenant));
     }
     if (!dryRun) {
+      ModeRecord modeRecord = new ModeRecord(source);
       switch (action) {
-        case PAUSE -> queue.setMode(SpoolState.Mode.PAUSED);
-        case RESUME -> queue.setMode(SpoolState.Mode.ACTIVE);
-        case REMOVE -> queue.setMode(SpoolState.Mode.REMOVED);
+        case PAUSE -> modeRecord.setMode(queue, SpoolState.Mode.PAUSED);
+        case RESUME -> modeRecord.setMode(queue, SpoolState.Mode.ACTIVE);
+        case REMOVE -> modeRecord.setMode(queue, SpoolState.Mode.REMOVED);
         case REBASELINE ->
             queue.evict(new Gap(Gap.Cause.OPERATOR, "an operator asked for a re-baseline"));
       }

@@ -1,5 +1,8 @@
 package dev.tallow.hbase.wal;
 
+import java.util.stream.Stream;
+import dev.tallow.source.spool.SpoolState;
+import java.util.Optional;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -141,6 +144,26 @@ public final class HBaseWalSource implements WalSource, Closeable {
   @Override
   public void recordTenantId(TenantId tenant, long namespaceId) throws IOException {
     cluster.namespaces().recordIncarnation(tenant.name(), namespaceId, tenant.incarnation());
+  }
+
+  @Override
+  public Optional<SpoolState.Mode> findMode(TenantId tenant) throws IOException {
+    long code = cluster.namespaces().readModeCode(tenant.toString());
+    return Stream.of(SpoolState.Mode.values()).filter(mode -> getModeCode(mode) == code).findAny();
+  }
+
+  @Override
+  public void recordMode(TenantId tenant, SpoolState.Mode mode) throws IOException {
+    cluster.namespaces().writeModeCode(tenant.toString(), getModeCode(mode));
+  }
+
+  private static int getModeCode(SpoolState.Mode mode) {
+    return switch (mode) {
+      case ACTIVE -> 1;
+      case PAUSED -> 2;
+      case REMOVED -> 3;
+      case EXCLUDED -> 4;
+    };
   }
 
   @Override

@@ -17,18 +17,20 @@ import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 
 /**
  * Tells the lifetimes of a namespace apart by the inode id of its directory, which HDFS never
- * reuses. The tenant id of each lifetime is kept under HBase's root directory, so that it survives
+ * reuses. The tenant id and the mode of each lifetime are kept under HBase's root directory, so that they survive
  * the spool.
  */
 public final class NamespaceDirectories {
   private final Path root;
   private final FileSystem fileSystem;
   private final RecordDirectory tenants;
+  private final RecordDirectory modes;
 
   public NamespaceDirectories(Configuration configuration) throws IOException {
     this.root = CommonFSUtils.getRootDir(configuration);
     this.fileSystem = root.getFileSystem(configuration);
     this.tenants = new RecordDirectory(new Path(root, ".tallow/tenants"), configuration);
+    this.modes = new RecordDirectory(new Path(root, ".tallow/modes"), configuration);
   }
 
   /** Lists all but {@code hbase}. Unlike table hbase:namespace, this needs no RegionServer. */
@@ -79,5 +81,14 @@ public final class NamespaceDirectories {
         tenants.delete(namespace + "/" + name);
       }
     }
+  }
+
+  /** Returns zero if no code was written for {@code tenantId}. */
+  public long readModeCode(String tenantId) throws IOException {
+    return modes.readNumber(tenantId);
+  }
+
+  public void writeModeCode(String tenantId, long code) throws IOException {
+    modes.writeNumber(tenantId, code);
   }
 }

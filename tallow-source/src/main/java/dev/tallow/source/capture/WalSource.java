@@ -1,5 +1,7 @@
 package dev.tallow.source.capture;
 
+import dev.tallow.source.spool.SpoolState;
+import java.util.Optional;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.Operation;
@@ -43,6 +45,14 @@ public interface WalSource {
 
   /** Stores the id of the namespace's lifetime {@code namespaceId} outside the spool. */
   default void recordTenantId(TenantId tenant, long namespaceId) throws IOException {}
+
+  /** Returns the mode that {@link #recordMode} last stored for {@code tenant}. */
+  default Optional<SpoolState.Mode> findMode(TenantId tenant) throws IOException {
+    return Optional.empty();
+  }
+
+  /** Stores the tenant's mode outside the spool. */
+  default void recordMode(TenantId tenant, SpoolState.Mode mode) throws IOException {}
 
   /**
    * Returns how far the server's streams are durable. The result covers every change acknowledged

@@ -80,12 +80,14 @@ public final class Sequencer implements CaptureClock {
   private static final class TenantState {
     final Map<String, long[]> barriersByEpoch = new HashMap<>();
     final TenantIdentity identity;
+    final ModeRecord modeRecord;
     long sealedTick;
     int ticksWithLoss;
     boolean lossReported;
 
-    TenantState(TenantIdentity identity) {
+    TenantState(TenantIdentity identity, ModeRecord modeRecord) {
       this.identity = identity;
+      this.modeRecord = modeRecord;
     }
   }
 
@@ -152,7 +154,7 @@ public final class Sequencer implements CaptureClock {
   public void runOnce(String tenant) throws IOException {
     TenantState memory =
         states.computeIfAbsent(
-            tenant, name -> new TenantState(new TenantIdentity(name, source, shards, this)));
+            tenant, name -> new TenantState(new TenantIdentity(name, source, shards, this), new ModeRecord(source)));
     long interval =
         SealTiming.getIntervalMillis(settings.get(), shards.getView(), shards.getBudget());
     // An agent's tenants are due together and share batch reads; agents are due at different times.
@@ -182,6 +184,7 @@ public final class Sequencer implements CaptureClock {
             || queue.getState().sealedTo() < view.getEarlySealTime(tenant, shards.getBudget());
     boolean sealed = true;
     while (sealed && register(tenant, queue, timeline, memory.identity)) {
+      memory.modeRecord.restoreMode(queue);
       sealed = sealNext(tenant, queue, timeline, view.getCollectedTo(tenant), limit, due, interval);
     }
     if (queue.getState().tenant() == null || queue.getState().sealedTo() >= limit) {

@@ -283,15 +283,25 @@ class CaptureCompletenessIT {
   }
 
   @Test
-  void emptiedSpoolHealsAndTenantsKeepTheirBackups() throws Exception {
+  void emptiedSpoolHealsAndTenantsKeepTheirBackupsAndModes() throws Exception {
     Tenant tenant = createTenant("emptied");
     waitUntilCurrent(tenant);
     long earlierTime = tenant.putRows();
     int earlierRowCount = tenant.rowCount;
     waitUntilCurrent(tenant);
+    cli.runJson("tenant", "pause", tenant.name);
+    long deletionTime = System.currentTimeMillis();
     fileSystem.delete(spool, true);
     tenant.putRows();
 
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(cli.runJson("events"))
+                    .filteredOn(event -> event.path("type").asText().equals("tenant_paused"))
+                    .anyMatch(event -> TallowCli.parseTime(event, "time") > deletionTime));
+    cli.runJson("tenant", "resume", tenant.name);
     assertRecoversAfterGap(tenant);
     assertThat(countRemoteRows(cli.restoreTime(tenant.name, earlierTime)))
         .isEqualTo(earlierRowCount);

@@ -49,8 +49,9 @@ final class BoundedRetention extends Invariant {
             switch (gap.cause()) {
               case CAP_BREACH -> scheduler.scenario.tightCap();
               case CAPTURE_LOSS -> scheduler.scenario.losesWals() || simulation.spoolSwap.isDone();
-              case CORRUPTION, REPOSITORY_LOSS ->
-                  simulation.spoolSwap.isDone() || simulation.repositorySwap.isDone();
+              case REPOSITORY_LOSS -> simulation.repositorySwap.isDone();
+              // An older spool may list a part that was released since.
+              case CORRUPTION -> simulation.spoolSwap.isDone() && gap.message().contains("in the spool is missing");
               default -> false;
             };
         require(

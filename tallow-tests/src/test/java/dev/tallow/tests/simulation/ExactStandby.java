@@ -1,5 +1,7 @@
 package dev.tallow.tests.simulation;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.StandbyState;
@@ -9,8 +11,18 @@ import java.util.List;
  * P4: between steps and during a re-baseline, the standby holds exactly the cut at its sync point.
  */
 final class ExactStandby extends Invariant {
+  /** An older repository may not know that these tenants' namespaces were dropped. */
+  private final Set<TenantId> droppedBeforeSwap = new HashSet<>();
+
   ExactStandby(Simulation simulation) {
     super("P4", simulation);
+  }
+
+  @Override
+  void inspectReplacedCatalog(TenantId tenant, CatalogState state) {
+    if (state.dropped()) {
+      droppedBeforeSwap.add(tenant);
+    }
   }
 
   @Override
@@ -32,8 +44,7 @@ final class ExactStandby extends Invariant {
         || state.dropped()) {
       return;
     }
-    // An older repository may not know that the namespace was dropped.
-    if (copy == null && simulation.repositorySwap.isDone()) {
+    if (copy == null && droppedBeforeSwap.contains(tenant)) {
       return;
     }
     require(copy != null, "the standby lacks %s at %s", tenant, standby);

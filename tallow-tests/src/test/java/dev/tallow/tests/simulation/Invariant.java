@@ -30,6 +30,9 @@ abstract class Invariant {
 
   void checkSite() throws IOException, InterruptedException {}
 
+  /** Sees the last state of a catalog before its repository is replaced. */
+  void inspectReplacedCatalog(TenantId tenant, CatalogState state) {}
+
   /** Forgets what was seen of a repository that has been replaced. */
   void forgetRepository() {}
 

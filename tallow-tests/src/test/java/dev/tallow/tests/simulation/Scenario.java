@@ -62,6 +62,8 @@ record Scenario(
     SPOOL_SWAP,
     /** An older or empty copy replaces the repository. */
     REPOSITORY_SWAP,
+    /** A swap precedes the create of a commit or checkpoint, whose writer may then die. */
+    LATE_CREATES,
     /** The version limit of tables changes. */
     SCHEMA_CHANGES,
     /** There is a third agent, and a few writes suffice for all agents to seal a tenant. */
@@ -176,7 +178,8 @@ record Scenario(
 
   /** As {@link #createOperated}, and the spool, the repository or both are replaced. */
   static Scenario createSwapped(long seed, PlantedBug bug) {
-    Scenario scenario = createOperated(seed, bug);
+    Scenario operated = createOperated(seed, bug);
+    Scenario scenario = seed % 3 == 0 ? operated.withFeatures(Feature.LATE_CREATES) : operated;
     return switch ((int) (seed % 4)) {
       case 1 -> scenario.withFeatures(Feature.SPOOL_SWAP);
       case 2 -> scenario.withFeatures(Feature.REPOSITORY_SWAP);
@@ -198,12 +201,20 @@ record Scenario(
   }
 
   Scenario withFeatures(Feature... added) {
+    return copyWith(totalTicks, added);
+  }
+
+  Scenario withTotalTicks(int ticks) {
+    return copyWith(ticks);
+  }
+
+  private Scenario copyWith(int newTotalTicks, Feature... added) {
     return new Scenario(
         seed,
         tenantCount,
         tickMillis,
         faultTicks,
-        totalTicks,
+        newTotalTicks,
         faultRate,
         writesPerTick,
         skewMillis,

@@ -1,5 +1,7 @@
 package dev.tallow.tests.simulation;
 
+import dev.tallow.common.model.TenantId;
+import dev.tallow.source.spool.SpoolState;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
@@ -30,6 +32,8 @@ final class SimulatedCluster {
 
   /** The incarnations that agents recorded outside the spool, by namespace serial. */
   final Map<Long, Long> incarnations = new HashMap<>();
+
+  final Map<TenantId, SpoolState.Mode> modes = new HashMap<>();
 
   private final Map<SimulatedRegionServer, Long> retirementTimes = new LinkedHashMap<>();
   private final Scheduler scheduler;

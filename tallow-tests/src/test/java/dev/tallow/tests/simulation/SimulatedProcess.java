@@ -1,5 +1,6 @@
 package dev.tallow.tests.simulation;
 
+import java.util.function.Predicate;
 import dev.tallow.common.format.ColumnarRunFormat;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.storage.Storages;
@@ -35,6 +36,10 @@ final class SimulatedProcess implements Ownership, InstantSource {
   private long partitionedUntil;
   private Runnable pausedAction;
   private int callsUntilPause;
+  private LateCreate lateCreate;
+
+  /** Runs {@code onStep} before each step, until {@code action} precedes a matching create. */
+  record LateCreate(Predicate<String> objectNames, Runnable onStep, Runnable action) {}
 
   /** Unwinds a crashed process, whose later calls all fail. */
   private static final class CrashError extends Error {
@@ -75,6 +80,30 @@ final class SimulatedProcess implements Ownership, InstantSource {
   void pauseAround(Runnable action) {
     pausedAction = action;
     callsUntilPause = scheduler.random.nextInt(60);
+  }
+
+  void setLateCreate(LateCreate create) {
+    lateCreate = create;
+  }
+
+  private void startStep() {
+    busy = true;
+    if (lateCreate != null) {
+      lateCreate.onStep().run();
+    }
+  }
+
+  private void maybeDelayCreate(String object) {
+    if (lateCreate != null && busy && lateCreate.objectNames().test(object)) {
+      long millis = 1 + scheduler.drawMillis(3);
+      scheduler.schedule(scheduler.random.nextLong(millis), lateCreate.action()::run);
+      lateCreate = null;
+      pauseFor(millis);
+      scheduler.count("late " + object.substring(object.lastIndexOf('.') + 1));
+      if (alive && scheduler.drawBoolean(0.5)) {
+        crash();
+      }
+    }
   }
 
   /** Cuts the process off from ZooKeeper, so that it believes it owns everything. */
@@ -132,7 +161,7 @@ final class SimulatedProcess implements Ownership, InstantSource {
     if (busy || !alive) {
       throw new IOException(name + " does not answer");
     }
-    busy = true;
+    startStep();
     try {
       request.run();
     } catch (RuntimeException | Error e) {
@@ -146,7 +175,7 @@ final class SimulatedProcess implements Ownership, InstantSource {
   }
 
   private void runStep(Task task) throws InterruptedException {
-    busy = true;
+    startStep();
     try {
       runForEach(List.of(task), Task::run);
     } catch (RuntimeException | Error e) {
@@ -236,6 +265,7 @@ final class SimulatedProcess implements Ownership, InstantSource {
     @Override
     public boolean create(String object, byte[] content) throws IOException {
       injectFault();
+      maybeDelayCreate(object);
       Task create = () -> scheduler.scenario.bug().wrapCreate(disk, object, content);
       if (scheduler.injectsFaults() && scheduler.drawBoolean(scheduler.scenario.faultRate())) {
         scheduler.count("unknown outcome");

@@ -1,5 +1,7 @@
 package dev.tallow.tests.simulation;
 
+import dev.tallow.source.spool.SpoolState;
+import java.util.Optional;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.Operation;
@@ -50,6 +52,18 @@ record SimulatedWalSource(SimulatedCluster cluster, SimulatedProcess process, Pl
   public void recordTenantId(TenantId tenant, long namespaceId) throws IOException {
     process.injectFault();
     cluster.incarnations.put(namespaceId, tenant.incarnation());
+  }
+
+  @Override
+  public Optional<SpoolState.Mode> findMode(TenantId tenant) throws IOException {
+    process.injectFault();
+    return Optional.ofNullable(cluster.modes.get(tenant));
+  }
+
+  @Override
+  public void recordMode(TenantId tenant, SpoolState.Mode mode) throws IOException {
+    process.injectFault();
+    cluster.modes.put(tenant, mode);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tallow.tests.simulation;
 
+import java.io.UncheckedIOException;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.storage.Storages;
@@ -58,7 +59,7 @@ final class Simulation {
     this.scheduler = new Scheduler(scenario);
     this.settings = new Settings(scenario.settings());
     this.cluster = new SimulatedCluster(scheduler);
-    this.repository = openRepository();
+    this.repository = openRepository(repositoryStorage);
     this.spoolSwap = new StoreSwap(scheduler, "spool", spoolDisk);
     this.repositorySwap = new StoreSwap(scheduler, "repository", repositoryDisk);
     this.restoreJobs = new ExactRestoreJobs(this);
@@ -93,8 +94,8 @@ final class Simulation {
         scenario.scaleFaultInterval(5), scheduler::injectsFaults, simulation::injectFault);
     scheduler.repeat(simulation.getMaintenanceTicks(), () -> true, simulation::checkInvariants);
     new SimulatedOperator(simulation).scheduleCommands();
-    simulation.scheduleSwaps();
     if (scenario.faultTicks() > 0) {
+      simulation.scheduleSwaps();
       scheduler.schedule(scenario.faultTicks() * scenario.tickMillis(), simulation::raiseLimits);
     }
     long end = scheduler.getTimeOfTick(scenario.totalTicks());
@@ -104,8 +105,20 @@ final class Simulation {
     return scheduler.getCounts();
   }
 
-  private Repository openRepository() {
-    return new Repository(repositoryStorage, () -> Instant.ofEpochMilli(scheduler.getTime()));
+  private Repository openRepository(Storage storage) {
+    return new Repository(storage, () -> Instant.ofEpochMilli(scheduler.getTime()));
+  }
+
+  private void inspectReplacedRepository() {
+    Repository replaced = openRepository(Storages.open(repositorySwap.getReplacedStore()));
+    try {
+      for (TenantId tenant : replaced.listTenants()) {
+        CatalogState state = replaced.open(tenant).refresh();
+        invariants.forEach(invariant -> invariant.inspectReplacedCatalog(tenant, state));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void scheduleSwaps() {
@@ -116,7 +129,8 @@ final class Simulation {
       repositorySwap.scheduleSwap(
           serverProcesses,
           copyTime -> {
-            repository = openRepository();
+            inspectReplacedRepository();
+            repository = openRepository(repositoryStorage);
             invariants.forEach(Invariant::forgetRepository);
           });
     }

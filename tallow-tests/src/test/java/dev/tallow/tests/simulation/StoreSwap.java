@@ -15,6 +15,7 @@ final class StoreSwap {
   private final String name;
   private final MemoryObjectStore store;
   private final MemoryObjectStore copy = new MemoryObjectStore();
+  private final MemoryObjectStore replaced = new MemoryObjectStore();
   private long copyTime;
   private boolean done;
 
@@ -22,6 +23,11 @@ final class StoreSwap {
     this.scheduler = scheduler;
     this.name = name;
     this.store = store;
+  }
+
+  /** Returns the store's content just before the swap. */
+  MemoryObjectStore getReplacedStore() {
+    return replaced;
   }
 
   boolean isDone() {
@@ -38,32 +44,51 @@ final class StoreSwap {
         scenario.faultTicks() * scenario.tickMillis() / 2
             + scheduler.drawMillis(scenario.faultTicks() / 2.0 - 5);
     if (scheduler.drawBoolean(0.7)) {
-      scheduler.schedule(
-          scheduler.random.nextLong(swapMillis),
-          () -> {
-            copy.copyFrom(store);
-            copyTime = scheduler.getTime();
-          });
+      scheduler.schedule(scheduler.random.nextLong(swapMillis), this::takeCopy);
     }
-    Runnable swap =
-        () -> {
-          if (!done) {
-            done = true;
-            store.copyFrom(copy);
-            scheduler.count((copyTime > 0 ? "old " : "empty ") + name);
-            LOG.warn(
-                "at {}, the {} returns to its state at {}", scheduler.getTime(), name, copyTime);
-            listener.accept(copyTime);
-          }
-        };
+    Runnable swap = () -> swapStore(listener);
     scheduler.schedule(
         swapMillis,
         () -> {
           if (!processes.isEmpty()) {
-            scheduler.drawElement(processes).pauseAround(swap);
+            pauseProcess(scheduler.drawElement(processes), swap);
           }
           // The process may crash first.
           scheduler.schedule(4 * scenario.tickMillis(), swap::run);
         });
+  }
+
+  private void pauseProcess(SimulatedProcess process, Runnable swap) {
+    if (!scheduler.scenario.hasFeature(Scenario.Feature.LATE_CREATES)) {
+      process.pauseAround(swap);
+      return;
+    }
+    // A copy from the start of the step ends at the commit's parent, and lacks its objects.
+    Runnable onStep = scheduler.drawBoolean(0.6) ? this::takeCopy : () -> {};
+    double commitProbability = scheduler.drawBoolean(0.6) ? 0.3 : 0;
+    process.setLateCreate(
+        new SimulatedProcess.LateCreate(
+            object ->
+                object.endsWith(".checkpoint")
+                    || (object.endsWith(".commit") && scheduler.drawBoolean(commitProbability)),
+            onStep,
+            swap));
+  }
+
+  void takeCopy() {
+    copy.copyFrom(store);
+    copyTime = scheduler.getTime();
+  }
+
+  /** Puts the copy back unless that is done. Without a copy, the store becomes empty. */
+  void swapStore(LongConsumer listener) {
+    if (!done) {
+      done = true;
+      replaced.copyFrom(store);
+      store.copyFrom(copy);
+      scheduler.count((copyTime > 0 ? "old " : "empty ") + name);
+      LOG.warn("at {}, the {} returns to its state at {}", scheduler.getTime(), name, copyTime);
+      listener.accept(copyTime);
+    }
   }
 }

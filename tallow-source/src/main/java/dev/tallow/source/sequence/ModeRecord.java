@@ -1,0 +1,55 @@
+package dev.tallow.source.sequence;
+
+import dev.tallow.common.model.TenantId;
+import dev.tallow.source.capture.WalSource;
+import dev.tallow.source.spool.SpoolState;
+import dev.tallow.source.spool.SpoolState.Mode;
+import dev.tallow.source.spool.TenantSpool;
+import java.io.IOException;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one tenant's mode outside the spool, so that an emptied or older spool does not undo a
+ * pause, a removal or a resumption. The record overrides the queue. Not thread-safe.
+ */
+public final class ModeRecord {
+  private final WalSource source;
+  private @Nullable TenantMode lastChecked;
+
+  private record TenantMode(TenantId tenant, Mode mode) {}
+
+  public ModeRecord(WalSource source) {
+    this.source = source;
+  }
+
+  /** Sets the mode that an operator requests. */
+  public void setMode(TenantSpool queue, Mode mode) throws IOException {
+    TenantId tenant = queue.getState().tenant();
+    if (tenant != null) {
+      source.recordMode(tenant, mode);
+    }
+    queue.setMode(mode);
+  }
+
+  /** Gives {@code queue} the recorded mode. Reads the record only if the queue's has changed. */
+  void restoreMode(TenantSpool queue) throws IOException {
+    SpoolState state = queue.getState();
+    TenantId tenant = state.tenant();
+    if (tenant == null || new TenantMode(tenant, state.mode()).equals(lastChecked)) {
+      return;
+    }
+    lastChecked = null;
+    // The configuration decides an exclusion, which ends what an operator requested before it.
+    Optional<Mode> requested = source.findMode(tenant).filter(mode -> mode != Mode.EXCLUDED);
+    if (state.mode() != requested.orElse(Mode.ACTIVE)) {
+      if (requested.isPresent() && state.mode() != Mode.EXCLUDED) {
+        // The record may have changed again, so the next call reads it.
+        queue.setMode(requested.get());
+        return;
+      }
+      source.recordMode(tenant, state.mode());
+    }
+    lastChecked = new TenantMode(tenant, state.mode());
+  }
+}

@@ -1,0 +1,75 @@
+package dev.tallow.tests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.common.storage.Storages;
+import dev.tallow.remote.catalog.Chains;
+import dev.tallow.source.sequence.ModeRecord;
+import dev.tallow.source.spool.CappedSpool;
+import dev.tallow.source.spool.SpoolState.Mode;
+import dev.tallow.source.spool.TenantSpool;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An operator changes a tenant's mode, and a copy from before that replaces the spool. */
+@ExtendWith(SimulationLogging.class)
+class SpoolSwapScenarioTest {
+  private static final String TENANT = "n1";
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, ACTIVE, PAUSED",
+    "0, ACTIVE, REMOVED",
+    "25000, ACTIVE, PAUSED",
+    "25000, ACTIVE, REMOVED",
+    "25000, PAUSED, ACTIVE",
+    "25000, REMOVED, ACTIVE"
+  })
+  void tenantKeepsItsMode(long copyMillis, Mode earlierMode, Mode expectedMode) {
+    Simulation.run(
+        Scenario.createFaultFree(1, 0, false).withTotalTicks(80).withFeatures(Scenario.Feature.SPOOL_SWAP),
+        simulation -> {
+          Scheduler scheduler = simulation.scheduler;
+          simulation.onceExcluded.add(TENANT);
+          scheduler.schedule(20_000, () -> setMode(simulation, earlierMode));
+          if (copyMillis > 0) {
+            scheduler.schedule(copyMillis, simulation.spoolSwap::takeCopy);
+          }
+          scheduler.schedule(27_000, () -> setMode(simulation, expectedMode));
+          scheduler.schedule(
+              30_000,
+              () -> simulation.spoolSwap.swapStore(simulation.cluster::restoreServerRecords));
+          scheduler.schedule(79_000, () -> assertMode(simulation, expectedMode));
+        });
+  }
+
+  private static void assertMode(Simulation simulation, Mode expectedMode) throws IOException {
+    assertThat(openQueue(simulation).refresh().mode()).isEqualTo(expectedMode);
+    long recoveryPoint =
+        Chains.findNewestWindow(
+                simulation.peekCatalog(simulation.repository.findTenant(TENANT).orElseThrow()))
+            .orElseThrow()
+            .to();
+    assertThat(recoveryPoint > simulation.scheduler.getTimeOfTick(30))
+        .as("the recovery point follows the swap")
+        .isEqualTo(expectedMode == Mode.ACTIVE);
+  }
+
+  private static void setMode(Simulation simulation, Mode mode) throws IOException {
+    SimulatedProcess process = new SimulatedProcess(simulation.scheduler, "api", new ArrayList<>());
+    new ModeRecord(new SimulatedWalSource(simulation.cluster, process, PlantedBug.NONE))
+        .setMode(openQueue(simulation), mode);
+  }
+
+  private static TenantSpool openQueue(Simulation simulation) {
+    return new CappedSpool(
+            Storages.open(simulation.spoolDisk),
+            () -> simulation.settings,
+            () -> Instant.ofEpochMilli(simulation.scheduler.getTime()))
+        .open(TENANT);
+  }
+}
