@@ -65,6 +65,7 @@ the [manual](../README.md#documentation) describes the present.
 - [The commit log](storage-commit-log.md)
 - [An old or empty store under running processes](storage-rollback.md)
 - [Trimming a commit log across a rollback](log-trimming-after-rollback.md)
+- [Writes that arrive after a rollback](storage-late-writes.md)
 
 ## Restore and revert
 

@@ -53,7 +53,7 @@ breach of `log.cap` itself, long holds, the dashboard, and anything at scale.
 | --- | --- |
 | One idle tenant was still stalled a minute after the repository was emptied. | Not seen in the two runs after bddd9745, which addresses that case. |
 | The history checker took a partly rejected `RowMutations` for a failed one. | Fixed; see [the checker](oracle-history-checker.md). |
-| In 1 of 250 simulated swaps (seed 173), a swap of the spool alone is reported as `repository_loss`. | Open, and not traced. The gap is reported, with the wrong cause. |
+| In 1 of 250 simulated swaps (seed 173), a swap of the spool alone is reported as `repository_loss`. | Fixed later; see [late writes](storage-late-writes.md). |
 
 Reading found no wrong result in shipping from memory, watermarks, the choice of superseded puts, chunk
 sharing and collection, the healing of commit logs, the withdrawal of cuts or the planning of reverts.

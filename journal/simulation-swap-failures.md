@@ -50,13 +50,13 @@ The checker was wrong. The master journals a lost drop again after the rollback,
 the next namespace of that name lay in the gap of the dropped tenant. They precede the new tenant id,
 and its first full holds them. After a spool swap, `OrderedSync` applies that gap to such writes.
 
-## Open: a checkpoint written after the rollback (seed 1191, with these fixes)
+## A checkpoint written after the rollback (seed 1191, with these fixes)
 
 A writer was paused between confirming a commit and creating its checkpoint. Meanwhile the repository
 returned to an earlier version. All processes adopted the checkpoint, so the catalog referred to parts
 that the copy lacks, and reported their cuts as restorable until a read found the damage.
 The writer deletes such a checkpoint only if its create succeeds, and here the outcome was unknown.
-Making the same check after a failed create did not fix the seed, and was not kept.
+Making the same check after a failed create did not fix the seed, and was not kept. [Late writes](storage-late-writes.md) has the fix.
 
 ## A complete full without its objects (seeds 1751 and 1982 on 3a208e83)
 
@@ -83,7 +83,7 @@ The checker was wrong. An invalidated table stops at its invalidation, and so do
 point, while the watermark advances. `ExactStandby` now compares at the sync point. The seed passes
 with that change alone.
 
-## Open: a create that takes effect after the rollback (seeds 604 and 1444 on 3a208e83)
+## A create that takes effect after the rollback (seeds 604 and 1444 on 3a208e83)
 
 With the fixes above, only these two of 2,000 seeds fail.
 A trace of every create gave both causes. The create of a commit failed with an unknown outcome, and
@@ -97,6 +97,8 @@ the store applied it about 0.4 s after a copy had replaced its content.
   of commit 8, so the shard stalls with an error that tells the operator to move the later commit away.
   The writer had repeated the commit successfully, so it no longer knew that version as unconfirmed.
   Superseding such a commit automatically would discard an acknowledged one after a real loss.
+
+[Late writes](storage-late-writes.md) has both fixes.
 
 ## Review of the changed checks
 

@@ -25,6 +25,7 @@ before it trims, and deletes it. That costs one listing for each checkpoint.
 Three cases still need an operator. Each is a reported stall:
 
 - A rollback by exactly one commit, whose writer dies before its next listing, looks like one lost object.
+  It [now heals](storage-late-writes.md).
 - A writer deletes an object of the copy while it trims, and every process that could repair the hole dies
   first (see `log-trimming-after-rollback.md`).
 - A writer dies after a commit into an emptied repository, and no other server has that tenant's key.

@@ -1,0 +1,61 @@
+# Writes that arrive after a rollback
+
+Three of 2,000 swap seeds still failed (see [their traces](simulation-swap-failures.md)). In each, a create took
+effect after an older copy had replaced the store, and its writer had already returned or died.
+
+## A commit whose objects the copy lacks
+
+The copy ends at the commit's parent, so no chain of ids can reject the commit.
+
+| option | result |
+| --- | --- |
+| The writer checks after its commit | It can be dead. |
+| Readers check every commit that they replay | One call for each part in each process. |
+| Readers discard such a commit | After a real loss of the part, that discards an acknowledged commit without an event. |
+| **The state lists its last commit's objects, and whoever uses it checks them** | Chosen. The next writer checks too, so earlier commits need none. A missing object becomes a gap. |
+
+The writer's check moved from before the commit to after it, so a fresh part still costs one call. A part
+that is over 1 s old is also checked before, which saves a re-baseline after a pause. Another process pays one call
+for each part only if the last commit that it reads added parts.
+
+## A checkpoint of the lost history
+
+A checkpoint now has its commit's id, and a reader compares it with the stored commit: one more read for each checkpoint read.
+A stray is ignored, not deleted, because a paused deletion could remove a valid checkpoint of that name.
+If the commit is missing, the listing decides, so that one lost object never discards a valid checkpoint.
+
+## A commit after a hole of one version
+
+The store looks the same after the loss of the second newest commit. The writer now remembers its last 64
+unconfirmed versions instead of one. If it is dead, any process supersedes the commit after 30 s, two of the intervals at
+which an owner reads its log and would repair a real loss. An operator could only do the same: no copy has so recent a commit.
+The lost commits may have condemned objects, so a catalog then checks every part and manifest.
+Repeating the parent in each commit would repair both cases, but doubles the cost of encoding.
+
+## Deletions
+
+Reading found the same window in the collector, and no store has a conditional delete. The collector now reads the
+catalog before it deletes and every 250 ms, and reports what it deleted from a copy. If it dies first, the
+next owner's scan for orphans finds missing parts and manifests with the listing that it already makes.
+Only a verification finds a shared run that a dead collector deleted.
+
+## A capture pass across a spool rollback
+
+A paused pass could commit onto a copy that ends at its base. Another agent may have shipped the same entries with other
+commit times, and the pass's samples lack the loss that would cover the difference. A pass that is over 5 s old now samples again
+after its commit has read the shard, and is discarded if there is a new loss.
+
+This leaves a pause between that read and the create. It matters only if two agents run a pass of one shard at once, and the copy
+is taken after the paused one stored its batch and before the other commits; otherwise the batch is missing, which is a gap.
+No seed has reached it. Closing it needs each pass to wait for the next, which adds an interval to every recovery point.
+
+## Pauses and removals
+
+The spool was their only record. They are now also under HBase's root directory, beside the tenant ids, and that record wins.
+An owner reads it once, and again when the queue's mode changes. The repository was no option, because the source must work with the link down.
+
+## The cause of a lost backfill
+
+A source that does not know a pending backfill reported `repository_loss`, also after a spool rollback. Once the checker
+accepted that cause only after a repository swap, 9 of about 450 seeds failed. The remote site now decides: the repository went back only if
+it also lacks log that it had confirmed.
