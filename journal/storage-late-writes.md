@@ -59,3 +59,6 @@ An owner reads it once, and again when the queue's mode changes. The repository 
 A source that does not know a pending backfill reported `repository_loss`, also after a spool rollback. Once the checker
 accepted that cause only after a repository swap, 9 of about 450 seeds failed. The remote site now decides: the repository went back only if
 it also lacks log that it had confirmed.
+
+One gap keeps the wrong cause, in about 1 of 1,000 seeds. If the spool's copy precedes the drop and re-creation of a namespace, the source
+releases the new tenant's first log as the old tenant's, and the remote site takes that for log that it had confirmed. The range is right.

@@ -1,7 +1,5 @@
 package dev.tallow.agent.api;
 
-import dev.tallow.source.sequence.ModeRecord;
-import dev.tallow.source.capture.WalSource;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.agent.capture.CaptureService;
 import dev.tallow.agent.full.FullService;
@@ -25,6 +23,8 @@ import dev.tallow.rpc.api.Route;
 import dev.tallow.rpc.api.SiteApi;
 import dev.tallow.rpc.api.StatusReader;
 import dev.tallow.rpc.api.TenantChange;
+import dev.tallow.source.capture.WalSource;
+import dev.tallow.source.sequence.ModeRecord;
 import dev.tallow.source.spool.SpoolState;
 import dev.tallow.source.spool.TenantSpool;
 import java.io.IOException;
@@ -45,7 +45,8 @@ public final class AgentApi {
   }
 
   /** Starts publishing reports and serving on {@code api.listen}. */
-  public static ApiServer start(AgentContext context, WalSource source, CaptureService capture, FullService fulls)
+  public static ApiServer start(
+      AgentContext context, WalSource source, CaptureService capture, FullService fulls)
       throws IOException {
     SourceProbe probe = AgentProbe.start(context, capture, fulls);
     Supplier<Settings> settings = context.settings();

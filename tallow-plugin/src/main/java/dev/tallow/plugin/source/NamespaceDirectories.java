@@ -17,8 +17,8 @@ import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 
 /**
  * Tells the lifetimes of a namespace apart by the inode id of its directory, which HDFS never
- * reuses. The tenant id and the mode of each lifetime are kept under HBase's root directory, so that they survive
- * the spool.
+ * reuses. The tenant id and the mode of each lifetime are kept under HBase's root directory, so
+ * that they survive the spool.
  */
 public final class NamespaceDirectories {
   private final Path root;

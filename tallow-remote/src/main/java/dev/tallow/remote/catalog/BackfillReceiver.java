@@ -88,10 +88,13 @@ public final class BackfillReceiver {
     }
   }
 
-  private static void recordLoss(CatalogUpdate update, BackfillRemote.Watermark watermark, List<TenantId> tenants) {
+  private static void recordLoss(
+      CatalogUpdate update, BackfillRemote.Watermark watermark, List<TenantId> tenants) {
     for (Segment segment : update.getState().log()) {
       if (segment.isPending() && segment.to() <= watermark.time()) {
-        Gap gap = resolveLoss(update.getState(), segment, watermark, tenants).assignId(update.getTime(), segment.from());
+        Gap gap =
+            resolveLoss(update.getState(), segment, watermark, tenants)
+                .assignId(update.getTime(), segment.from());
         Superseded lost = Objects.requireNonNull(segment.superseded()).withLoss(gap);
         update.replaceLog(List.of(segment), List.of(segment.withSuperseded(lost)));
         update.add(
@@ -109,7 +112,10 @@ public final class BackfillReceiver {
 
   /** The source cannot tell an older spool from an older repository, which also lacks later log. */
   private static Gap resolveLoss(
-      CatalogState state, Segment segment, BackfillRemote.Watermark watermark, List<TenantId> tenants) {
+      CatalogState state,
+      Segment segment,
+      BackfillRemote.Watermark watermark,
+      List<TenantId> tenants) {
     TenantId tenant = watermark.tenant();
     // The watermark continues through the log of the namespace's later ids.
     boolean isNewestId =

@@ -10,8 +10,8 @@ import java.util.stream.Stream;
 
 /**
  * Withdraws the cuts of a disproved chain. The evidence does not say when the chain went wrong, so
- * every cut that depends on its log is suspect. That includes the cut of its full, which adds log to
- * the snapshots. Their data stays, for a restore that asks for it explicitly.
+ * every cut that depends on its log is suspect. That includes the cut of its full, which adds log
+ * to the snapshots. Their data stays, for a restore that asks for it explicitly.
  */
 public final class Suspects {
   private Suspects() {}
@@ -49,7 +49,11 @@ public final class Suspects {
     long anchorCut = plan.anchor().requireCut();
     withdrawCuts(
         update,
-        new Disproof(anchorCut, Math.min(getLogStart(plan.anchor()), plan.cut() - 1), update.getTime(), cause));
+        new Disproof(
+            anchorCut,
+            Math.min(getLogStart(plan.anchor()), plan.cut() - 1),
+            update.getTime(),
+            cause));
   }
 
   private static void withdrawCuts(CatalogUpdate update, Disproof disproof) {

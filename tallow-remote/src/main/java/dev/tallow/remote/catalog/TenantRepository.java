@@ -29,6 +29,9 @@ public final class TenantRepository implements TenantCatalog {
       new Gap(
           Gap.Cause.REPOSITORY_LOSS, "it was deleted, or an older copy replaced the repository");
 
+  /** Each loss repeats the quarantine in the commit. The others stay unverified. */
+  private static final int MAX_LOSSES_PER_COMMIT = 32;
+
   private final TenantId tenant;
   private final Storage storage;
   private final IdleRanges idleRanges;
@@ -132,13 +135,17 @@ public final class TenantRepository implements TenantCatalog {
     try {
       CatalogUpdate losses = new CatalogUpdate(tenant, state, idleRange, clock.millis());
       List<String> missingNames = references.listMissingUnverified(state);
-      missingNames.forEach(name -> Damage.record(losses, this, name, MISSING_OBJECT, Set.of()));
+      int recordedCount = Math.min(missingNames.size(), MAX_LOSSES_PER_COMMIT);
+      missingNames
+          .subList(0, recordedCount)
+          .forEach(name -> Damage.record(losses, this, name, MISSING_OBJECT, Set.of()));
 
       CatalogUpdate update =
           new CatalogUpdate(tenant, losses.getState(), idleRange, losses.getTime());
       decision.accept(update);
-      List<String> newNames = update.getNewObjectNames();
+      List<String> newNames = new ArrayList<>(update.getNewObjectNames());
       references.requireStored(newNames, update.getTime());
+      newNames.addAll(missingNames.subList(recordedCount, missingNames.size()));
 
       List<CatalogChange> changes = new ArrayList<>(losses.getChanges());
       changes.addAll(update.getChanges());

@@ -1,6 +1,5 @@
 package dev.tallow.remote.standby;
 
-import dev.tallow.remote.catalog.Suspects;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
@@ -12,6 +11,7 @@ import dev.tallow.remote.catalog.NetSegments;
 import dev.tallow.remote.catalog.PartialTable;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.StandbyState.Phase;
+import dev.tallow.remote.catalog.Suspects;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.catalog.Window;
 import java.io.Closeable;
@@ -166,7 +166,8 @@ public final class StandbyApplier implements Closeable {
         && syncPoint > 0
         && (skipsLoads
             || (window.isEmpty() && Suspects.findUnrepairedDisproof(state).isEmpty())
-            || (!standby.hasPendingStep() && window.filter(newest -> newest.to() <= syncPoint).isPresent()))) {
+            || (!standby.hasPendingStep()
+                && window.filter(newest -> newest.to() <= syncPoint).isPresent()))) {
       return Optional.of(() -> promoteCopy(standby, standby.watermark()));
     }
     return (standby.promotionRequested()

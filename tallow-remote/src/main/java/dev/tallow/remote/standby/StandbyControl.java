@@ -1,6 +1,5 @@
 package dev.tallow.remote.standby;
 
-import dev.tallow.remote.catalog.Suspects;
 import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.StandbySettings;
@@ -10,6 +9,7 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.catalog.Suspects;
 import dev.tallow.remote.catalog.TenantCatalog;
 import java.io.IOException;
 import java.time.Instant;

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -104,14 +105,19 @@ class LateWriteTest {
 
   @Test
   void stateBeforeSupersededCommitsIsCheckedWhole() throws IOException {
-    fixture.appendRow();
-    String partName = getLastPartName();
+    List<String> partNames = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      fixture.appendRow();
+      partNames.add(getLastPartName());
+    }
     for (int index = 0; index < 4; index++) {
       fixture.catalog.pin("pin" + index, Duration.ofMinutes(1));
     }
     deleteCommit(fixture.catalog.getVersion() - 2);
     deleteCommit(fixture.catalog.getVersion() - 1);
-    deleteObject(partName);
+    for (String name : partNames) {
+      deleteObject(name);
+    }
 
     assertLogIsLostAfterTheFull(openCatalog().refresh());
   }

@@ -1,12 +1,12 @@
 package dev.tallow.remote.catalog;
 
-import dev.tallow.remote.standby.StandbyControl;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.standby.StandbyControl;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -40,7 +40,8 @@ class SuspectsTest {
   }
 
   @Test
-  void mismatchWithdrawsTheCutsSinceTheLastFullBeganFromEveryChainAndTheStandby() throws IOException {
+  void mismatchWithdrawsTheCutsSinceTheLastFullBeganFromEveryChainAndTheStandby()
+      throws IOException {
     startMismatchingFull();
 
     CatalogState state = fixture.catalog.refresh();
@@ -67,8 +68,7 @@ class SuspectsTest {
     CatalogState state = fixture.catalog.refresh();
     assertThat(Chains.listWindows(state))
         .containsExactly(
-            new Window(oldest.requireCut(), provenTo),
-            new Window(repair.requireCut(), logEnd));
+            new Window(oldest.requireCut(), provenTo), new Window(repair.requireCut(), logEnd));
     assertThat(state.events()).extracting(Event::type).containsOnlyOnce(Event.Type.CHAIN_MISMATCH);
     assertThat(Suspects.findUnrepairedDisproof(state)).isEmpty();
   }

@@ -1,6 +1,5 @@
 package dev.tallow.source.capture;
 
-import java.util.function.BooleanSupplier;
 import com.google.common.primitives.Bytes;
 import dev.tallow.common.store.Checksums;
 import dev.tallow.common.store.CommitLog;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.BooleanSupplier;
 
 /** One capture shard's directory in the spool: its commit log and its batch objects. */
 public final class Shard {
@@ -64,7 +64,9 @@ public final class Shard {
       throws IOException {
     return log.commit(
             state ->
-                state.isSameRevision(base) && condition.getAsBoolean() ? List.of(change) : List.of())
+                state.isSameRevision(base) && condition.getAsBoolean()
+                    ? List.of(change)
+                    : List.of())
         .state();
   }
 

@@ -1,14 +1,14 @@
 package dev.tallow.source.capture;
 
-import dev.tallow.source.spool.SpoolState;
-import java.util.Optional;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.source.spool.SpoolState;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

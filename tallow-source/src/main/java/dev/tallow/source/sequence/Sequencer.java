@@ -154,7 +154,10 @@ public final class Sequencer implements CaptureClock {
   public void runOnce(String tenant) throws IOException {
     TenantState memory =
         states.computeIfAbsent(
-            tenant, name -> new TenantState(new TenantIdentity(name, source, shards, this), new ModeRecord(source)));
+            tenant,
+            name ->
+                new TenantState(
+                    new TenantIdentity(name, source, shards, this), new ModeRecord(source)));
     long interval =
         SealTiming.getIntervalMillis(settings.get(), shards.getView(), shards.getBudget());
     // An agent's tenants are due together and share batch reads; agents are due at different times.

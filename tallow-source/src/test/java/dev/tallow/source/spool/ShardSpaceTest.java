@@ -1,12 +1,12 @@
 package dev.tallow.source.spool;
 
-import dev.tallow.common.model.Gap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.objectstore.FileObjectStore;

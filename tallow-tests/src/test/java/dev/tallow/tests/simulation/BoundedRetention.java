@@ -7,6 +7,7 @@ import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.source.spool.CapBudget;
+import java.io.IOException;
 
 /**
  * P3: batches and segments stay within their shares of the cap after every write, and log is lost
@@ -40,7 +41,7 @@ final class BoundedRetention extends Invariant {
   }
 
   @Override
-  void check(TenantId tenant, CatalogState state) {
+  void check(TenantId tenant, CatalogState state) throws IOException {
     for (Segment segment : state.log()) {
       Gap gap = segment.isNet() ? segment.superseded().loss() : segment.gap();
       if (gap != null) {
@@ -49,9 +50,11 @@ final class BoundedRetention extends Invariant {
             switch (gap.cause()) {
               case CAP_BREACH -> scheduler.scenario.tightCap();
               case CAPTURE_LOSS -> scheduler.scenario.losesWals() || simulation.spoolSwap.isDone();
-              case REPOSITORY_LOSS -> simulation.repositorySwap.isDone();
+              case REPOSITORY_LOSS -> simulation.repositorySwap.isDone() || followsLostDrop(tenant);
               // An older spool may list a part that was released since.
-              case CORRUPTION -> simulation.spoolSwap.isDone() && gap.message().contains("in the spool is missing");
+              case CORRUPTION ->
+                  simulation.spoolSwap.isDone()
+                      && gap.message().contains("in the spool is missing");
               default -> false;
             };
         require(
@@ -66,6 +69,13 @@ final class BoundedRetention extends Invariant {
             segment);
       }
     }
+  }
+
+  /** An older spool releases the tenant's first log as its predecessor's, whose drop it lacks. */
+  private boolean followsLostDrop(TenantId tenant) throws IOException {
+    return simulation.cluster.repeatedDrops.contains(tenant.name())
+        && simulation.repository.listTenants().stream()
+            .anyMatch(other -> other.name().equals(tenant.name()) && other.compareTo(tenant) < 0);
   }
 
   private static boolean reportsGap(Event event, Segment gap) {

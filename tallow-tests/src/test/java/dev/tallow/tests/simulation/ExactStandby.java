@@ -1,11 +1,11 @@
 package dev.tallow.tests.simulation;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.StandbyState;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * P4: between steps and during a re-baseline, the standby holds exactly the cut at its sync point.

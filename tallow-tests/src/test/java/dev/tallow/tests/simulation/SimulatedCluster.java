@@ -1,17 +1,18 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.common.model.TenantId;
-import dev.tallow.source.spool.SpoolState;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TableSchema;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.source.capture.RegionEpoch;
 import dev.tallow.source.capture.WalEntry;
+import dev.tallow.source.spool.SpoolState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +35,9 @@ final class SimulatedCluster {
   final Map<Long, Long> incarnations = new HashMap<>();
 
   final Map<TenantId, SpoolState.Mode> modes = new HashMap<>();
+
+  /** The namespaces whose drop was journaled again after a swap of the spool. */
+  final Set<String> repeatedDrops = new LinkedHashSet<>();
 
   private final Map<SimulatedRegionServer, Long> retirementTimes = new LinkedHashMap<>();
   private final Scheduler scheduler;
@@ -132,8 +136,8 @@ final class SimulatedCluster {
                 copyTime > 0
                     && entry.payload().equals(new WalEntry.Change(new Operation.DropNamespace())))
         .map(WalEntry::tenant)
-        .distinct()
-        .forEach(tenant -> journal(tenant, null, new Operation.DropNamespace()));
+        .forEach(repeatedDrops::add);
+    repeatedDrops.forEach(tenant -> journal(tenant, null, new Operation.DropNamespace()));
     tables.forEach(
         (name, table) ->
             journal(name, null, new Operation.DefineNamespace(table.history().getSettings())));

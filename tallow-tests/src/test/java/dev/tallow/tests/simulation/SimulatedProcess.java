@@ -1,6 +1,5 @@
 package dev.tallow.tests.simulation;
 
-import java.util.function.Predicate;
 import dev.tallow.common.format.ColumnarRunFormat;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.storage.Storages;
@@ -16,6 +15,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,17 +1,17 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.source.spool.SpoolState;
-import java.util.Optional;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.source.capture.WalPosition;
 import dev.tallow.source.capture.WalSource;
+import dev.tallow.source.spool.SpoolState;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;

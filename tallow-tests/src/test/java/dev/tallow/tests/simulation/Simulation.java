@@ -1,6 +1,5 @@
 package dev.tallow.tests.simulation;
 
-import java.io.UncheckedIOException;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.storage.Storages;
@@ -9,6 +8,7 @@ import dev.tallow.common.store.Storage;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Repository;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;

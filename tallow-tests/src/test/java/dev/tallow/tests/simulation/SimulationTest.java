@@ -95,7 +95,13 @@ class SimulationTest {
         runSeeds(SEED_COUNT / 8, seed -> Scenario.createSwapped(seed, PlantedBug.NONE));
     if (SEED == null) {
       assertThat(counts)
-          .containsKeys("old spool", "empty spool", "old repository", "empty repository", "late commit", "late checkpoint");
+          .containsKeys(
+              "old spool",
+              "empty spool",
+              "old repository",
+              "empty repository",
+              "late commit",
+              "late checkpoint");
     }
   }
 

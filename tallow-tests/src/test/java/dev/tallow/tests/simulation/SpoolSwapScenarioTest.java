@@ -31,7 +31,9 @@ class SpoolSwapScenarioTest {
   })
   void tenantKeepsItsMode(long copyMillis, Mode earlierMode, Mode expectedMode) {
     Simulation.run(
-        Scenario.createFaultFree(1, 0, false).withTotalTicks(80).withFeatures(Scenario.Feature.SPOOL_SWAP),
+        Scenario.createFaultFree(1, 0, false)
+            .withTotalTicks(80)
+            .withFeatures(Scenario.Feature.SPOOL_SWAP),
         simulation -> {
           Scheduler scheduler = simulation.scheduler;
           simulation.onceExcluded.add(TENANT);
