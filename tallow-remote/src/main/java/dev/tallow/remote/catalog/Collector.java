@@ -115,7 +115,7 @@ public final class Collector {
             .toList();
     // The listing precedes the state, so every directory's full is in the state unless forgotten.
     for (String name : references.listMissing(catalog.refresh(), listing)) {
-      catalog.reportMissingObject(name);
+      catalog.reportDamage(name, "it is missing");
     }
     catalog.commit(
         update -> {

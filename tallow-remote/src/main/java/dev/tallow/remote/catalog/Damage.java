@@ -16,7 +16,16 @@ import java.util.stream.Stream;
  */
 final class Damage {
 
+  static final Gap MISSING_OBJECT =
+      new Gap(
+          Gap.Cause.REPOSITORY_LOSS, "it was deleted, or an older copy replaced the repository");
+
   private Damage() {}
+
+  static boolean isReportedBy(Event event) {
+    return event.type() == Event.Type.CORRUPTION
+        || event.message().contains(MISSING_OBJECT.message());
+  }
 
   /**
    * Turns a damaged segment into a gap, or marks every full that uses the object. An object that

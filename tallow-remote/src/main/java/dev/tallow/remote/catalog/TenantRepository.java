@@ -25,10 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One tenant's directory in the repository, with its commit log. */
 public final class TenantRepository implements TenantCatalog {
-  private static final Gap MISSING_OBJECT =
-      new Gap(
-          Gap.Cause.REPOSITORY_LOSS, "it was deleted, or an older copy replaced the repository");
-
   /** Each loss repeats the quarantine in the commit. The others stay unverified. */
   private static final int MAX_LOSSES_PER_COMMIT = 32;
 
@@ -138,7 +134,7 @@ public final class TenantRepository implements TenantCatalog {
       int recordedCount = Math.min(missingNames.size(), MAX_LOSSES_PER_COMMIT);
       missingNames
           .subList(0, recordedCount)
-          .forEach(name -> Damage.record(losses, this, name, MISSING_OBJECT, Set.of()));
+          .forEach(name -> Damage.record(losses, this, name, Damage.MISSING_OBJECT, Set.of()));
 
       CatalogUpdate update =
           new CatalogUpdate(tenant, losses.getState(), idleRange, losses.getTime());
@@ -186,64 +182,8 @@ public final class TenantRepository implements TenantCatalog {
 
   @Override
   public long appendSegments(List<Segment> segments, long sourceReleasedTo) throws IOException {
-    return commit(
-            update -> {
-              if (update.getState().logEnd() < sourceReleasedTo) {
-                appendLostRange(update, sourceReleasedTo);
-              }
-              for (Segment segment : segments) {
-                if (segment.gap() != null) {
-                  // Cuts in the idle range were reported restorable, so the gap starts after it.
-                  update.appendIdleRange();
-                  maybeAppendLateLoss(update, segment, segment.gap());
-                } else if (update.canAppend(segment)) {
-                  update.appendLongIdleRange(segment);
-                }
-                if (update.canAppend(segment)) {
-                  update.requireLiveParts(segment);
-                  update.append(segment);
-                }
-              }
-              update.settleRunningFull();
-            })
+    return commit(update -> ReceivedLog.appendSegments(update, tenant, segments, sourceReleasedTo))
         .logEnd();
-  }
-
-  /**
-   * Ends the chains if the log is intact beyond a loss of capture. That log was captured into a
-   * spool that an older copy has replaced, so the log that follows need not continue it.
-   */
-  private static void maybeAppendLateLoss(CatalogUpdate update, Segment loss, Gap gap) {
-    CatalogState state = update.getState();
-    if (gap.cause() == Gap.Cause.CAPTURE_LOSS
-        && loss.to() <= state.logEnd()
-        && !state.dropped()
-        && state.listSegments(loss.to() - 1, state.logEnd()).stream()
-            .allMatch(segment -> segment.gap() == null)) {
-      update.append(Segment.ofGap(state.logEnd(), state.logEnd() + 1, gap));
-    }
-  }
-
-  private void appendLostRange(CatalogUpdate update, long sourceReleasedTo) {
-    update.appendIdleRange();
-    long logEnd = update.getState().logEnd();
-    if (logEnd >= sourceReleasedTo || update.getState().dropped()) {
-      return;
-    }
-    // A namespace that was created again continues its predecessor's commit times.
-    if (logEnd == 0 && sourceReleasedTo <= tenant.incarnation()) {
-      update.append(Segment.ofIdle(0, sourceReleasedTo));
-    } else {
-      String message =
-          logEnd == 0
-              ? "the repository has none of the log and backups that it had confirmed"
-              : "the repository lacks log that it had confirmed, so it was replaced by an older copy";
-      update.append(
-          Segment.ofGap(
-              logEnd,
-              sourceReleasedTo,
-              new Gap(Gap.Cause.REPOSITORY_LOSS, message).assignId(update.getTime(), logEnd)));
-    }
   }
 
   @Override
@@ -398,7 +338,7 @@ public final class TenantRepository implements TenantCatalog {
 
   /** As {@link #reportDamage}, for an object that does not exist. */
   void reportMissingObject(String objectPath) throws IOException {
-    recordDamage(objectPath, MISSING_OBJECT);
+    recordDamage(objectPath, Damage.MISSING_OBJECT);
   }
 
   private void recordDamage(String objectPath, Gap gap) throws IOException {

@@ -106,7 +106,7 @@ public final class Verifier {
             .max()
             .orElse(0);
     return state.events().stream()
-        .filter(event -> event.type() == Event.Type.CORRUPTION && event.time() >= newestAnchorTime)
+        .filter(event -> Damage.isReportedBy(event) && event.time() >= newestAnchorTime)
         .map(Event::message)
         .toList();
   }

@@ -43,6 +43,8 @@ class LateWriteTest {
     deleteObject(getLastPartName());
 
     assertLogIsLostAfterTheFull(openCatalog().getState());
+    assertThat(new Verifier(fixture.repository).verify(TENANT, Verifier.Depth.CHECKSUM).problems())
+        .hasSize(1);
   }
 
   @Test

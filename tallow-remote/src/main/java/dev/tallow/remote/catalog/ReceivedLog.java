@@ -1,0 +1,71 @@
+package dev.tallow.remote.catalog;
+
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import java.util.List;
+
+/** Extends a tenant's log with a shipment, and with the gaps that the shipment reveals. */
+final class ReceivedLog {
+  private ReceivedLog() {}
+
+  /** See {@link TenantCatalog#appendSegments}. */
+  static void appendSegments(
+      CatalogUpdate update, TenantId tenant, List<Segment> segments, long sourceReleasedTo) {
+    if (update.getState().logEnd() < sourceReleasedTo) {
+      appendLostRange(update, tenant, sourceReleasedTo);
+    }
+    for (Segment segment : segments) {
+      if (segment.gap() != null) {
+        // Cuts in the idle range were reported restorable, so the gap starts after it.
+        update.appendIdleRange();
+        maybeAppendLateLoss(update, segment, segment.gap());
+      } else if (update.canAppend(segment)) {
+        update.appendLongIdleRange(segment);
+      }
+      if (update.canAppend(segment)) {
+        update.requireLiveParts(segment);
+        update.append(segment);
+      }
+    }
+    update.settleRunningFull();
+  }
+
+  /**
+   * Ends the chains if the log is intact beyond a loss of capture. That log was captured into a
+   * spool that an older copy has replaced, so the log that follows need not continue it.
+   */
+  private static void maybeAppendLateLoss(CatalogUpdate update, Segment loss, Gap gap) {
+    CatalogState state = update.getState();
+    if (gap.cause() == Gap.Cause.CAPTURE_LOSS
+        && loss.to() <= state.logEnd()
+        && !state.dropped()
+        && state.listSegments(loss.to() - 1, state.logEnd()).stream()
+            .allMatch(segment -> segment.gap() == null)) {
+      update.append(Segment.ofGap(state.logEnd(), state.logEnd() + 1, gap));
+    }
+  }
+
+  private static void appendLostRange(
+      CatalogUpdate update, TenantId tenant, long sourceReleasedTo) {
+    update.appendIdleRange();
+    long logEnd = update.getState().logEnd();
+    if (logEnd >= sourceReleasedTo || update.getState().dropped()) {
+      return;
+    }
+    // A namespace that was created again continues its predecessor's commit times.
+    if (logEnd == 0 && sourceReleasedTo <= tenant.incarnation()) {
+      update.append(Segment.ofIdle(0, sourceReleasedTo));
+    } else {
+      String message =
+          logEnd == 0
+              ? "the repository has none of the log and backups that it had confirmed"
+              : "the repository lacks log that it had confirmed, so it was replaced by an older copy";
+      update.append(
+          Segment.ofGap(
+              logEnd,
+              sourceReleasedTo,
+              new Gap(Gap.Cause.REPOSITORY_LOSS, message).assignId(update.getTime(), logEnd)));
+    }
+  }
+}
