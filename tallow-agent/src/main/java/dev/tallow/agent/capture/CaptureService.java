@@ -1,5 +1,6 @@
 package dev.tallow.agent.capture;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Ints;
@@ -135,17 +136,30 @@ public final class CaptureService implements CaptureClock {
     // The interval runs from start to start, so slow storage does not add to the recovery-point
     // age.
     Stopwatch sinceStart = Stopwatch.createUnstarted();
+    AtomicLong latenessMillis = new AtomicLong();
     context
         .tasks()
         .repeat(
             "capture-" + shard.getIndex(),
             () ->
                 Comparators.max(
-                    getInterval().minus(sinceStart.elapsed()), getInterval().dividedBy(4)),
+                    getInterval().minus(sinceStart.elapsed()).minusMillis(latenessMillis.get()), getInterval().dividedBy(4)),
             () -> {
               sinceStart.reset().start();
+              latenessMillis.set(measureLatenessMillis());
               worker.runOnce();
             });
+  }
+
+  /**
+   * Passes start at multiples of the interval, because the shard with the oldest sample sets a
+   * tenant's resolved time. The result is negative for a pass that starts slightly early.
+   */
+  private long measureLatenessMillis() {
+    long intervalMillis = getInterval().toMillis();
+    long toleranceMillis = intervalMillis / 8;
+    return Math.floorMod(context.clock().millis() + toleranceMillis, intervalMillis)
+        - toleranceMillis;
   }
 
   /** Returns an executor that runs a task on the calling thread when all its threads are busy. */

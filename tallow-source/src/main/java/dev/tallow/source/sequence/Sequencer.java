@@ -81,13 +81,15 @@ public final class Sequencer implements CaptureClock {
     final Map<String, long[]> barriersByEpoch = new HashMap<>();
     final TenantIdentity identity;
     final ModeRecord modeRecord;
-    long sealedTick;
+    final SealSchedule schedule;
+    long clockTick;
     int ticksWithLoss;
     boolean lossReported;
 
-    TenantState(TenantIdentity identity, ModeRecord modeRecord) {
+    TenantState(TenantIdentity identity, ModeRecord modeRecord, SealSchedule schedule) {
       this.identity = identity;
       this.modeRecord = modeRecord;
+      this.schedule = schedule;
     }
   }
 
@@ -154,22 +156,18 @@ public final class Sequencer implements CaptureClock {
   public void runOnce(String tenant) throws IOException {
     TenantState memory =
         states.computeIfAbsent(
-            tenant,
-            name ->
-                new TenantState(
-                    new TenantIdentity(name, source, shards, this), new ModeRecord(source)));
+            tenant, this::createState);
     long interval =
         SealTiming.getIntervalMillis(settings.get(), shards.getView(), shards.getBudget());
-    // An agent's tenants are due together and share batch reads; agents are due at different times.
-    int offset = Hashing.murmur3_32_fixed().hashUnencodedChars(ownership.getSelf()).asInt();
-    long tick = Math.floorDiv(clock.millis() + offset, interval);
-    boolean newTick = tick != memory.sealedTick;
+    long now = clock.millis();
+    long tick = memory.schedule.computeTick(now, interval);
+    boolean newTick = tick != memory.clockTick;
     Barrier request = requests.get(tenant);
     long requestedTime = request == null ? 0 : request.poll().orElse(0);
 
     TenantSpool queue = spool.open(tenant);
     if (!applySelection(tenant, queue, newTick)) {
-      memory.sealedTick = tick;
+      memory.clockTick = tick;
       requests.remove(tenant);
       cancelJob(tenant);
       return;
@@ -181,8 +179,9 @@ public final class Sequencer implements CaptureClock {
     if (queue.getState().sealedTo() < view.getCollectedTo(tenant)) {
       queue.refresh();
     }
+    boolean dueByAge = memory.schedule.isDue(limit, now, interval);
     boolean due =
-        newTick
+        dueByAge
             || request != null
             || queue.getState().sealedTo() < view.getEarlySealTime(tenant, shards.getBudget());
     boolean sealed = true;
@@ -194,13 +193,23 @@ public final class Sequencer implements CaptureClock {
       cancelJob(tenant);
     }
     memory.identity.maybeRecordId(queue);
+    if (dueByAge) {
+      memory.schedule.recordSeal(limit, now, interval);
+    }
     if (newTick) {
       reportDelayedLoss(queue, timeline, limit, memory);
-      memory.sealedTick = tick;
+      memory.clockTick = tick;
     }
     if (requestedTime > 0 && limit >= requestedTime) {
       requests.remove(tenant, request);
     }
+  }
+
+  private TenantState createState(String tenant) {
+    // An agent's tenants are due together and share batch reads; agents are due at different times.
+    int offset = Hashing.murmur3_32_fixed().hashUnencodedChars(ownership.getSelf()).asInt();
+    return new TenantState(
+        new TenantIdentity(tenant, source, shards, this), new ModeRecord(source), new SealSchedule(offset));
   }
 
   /**
