@@ -1,5 +1,6 @@
 package dev.tallow.rpc.api;
 
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -116,24 +117,33 @@ class ApiServerTest {
     assertThat(client.get("/v1/echo/second", Change.class).tenantName()).isEqualTo("second");
   }
 
+  /** Starts a server that answers each path with the JSON of {@code responder}'s result. */
+  private static HttpServer startStub(Function<String, Object> responder) throws IOException {
+    HttpServer stub = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    stub.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            Object response = responder.apply(exchange.getRequestURI().getPath());
+            exchange.sendResponseHeaders(200, 0);
+            ApiJson.MAPPER.writeValue(exchange.getResponseBody(), response);
+          }
+        });
+    stub.start();
+    return stub;
+  }
+
   @Test
   void readContinuesOnAnotherProcessWhenItsOwnHasPaused() throws Exception {
     Semaphore responsePermits = new Semaphore(2);
-    HttpServer first = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
-    first.createContext(
-        "/",
-        exchange -> {
-          responsePermits.acquireUninterruptibly();
-          try (exchange) {
-            exchange.sendResponseHeaders(200, 0);
-            ApiJson.MAPPER.writeValue(
-                exchange.getResponseBody(),
-                exchange.getRequestURI().getPath().equals("/v1/health")
-                    ? Map.of("format", DocumentFormat.VERSION)
-                    : new Change("first", Instant.EPOCH));
-          }
-        });
-    first.start();
+    HttpServer first =
+        startStub(
+            path -> {
+              responsePermits.acquireUninterruptibly();
+              return path.equals("/v1/health")
+                  ? Map.of("format", DocumentFormat.VERSION)
+                  : new Change("first", Instant.EPOCH);
+            });
     try {
       ApiClient client = newClient("http://127.0.0.1:" + first.getAddress().getPort() + "," + url);
       // The probe and this read use up responsePermits.
@@ -148,17 +158,7 @@ class ApiServerTest {
 
   @Test
   void processOfAnOlderFormatIsSelectedOnlyIfNoOtherAnswers() throws Exception {
-    HttpServer older = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
-    older.createContext(
-        "/",
-        exchange -> {
-          try (exchange) {
-            exchange.sendResponseHeaders(200, 0);
-            ApiJson.MAPPER.writeValue(
-                exchange.getResponseBody(), new Change("older", Instant.EPOCH));
-          }
-        });
-    older.start();
+    HttpServer older = startStub(path -> new Change("older", Instant.EPOCH));
     try {
       String olderUrl = "http://127.0.0.1:" + older.getAddress().getPort();
 
