@@ -155,7 +155,7 @@ final class HdfsObjectStore extends StagedObjectStore {
 
   @Override
   public byte[] readUpTo(String name, long offset, int maxLength) throws IOException {
-    FSDataInputStream cached = openFiles.getIfPresent(name);
+    FSDataInputStream cached = maxLength == 0 ? null : openFiles.getIfPresent(name);
     if (cached != null) {
       try {
         return readRange(cached, offset, maxLength);
