@@ -177,7 +177,6 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
     values.put("log.cap", DEFAULT_CAP);
     values.put("capture.interval", "500ms");
     values.put("log.seal-interval", "2s");
-    values.put("node.session-timeout", "6s");
     values.put("repository.maintenance-interval", "5s");
     values.put("repository.compaction-fan-in", "12");
     values.putAll(spec.getSettings());
