@@ -1,5 +1,6 @@
 package dev.tallow.common.store;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.InstantSource;
@@ -33,6 +34,11 @@ public final class FactStore<K extends Comparable<K>, V> {
   private final Map<K, V> facts = new ConcurrentHashMap<>();
   private final Set<String> mergedNames = ConcurrentHashMap.newKeySet();
   private volatile boolean loaded;
+  private final Object refreshLock = new Object();
+  private final AtomicLong requestCount = new AtomicLong();
+
+  /** The calls of {@link #refresh} that began before its last successful listing did. */
+  private long servedRequestCount;
 
   /** Defines one kind of fact. */
   public interface Schema<K, V> {
@@ -63,9 +69,16 @@ public final class FactStore<K extends Comparable<K>, V> {
     return facts.get(key);
   }
 
-  /** Reads every fact that was recorded before this call. */
+  /** Reads every fact that was recorded before this call. Waiting callers share one listing. */
   public void refresh() throws IOException {
-    listing.refresh();
+    long request = requestCount.incrementAndGet();
+    synchronized (refreshLock) {
+      if (servedRequestCount < request) {
+        long lastRequest = requestCount.get();
+        listing.refresh();
+        servedRequestCount = lastRequest;
+      }
+    }
   }
 
   private boolean mergeObjects() throws IOException {
@@ -102,8 +115,14 @@ public final class FactStore<K extends Comparable<K>, V> {
     return complete;
   }
 
-  /** Makes {@code additions} durable. */
-  public synchronized void recordFacts(Map<K, V> additions) throws IOException {
+  /** Makes {@code additions} durable, and notifies the other processes. */
+  public void recordFacts(Map<K, V> additions) throws IOException {
+    storeFacts(additions);
+    storage.notifications().publish(directory);
+  }
+
+  /** Makes {@code additions} durable. Other processes see them after a refresh or a slow poll. */
+  public synchronized void storeFacts(Map<K, V> additions) throws IOException {
     refresh();
     List<String> supersededNames = List.copyOf(mergedNames);
     Map<K, V> merged = new TreeMap<>(facts);
@@ -115,7 +134,6 @@ public final class FactStore<K extends Comparable<K>, V> {
     for (String superseded : supersededNames) {
       storage.objects().deleteObject(superseded);
     }
-    storage.notifications().publish(directory);
   }
 
   private void mergeInto(Map<K, V> target, Map<K, V> additions) {

@@ -70,7 +70,7 @@ public final class Eraser {
     storage.notifications().publish(RepositoryLayout.TENANTS);
     repository.refreshTenants();
     deleteObjects(tenant);
-    repository.rewriteIdleRanges();
+    repository.rewriteFacts();
   }
 
   /** Finishes interrupted erasures, and deletes what was written after one. */

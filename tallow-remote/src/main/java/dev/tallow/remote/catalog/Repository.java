@@ -22,6 +22,7 @@ public final class Repository implements Catalog {
   private final InstantSource clock;
   private final CachedValue<List<TenantId>> tenants;
   private final IdleRanges idleRanges;
+  private final CompletedSteps completedSteps;
   private final Set<TenantId> erasedTenants = ConcurrentHashMap.newKeySet();
   private final Map<TenantId, TenantRepository> openTenants = new ConcurrentHashMap<>();
 
@@ -32,6 +33,11 @@ public final class Repository implements Catalog {
         new CachedValue<>(
             clock, storage.notifications(), RepositoryLayout.TENANTS, this::readTenants);
     this.idleRanges = new IdleRanges(storage, erasedTenants, clock);
+    this.completedSteps = new CompletedSteps(storage, erasedTenants, clock);
+  }
+
+  public CompletedSteps getCompletedSteps() {
+    return completedSteps;
   }
 
   @Override
@@ -87,8 +93,9 @@ public final class Repository implements Catalog {
     return erasedTenants;
   }
 
-  /** Stores the idle ranges again, without those of erased tenants. */
-  void rewriteIdleRanges() throws IOException {
+  /** Stores the idle ranges and completed steps again, without those of erased tenants. */
+  void rewriteFacts() throws IOException {
+    completedSteps.getFacts().storeFacts(Map.of());
     idleRanges.recordRanges(Map.of());
   }
 
@@ -106,7 +113,7 @@ public final class Repository implements Catalog {
   @Override
   public TenantRepository open(TenantId tenant) {
     return openTenants.computeIfAbsent(
-        tenant, id -> new TenantRepository(id, storage, idleRanges, clock));
+        tenant, id -> new TenantRepository(id, storage, idleRanges, completedSteps, clock));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tallow.remote.catalog;
 
+import dev.tallow.common.store.FactAdvancedLog;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.Gap;
@@ -32,15 +33,15 @@ public final class TenantRepository implements TenantCatalog {
   private final Storage storage;
   private final IdleRanges idleRanges;
   private final InstantSource clock;
-  private final CommitLog<CatalogState, CatalogChange> log;
+  private final FactAdvancedLog<TenantId, CatalogState, CatalogChange> log;
   private final ReferenceChecker references;
 
-  TenantRepository(TenantId tenant, Storage storage, IdleRanges idleRanges, InstantSource clock) {
+  TenantRepository(TenantId tenant, Storage storage, IdleRanges idleRanges, CompletedSteps steps, InstantSource clock) {
     this.tenant = tenant;
     this.storage = storage;
     this.idleRanges = idleRanges;
     this.clock = clock;
-    this.log = storage.logs().open(getDirectory() + "/catalog", CatalogMachine.INSTANCE);
+    this.log = new FactAdvancedLog<>(storage.logs().open(getDirectory() + "/catalog", CatalogMachine.INSTANCE), CatalogMachine.INSTANCE, steps.getFacts(), tenant);
     this.references = new ReferenceChecker(storage.objects(), getDirectory());
   }
 
@@ -409,6 +410,11 @@ public final class TenantRepository implements TenantCatalog {
               }
             })
         .standby();
+  }
+
+  @Override
+  public void commitCompletedStep() throws IOException {
+    log.commitFact();
   }
 
   @Override

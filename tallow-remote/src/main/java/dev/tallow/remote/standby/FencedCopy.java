@@ -1,5 +1,8 @@
 package dev.tallow.remote.standby;
 
+import dev.tallow.common.model.Segment;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.CompletedStep;
 import dev.tallow.common.config.StandbySettings;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
@@ -18,16 +21,24 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 final class FencedCopy implements Closeable {
+  /** After this time, a step that is still queued gets a commit of its own. */
+  private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(5);
+
   private final StandbyContext context;
   private final TenantCatalog catalog;
   private final TenantId tenant;
   private final CopyVerifier verifier;
+  private final StepQueue stepQueue;
   private @Nullable StandbyReplica replica;
+  private @Nullable QueuedStep queued;
   private long epoch;
   private long claimTime;
   private long committedTarget;
 
-  FencedCopy(StandbyContext context, CopyVerifier verifier) {
+  private record QueuedStep(CompletedStep step, long queueTime) {}
+
+  FencedCopy(StandbyContext context, CopyVerifier verifier, StepQueue stepQueue) {
+    this.stepQueue = stepQueue;
     this.context = context;
     this.catalog = context.catalog();
     this.tenant = catalog.getTenant();
@@ -98,6 +109,55 @@ final class FencedCopy implements Closeable {
             state.withPhase(phase).withProgress(watermark, target, content.withFencedEpoch(epoch)));
   }
 
+  /** Records that the standby has acknowledged the log up to {@code to}, and holds {@code content}. */
+  void completeStep(long to, StandbyState.Replica content) throws IOException {
+    CatalogState state = catalog.getState();
+    CompletedStep step =
+        new CompletedStep(epoch, committedTarget, to, content.tombstones(), content.indexedFrom());
+    if (canWait(state, step)
+        && step.advanceStandby(state.standby()).replica().equals(content.withFencedEpoch(epoch))
+        && stepQueue.tryQueueStep(tenant, step)) {
+      queued = new QueuedStep(step, context.clock().millis());
+    } else {
+      commitProgress(StandbyState.Phase.FOLLOWING, to, to, content);
+    }
+  }
+
+  /** Whether no work waits for the end of {@code step}. */
+  private static boolean canWait(CatalogState state, CompletedStep step) {
+    return step.follows(state)
+        && !state.standby().promotionRequested()
+        && state.listSegments(step.to(), Long.MAX_VALUE).stream().allMatch(Segment::isIdle);
+  }
+
+  /**
+   * Commits a queued step that can no longer wait for its group. Returns false while it waits, and
+   * no other work may begin.
+   */
+  boolean settleQueuedStep() throws IOException {
+    if (queued == null) {
+      return true;
+    }
+    CompletedStep step = queued.step();
+    CatalogState state = catalog.getRecent();
+    if (canWait(state, step)
+        && Math.abs(context.clock().millis() - queued.queueTime()) < QUEUE_TIMEOUT.toMillis()) {
+      return false;
+    }
+    queued = null;
+    if (step.follows(state)) {
+      StandbyState.Replica content = step.advanceStandby(state.standby()).replica();
+      commitProgress(StandbyState.Phase.FOLLOWING, step.to(), step.to(), content);
+    } else if (state.standby().watermark() == step.to()) {
+      committedTarget = step.to();
+    } else {
+      // Another server took the step for an interrupted one, or the repository has gone back.
+      verifier.requestCheck();
+      close();
+    }
+    return true;
+  }
+
   /** Several ranges of a step may record a repair at once. */
   synchronized void commitChange(UnaryOperator<StandbyState> change) throws IOException {
     committedTarget =
@@ -123,6 +183,7 @@ final class FencedCopy implements Closeable {
   public void close() throws IOException {
     StandbyReplica claimed = replica;
     replica = null;
+    queued = null;
     if (claimed != null) {
       claimed.close();
     }

@@ -66,6 +66,8 @@ final class LogFollower {
         && step.operations().stream().allMatch(Operation.PurgeTombstones.class::isInstance)
         && state.listSegments(standby.watermark(), step.to()).size()
             <= StandbyState.MAX_SHORT_STEP_SEGMENTS) {
+      // The next epoch recognizes the step by the watermark in the tenant's own commit log.
+      context.catalog().commitCompletedStep();
       copy.getReplica()
           .recordTarget(StandbyCluster.Target.ofShortStep(standby.watermark(), step.to()));
     } else {
@@ -84,9 +86,7 @@ final class LogFollower {
               input,
               attempt,
               () -> commitTarget(step, before.withRepairing()));
-      copy.commitProgress(
-          Phase.FOLLOWING,
-          step.to(),
+      copy.completeStep(
           step.to(),
           applier.applyStep(before, worker.getUnindexedPuts(standby)));
     }

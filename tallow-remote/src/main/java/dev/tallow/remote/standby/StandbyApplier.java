@@ -52,11 +52,11 @@ public final class StandbyApplier implements Closeable {
   }
 
   /** {@code worker} is this server's only one for the tenant. */
-  public StandbyApplier(JobWorker worker) {
+  public StandbyApplier(JobWorker worker, StepQueue stepQueue) {
     this.context = worker.getContext();
     this.catalog = context.catalog();
     this.verifier = new CopyVerifier(context);
-    this.copy = new FencedCopy(context, verifier);
+    this.copy = new FencedCopy(context, verifier, stepQueue);
     JobCoordinator jobs = new JobCoordinator(copy, worker);
     this.follower = new LogFollower(copy, worker, jobs);
     this.loader = new BaselineLoader(context, copy, jobs);
@@ -69,6 +69,9 @@ public final class StandbyApplier implements Closeable {
       return false;
     }
     try {
+      if (!copy.settleQueuedStep()) {
+        return false;
+      }
       boolean progressed = runWork(failureCount == 0 ? catalog.getRecent() : catalog.refresh());
       // While other threads retry a share, its failure is neither repeated nor over.
       if (progressed || catalog.getState().standby().progress() == null) {

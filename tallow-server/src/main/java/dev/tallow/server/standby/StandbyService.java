@@ -1,5 +1,7 @@
 package dev.tallow.server.standby;
 
+import dev.tallow.remote.standby.StepQueue;
+import dev.tallow.remote.catalog.CompletedSteps;
 import dev.tallow.common.config.StandbySettings;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.work.KeyedJob;
@@ -28,15 +30,20 @@ public final class StandbyService implements Closeable {
   /** After this time a tenant with a backlog yields its thread to the others. */
   private static final Duration TIME_SLICE = Duration.ofSeconds(10);
 
+  /** With fewer tenants, a group of completed steps would seldom have a second member. */
+  private static final int MIN_TENANTS_TO_GROUP_STEPS = 16;
+
   private final ServerContext context;
+  private final StepQueue stepQueue;
   private final HBaseStandby cluster;
   private final Executor stepExecutor;
   private final Executor readExecutor;
   private final JobWorkers workers;
   private final Map<TenantId, StandbyApplier> appliers = new ConcurrentHashMap<>();
 
-  private StandbyService(ServerContext context) {
+  private StandbyService(ServerContext context, CompletedSteps steps) {
     this.context = context;
+    this.stepQueue = StepQueue.of(steps, () -> appliers.size() >= MIN_TENANTS_TO_GROUP_STEPS);
     this.cluster = new HBaseStandby(context.site());
     int threadCount = context.settings().get().get(StandbySettings.LOAD_THREADS);
     this.stepExecutor = context.tasks().newExecutor("standby-step", threadCount);
@@ -50,8 +57,9 @@ public final class StandbyService implements Closeable {
     return cluster;
   }
 
-  public static StandbyService start(ServerContext context) {
-    StandbyService service = new StandbyService(context);
+  public static StandbyService start(ServerContext context, CompletedSteps steps) {
+    StandbyService service = new StandbyService(context, steps);
+    context.tasks().repeat("standby-steps", () -> INTERVAL, steps::storeQueuedSteps);
 
     KeyedJob<TenantId> job =
         context
@@ -93,7 +101,7 @@ public final class StandbyService implements Closeable {
 
   private void applyLog(TenantId tenant) throws IOException, InterruptedException {
     StandbyApplier applier =
-        appliers.computeIfAbsent(tenant, key -> new StandbyApplier(workers.getWorker(key)));
+        appliers.computeIfAbsent(tenant, key -> new StandbyApplier(workers.getWorker(key), stepQueue));
     Instant deadline = context.clock().instant().plus(TIME_SLICE);
     while (context.ownership().owns(tenant.name())) {
       if (isShadowed(tenant) || !applier.runOnce() || context.clock().instant().isAfter(deadline)) {

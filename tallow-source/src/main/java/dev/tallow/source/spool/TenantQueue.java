@@ -1,5 +1,6 @@
 package dev.tallow.source.spool;
 
+import dev.tallow.common.store.FactAdvancedLog;
 import com.google.common.primitives.Longs;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Gap;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 /** One namespace's directory in the spool: its commit log and its parts. */
 public final class TenantQueue implements TenantSpool {
   private final String name;
-  private final WatermarkedLog log;
+  private final FactStore<String, Watermark> watermarks;
+  private final FactAdvancedLog<String, SpoolState, SpoolChange> log;
   private final PartFiles files;
   private final CapEnforcer cap;
   private final InstantSource clock;
@@ -43,9 +45,10 @@ public final class TenantQueue implements TenantSpool {
       InstantSource clock) {
     String directory = CappedSpool.TENANTS + "/" + name;
     this.name = name;
+    this.watermarks = watermarks;
     this.log =
-        new WatermarkedLog(
-            name, storage.logs().open(directory + "/queue", SpoolMachine.INSTANCE), watermarks);
+        new FactAdvancedLog<>(
+            storage.logs().open(directory + "/queue", SpoolMachine.INSTANCE), SpoolMachine.INSTANCE, watermarks, name);
     this.files = new PartFiles(storage.objects(), directory + "/parts");
     this.cap = cap;
     this.clock = clock;
@@ -68,7 +71,11 @@ public final class TenantQueue implements TenantSpool {
 
   @Override
   public long getSealedTime() throws IOException {
-    return log.getSealedTime();
+    Watermark watermark = watermarks.findRecent(name);
+    SpoolState state = getState();
+    return watermark != null && watermark.tenant().equals(state.tenant())
+        ? Math.max(state.sealedTo(), watermark.sealedTo())
+        : state.sealedTo();
   }
 
   PartFiles getFiles() {
@@ -76,6 +83,7 @@ public final class TenantQueue implements TenantSpool {
   }
 
   SpoolState commit(Function<SpoolState, List<SpoolChange>> decision) throws IOException {
+    watermarks.refresh();
     return log.commit(decision).state();
   }
 

@@ -1,5 +1,6 @@
 package dev.tallow.source.spool;
 
+import dev.tallow.common.store.FactAdvancedLog;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.FactStore;
@@ -15,7 +16,8 @@ import java.util.Map;
  * @param confirmedTo the remote site has confirmed all log up to this time
  * @param sealedTo all log up to this time is confirmed or in the queue
  */
-record Watermark(TenantId tenant, long confirmedTo, long sealedTo) {
+record Watermark(TenantId tenant, long confirmedTo, long sealedTo)
+    implements FactAdvancedLog.Fact<SpoolState, SpoolChange> {
 
   record Document(Map<String, Watermark> watermarks) {}
 
@@ -46,7 +48,8 @@ record Watermark(TenantId tenant, long confirmedTo, long sealedTo) {
   }
 
   /** Lists the changes that move a queue that ends before {@link #confirmedTo} up to it. */
-  List<SpoolChange> listChanges(SpoolState state) {
+  @Override
+  public List<SpoolChange> listChanges(SpoolState state) {
     return tenant.equals(state.tenant()) && confirmedTo > state.sealedTo()
         ? List.of(
             new SpoolChange.Append(Segment.ofIdle(state.sealedTo(), confirmedTo)),

@@ -1,5 +1,6 @@
 package dev.tallow.tests.simulation;
 
+import dev.tallow.remote.standby.StepQueue;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.Storage;
@@ -76,11 +77,14 @@ final class SimulatedServer {
                             process,
                             Runnable::run,
                             Runnable::run)));
+    StepQueue stepQueue =
+        StepQueue.of(repository.getCompletedSteps(), () -> simulation.scheduler.drawBoolean(0.75));
+    process.repeat(maintenanceTicks / 2, repository.getCompletedSteps()::storeQueuedSteps);
     repeatForOwned(
         maintenanceTicks / 2,
         tenant ->
             runWhileBusy(
-                appliers.computeIfAbsent(tenant, getWorker.andThen(StandbyApplier::new))::runOnce));
+                appliers.computeIfAbsent(tenant, id -> new StandbyApplier(getWorker.apply(id), stepQueue))::runOnce));
     process.repeat(
         maintenanceTicks / 4,
         () ->

@@ -1,5 +1,6 @@
 package dev.tallow.tests.standby;
 
+import dev.tallow.remote.standby.StepQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.config.Settings;
@@ -83,7 +84,11 @@ final class ScriptedTenant implements Closeable {
   /** The live servers. The first one runs the applier. */
   final List<String> servers = new CopyOnWriteArrayList<>(List.of("owner"));
 
-  private final Repository repository;
+  final Repository repository;
+
+  /** Whether the applier queues its completed steps instead of committing them. */
+  boolean groupsSteps;
+
   private final Connection connection;
   private final StandbyApplier applier;
   private final TaskRunner tasks = new TaskRunner();
@@ -117,7 +122,7 @@ final class ScriptedTenant implements Closeable {
         new StandbyApplier(
             ownerThreadCount == 0
                 ? new JobWorker(createContext(servers.get(0), cluster))
-                : startWorkers(servers.get(0), cluster, ownerThreadCount).getWorker(id));
+                : startWorkers(servers.get(0), cluster, ownerThreadCount).getWorker(id), StepQueue.of(repository.getCompletedSteps(), () -> groupsSteps));
     sealSegment();
     completeFull();
   }
