@@ -8,12 +8,9 @@ import dev.tallow.rpc.LinkClient;
 import dev.tallow.rpc.RpcMethod;
 import dev.tallow.rpc.full.FailoverMethods;
 import java.io.IOException;
-import java.time.Duration;
 
 /** Reaches the servers' side of a failback over the link. */
 record LinkFailbackRemote(LinkClient link) implements FailbackRemote {
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-  private static final int MAX_FAILURE_COUNT = 5;
 
   @Override
   public Description describeRange(Range range) throws IOException, InterruptedException {
@@ -33,17 +30,7 @@ record LinkFailbackRemote(LinkClient link) implements FailbackRemote {
   /** Repeats the request through an outage, so that the step keeps its progress. */
   <Q, R> R call(RpcMethod<Q, R> method, TenantId branch, Q request)
       throws IOException, InterruptedException {
-    int failureCount = 0;
-    while (true) {
-      try {
-        // A handler waits for link.return-bandwidth, so it must not be one of the log's.
-        return link.call(method, branch.name(), TrafficClass.BASELINE, request, Cell.EMPTY);
-      } catch (IOException e) {
-        if (link.isUp() && ++failureCount == MAX_FAILURE_COUNT) {
-          throw e;
-        }
-        Thread.sleep(RETRY_DELAY.toMillis());
-      }
-    }
+    // A handler waits for link.return-bandwidth, so it must not be one of the log's.
+    return link.callWithRetries(method, branch.name(), branch.name(), TrafficClass.BASELINE, request, Cell.EMPTY);
   }
 }

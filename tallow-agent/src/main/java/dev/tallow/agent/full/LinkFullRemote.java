@@ -15,9 +15,7 @@ import java.util.Objects;
 
 /** Reaches the servers' side of fulls over the link. */
 final class LinkFullRemote implements FullRemote {
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration BUSY_DELAY = Duration.ofMillis(200);
-  private static final int MAX_FAILURE_COUNT = 5;
 
   private final LinkClient link;
 
@@ -64,22 +62,12 @@ final class LinkFullRemote implements FullRemote {
         anyServer
             ? request.runs().get(0).name()
             : Objects.requireNonNullElse(request.routingKey(), tenant);
-    int failureCount = 0;
     while (true) {
-      try {
-        ChunkReply reply =
-            link.call(FullMethods.SEND_CHUNK, tenant, routingKey, trafficClass, request, payload);
-        if (reply.outcome() != ChunkReply.Outcome.BUSY) {
-          return reply;
-        }
-        Thread.sleep(BUSY_DELAY.toMillis());
-      } catch (IOException e) {
-        if (link.isUp() && ++failureCount == MAX_FAILURE_COUNT) {
-          throw new IOException(
-              "a chunk of full " + request.range().full().backupId() + " failed: " + e, e);
-        }
-        Thread.sleep(RETRY_DELAY.toMillis());
+      ChunkReply reply = link.callWithRetries(FullMethods.SEND_CHUNK, tenant, routingKey, trafficClass, request, payload);
+      if (reply.outcome() != ChunkReply.Outcome.BUSY) {
+        return reply;
       }
+      Thread.sleep(BUSY_DELAY.toMillis());
     }
   }
 
