@@ -162,14 +162,13 @@ class CatalogBenchmark {
   private static long appendSegments(TenantCatalog tenant, int segmentCount) throws IOException {
     long logEnd = tenant.getState().logEnd();
     byte[] content = {1};
-    // Only the commits are measured, so the segments name parts that are not stored.
+    // Only the commits are measured, so all segments name one part.
     ObjectRef stored =
         tenant.storePart(new ObjectRef("", 1, Checksums.compute(content), 1), content);
     for (int index = 0; index < COMMITS_PER_PHASE; index++) {
       List<Segment> segments = new ArrayList<>();
       for (long from = logEnd; from < logEnd + segmentCount; from++) {
-        List<ObjectRef> parts = List.of(new ObjectRef(stored.name() + from, 1, 0, 1));
-        segments.add(new Segment(from, from + 1, parts, List.of(), null));
+        segments.add(new Segment(from, from + 1, List.of(stored), List.of(), null));
       }
       logEnd = tenant.appendSegments(segments, 0);
     }
