@@ -12,13 +12,28 @@ import java.util.Map;
  */
 public record LinkPresence(long expiresAt, boolean connected) {
   private static final String DIRECTORY = "status/presence";
-  private static final long LIFETIME_MILLIS = 8_000;
+  private static final long RENEWAL_INTERVAL_MILLIS = 3_000;
+  private static final long LIFETIME_MILLIS = 10_000;
 
-  public static void publish(Storage repository, String server, boolean connected, long now)
-      throws IOException {
-    String name = HexFormat.of().formatHex(server.getBytes(StandardCharsets.UTF_8));
-    LinkPresence presence = new LinkPresence(now + LIFETIME_MILLIS, connected);
-    repository.objects().replace(DIRECTORY + "/" + name, repository.documents().encode(presence));
+  /** Stores one server's presence when it changes or is due for renewal. Not thread-safe. */
+  public static final class Publisher {
+    private final Storage repository;
+    private final String name;
+    private LinkPresence stored = new LinkPresence(0, false);
+
+    public Publisher(Storage repository, String server) {
+      this.repository = repository;
+      this.name = DIRECTORY + "/" + HexFormat.of().formatHex(server.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public void publishPresence(boolean connected, long now) throws IOException {
+      LinkPresence presence = new LinkPresence(now + LIFETIME_MILLIS, connected);
+      if (connected != stored.connected()
+          || Math.abs(presence.expiresAt() - stored.expiresAt()) >= RENEWAL_INTERVAL_MILLIS) {
+        repository.objects().replace(name, repository.documents().encode(presence));
+        stored = presence;
+      }
+    }
   }
 
   /** Reads the link's status at the remote site, where it is up only if a server hears an agent. */

@@ -38,15 +38,14 @@ public final class LinkServer implements Closeable {
     ownership.startBalancing(
         context.tasks(), () -> new Placement.Load(0, server.receiver.measureReceiveRates()));
     server.listener.start();
+    LinkPresence.Publisher presence = new LinkPresence.Publisher(context.storage(), context.ownership().getSelf());
     context
         .tasks()
         .repeat(
             "link-presence",
             () -> PRESENCE_INTERVAL,
             () ->
-                LinkPresence.publish(
-                    context.storage(),
-                    context.ownership().getSelf(),
+                presence.publishPresence(
                     server.listener.hasActiveAgent(),
                     context.clock().millis()));
     return server;
