@@ -59,6 +59,7 @@ public final class HBaseSnapshotSource implements SnapshotSource {
   private final HBaseSite site;
   private final String namePrefix;
   private final Duration timeToLive;
+  private final SnapshotDirectory directory;
   private final Configuration configuration;
   private final Supplier<Settings> settings;
   private final Cache<String, SnapshotFiles> manifests =
@@ -84,6 +85,7 @@ public final class HBaseSnapshotSource implements SnapshotSource {
     this.namePrefix = namePrefix;
     this.site = site;
     this.configuration = site.getConfiguration();
+    this.directory = new SnapshotDirectory(configuration, Pattern.compile(namePrefix + "[0-9a-f]{16}"));
     this.settings = settings;
   }
 
@@ -225,13 +227,7 @@ public final class HBaseSnapshotSource implements SnapshotSource {
 
   @Override
   public Map<String, String> listSnapshots() throws IOException {
-    try (Admin admin = site.getConnection().getAdmin()) {
-      return admin.listSnapshots(Pattern.compile(namePrefix + "[0-9a-f]{16}")).stream()
-          .collect(
-              Collectors.toMap(
-                  SnapshotDescription::getName,
-                  snapshot -> snapshot.getTableName().getNamespaceAsString()));
-    }
+    return directory.listSnapshots();
   }
 
   @Override
