@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.CommonConfigurationKeysPublic;
 import org.apache.hadoop.hbase.HBaseConfiguration;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.client.Connection;
@@ -44,6 +45,8 @@ public final class HBaseSite implements Closeable {
         configuration.addResource(new org.apache.hadoop.fs.Path(directory.resolve(name).toUri()));
       }
     }
+    // Hadoop's shutdown hook would close the file systems while a daemon's jobs are still stopping.
+    configuration.setBoolean(CommonConfigurationKeysPublic.FS_AUTOMATIC_CLOSE_KEY, false);
     HdfsClients.requireCurrentReads(configuration);
     HdfsClients.limitConnectTimeout(configuration);
     CompressionCodecs.configure(configuration);

@@ -1,8 +1,8 @@
 package dev.tallow.rpc;
 
-import java.time.Duration;
 import dev.tallow.common.link.TrafficClass;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 
 /** An agent's scheduled connection to the remote site. Implementations are thread-safe. */
@@ -35,9 +35,16 @@ public interface LinkClient {
       throws IOException, InterruptedException;
 
   /**
-   * As {@link #call}, but repeats the request through an outage, and up to {@link #MAX_ATTEMPT_COUNT} times while the link is up.
+   * As {@link #call}, but repeats the request through an outage, and up to {@link
+   * #MAX_ATTEMPT_COUNT} times while the link is up.
    */
-  default <Q, R> R callWithRetries(RpcMethod<Q, R> method, String tenant, String routingKey, TrafficClass trafficClass, Q request, byte[] payload)
+  default <Q, R> R callWithRetries(
+      RpcMethod<Q, R> method,
+      String tenant,
+      String routingKey,
+      TrafficClass trafficClass,
+      Q request,
+      byte[] payload)
       throws IOException, InterruptedException {
     int failureCount = 0;
     while (true) {
@@ -46,7 +53,9 @@ public interface LinkClient {
       } catch (IOException e) {
         if (isUp() && ++failureCount == MAX_ATTEMPT_COUNT) {
           throw new IOException(
-              "request %s of tenant %s failed %d times: %s".formatted(method.name(), tenant, failureCount, e), e);
+              "request %s of tenant %s failed %d times: %s"
+                  .formatted(method.name(), tenant, failureCount, e),
+              e);
         }
         Thread.sleep(RETRY_DELAY.toMillis());
       }

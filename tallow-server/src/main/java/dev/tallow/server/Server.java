@@ -78,7 +78,8 @@ public final class Server {
         () -> KEY_INTERVAL,
         () -> store.keyHolders().publishKeys(ownership.getSelf(), MasterKeys.read(keyFile)));
     ChainService.start(context, repository);
-    HBaseStandby standby = daemon.register(StandbyService.start(context, repository.getCompletedSteps())).getCluster();
+    HBaseStandby standby =
+        daemon.register(StandbyService.start(context, repository.getCompletedSteps())).getCluster();
     ReturnBudget returnBudget =
         new ReturnBudget(file, InstantSource.system(), () -> ownership.getMembers().size());
     RestoreService restores = daemon.register(RestoreService.start(context, returnBudget));

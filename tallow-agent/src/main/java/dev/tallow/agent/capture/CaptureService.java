@@ -1,6 +1,5 @@
 package dev.tallow.agent.capture;
 
-import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Ints;
@@ -31,6 +30,7 @@ import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Runs this agent's share of WAL capture and sequencing. */
 public final class CaptureService implements CaptureClock {
@@ -143,7 +143,8 @@ public final class CaptureService implements CaptureClock {
             "capture-" + shard.getIndex(),
             () ->
                 Comparators.max(
-                    getInterval().minus(sinceStart.elapsed()).minusMillis(latenessMillis.get()), getInterval().dividedBy(4)),
+                    getInterval().minus(sinceStart.elapsed()).minusMillis(latenessMillis.get()),
+                    getInterval().dividedBy(4)),
             () -> {
               sinceStart.reset().start();
               latenessMillis.set(measureLatenessMillis());

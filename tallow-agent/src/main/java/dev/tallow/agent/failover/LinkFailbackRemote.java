@@ -31,6 +31,7 @@ record LinkFailbackRemote(LinkClient link) implements FailbackRemote {
   <Q, R> R call(RpcMethod<Q, R> method, TenantId branch, Q request)
       throws IOException, InterruptedException {
     // A handler waits for link.return-bandwidth, so it must not be one of the log's.
-    return link.callWithRetries(method, branch.name(), branch.name(), TrafficClass.BASELINE, request, Cell.EMPTY);
+    return link.callWithRetries(
+        method, branch.name(), branch.name(), TrafficClass.BASELINE, request, Cell.EMPTY);
   }
 }

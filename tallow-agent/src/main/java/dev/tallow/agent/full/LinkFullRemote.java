@@ -63,7 +63,9 @@ final class LinkFullRemote implements FullRemote {
             ? request.runs().get(0).name()
             : Objects.requireNonNullElse(request.routingKey(), tenant);
     while (true) {
-      ChunkReply reply = link.callWithRetries(FullMethods.SEND_CHUNK, tenant, routingKey, trafficClass, request, payload);
+      ChunkReply reply =
+          link.callWithRetries(
+              FullMethods.SEND_CHUNK, tenant, routingKey, trafficClass, request, payload);
       if (reply.outcome() != ChunkReply.Outcome.BUSY) {
         return reply;
       }

@@ -23,7 +23,8 @@ public record LinkPresence(long expiresAt, boolean connected) {
 
     public Publisher(Storage repository, String server) {
       this.repository = repository;
-      this.name = DIRECTORY + "/" + HexFormat.of().formatHex(server.getBytes(StandardCharsets.UTF_8));
+      this.name =
+          DIRECTORY + "/" + HexFormat.of().formatHex(server.getBytes(StandardCharsets.UTF_8));
     }
 
     public void publishPresence(boolean connected, long now) throws IOException {

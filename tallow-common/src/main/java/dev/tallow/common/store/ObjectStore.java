@@ -49,7 +49,10 @@ public interface ObjectStore {
     return content;
   }
 
-  /** Reads {@code maxLength} bytes, or fewer if the object ends first. A {@code maxLength} of zero checks that the object exists now, without any cache. */
+  /**
+   * Reads {@code maxLength} bytes, or fewer if the object ends first. A {@code maxLength} of zero
+   * checks that the object exists now, without any cache.
+   */
   default byte[] readUpTo(String name, long offset, int maxLength) throws IOException {
     return slice(read(name), offset, maxLength);
   }

@@ -27,7 +27,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
@@ -85,7 +84,8 @@ public final class HBaseSnapshotSource implements SnapshotSource {
     this.namePrefix = namePrefix;
     this.site = site;
     this.configuration = site.getConfiguration();
-    this.directory = new SnapshotDirectory(configuration, Pattern.compile(namePrefix + "[0-9a-f]{16}"));
+    this.directory =
+        new SnapshotDirectory(configuration, Pattern.compile(namePrefix + "[0-9a-f]{16}"));
     this.settings = settings;
   }
 

@@ -64,7 +64,8 @@ final class SnapshotDirectory {
 
   private static String readNamespace(FileSystem fileSystem, Path snapshot)
       throws CorruptedSnapshotException {
-    return TableName.valueOf(SnapshotDescriptionUtils.readSnapshotInfo(fileSystem, snapshot).getTable())
+    return TableName.valueOf(
+            SnapshotDescriptionUtils.readSnapshotInfo(fileSystem, snapshot).getTable())
         .getNamespaceAsString();
   }
 }

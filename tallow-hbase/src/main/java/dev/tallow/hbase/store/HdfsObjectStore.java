@@ -2,6 +2,7 @@ package dev.tallow.hbase.store;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.io.Closer;
 import dev.tallow.common.objectstore.StagedObjectStore;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
@@ -100,8 +101,14 @@ final class HdfsObjectStore extends StagedObjectStore {
   }
 
   private void writeFile(Path path, byte[] content, EnumSet<CreateFlag> flags) throws IOException {
-    try (FSDataOutputStream output = createFile(path, content.length, flags)) {
-      output.write(content);
+    // The close rethrows the write's exception, which try-with-resources cannot suppress.
+    Closer closer = Closer.create();
+    try {
+      closer.register(createFile(path, content.length, flags)).write(content);
+    } catch (IOException | RuntimeException e) {
+      throw closer.rethrow(e);
+    } finally {
+      closer.close();
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.tallow.remote.catalog;
 
-import dev.tallow.common.store.FactAdvancedLog;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.Gap;
@@ -9,8 +8,8 @@ import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.Checksums;
-import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.FactAdvancedLog;
 import dev.tallow.common.store.Storage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,12 +35,22 @@ public final class TenantRepository implements TenantCatalog {
   private final FactAdvancedLog<TenantId, CatalogState, CatalogChange> log;
   private final ReferenceChecker references;
 
-  TenantRepository(TenantId tenant, Storage storage, IdleRanges idleRanges, CompletedSteps steps, InstantSource clock) {
+  TenantRepository(
+      TenantId tenant,
+      Storage storage,
+      IdleRanges idleRanges,
+      CompletedSteps steps,
+      InstantSource clock) {
     this.tenant = tenant;
     this.storage = storage;
     this.idleRanges = idleRanges;
     this.clock = clock;
-    this.log = new FactAdvancedLog<>(storage.logs().open(getDirectory() + "/catalog", CatalogMachine.INSTANCE), CatalogMachine.INSTANCE, steps.getFacts(), tenant);
+    this.log =
+        new FactAdvancedLog<>(
+            storage.logs().open(getDirectory() + "/catalog", CatalogMachine.INSTANCE),
+            CatalogMachine.INSTANCE,
+            steps.getFacts(),
+            tenant);
     this.references = new ReferenceChecker(storage.objects(), getDirectory());
   }
 

@@ -1,11 +1,11 @@
 package dev.tallow.remote.standby;
 
-import dev.tallow.common.model.Segment;
-import dev.tallow.remote.catalog.CatalogState;
-import dev.tallow.remote.catalog.CompletedStep;
 import dev.tallow.common.config.StandbySettings;
 import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.CompletedStep;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.TenantCatalog;
 import java.io.Closeable;
@@ -109,7 +109,9 @@ final class FencedCopy implements Closeable {
             state.withPhase(phase).withProgress(watermark, target, content.withFencedEpoch(epoch)));
   }
 
-  /** Records that the standby has acknowledged the log up to {@code to}, and holds {@code content}. */
+  /**
+   * Records that the standby has acknowledged the log up to {@code to}, and holds {@code content}.
+   */
   void completeStep(long to, StandbyState.Replica content) throws IOException {
     CatalogState state = catalog.getState();
     CompletedStep step =

@@ -86,9 +86,7 @@ final class LogFollower {
               input,
               attempt,
               () -> commitTarget(step, before.withRepairing()));
-      copy.completeStep(
-          step.to(),
-          applier.applyStep(before, worker.getUnindexedPuts(standby)));
+      copy.completeStep(step.to(), applier.applyStep(before, worker.getUnindexedPuts(standby)));
     }
   }
 

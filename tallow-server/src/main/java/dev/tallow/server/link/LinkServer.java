@@ -38,7 +38,8 @@ public final class LinkServer implements Closeable {
     ownership.startBalancing(
         context.tasks(), () -> new Placement.Load(0, server.receiver.measureReceiveRates()));
     server.listener.start();
-    LinkPresence.Publisher presence = new LinkPresence.Publisher(context.storage(), context.ownership().getSelf());
+    LinkPresence.Publisher presence =
+        new LinkPresence.Publisher(context.storage(), context.ownership().getSelf());
     context
         .tasks()
         .repeat(
@@ -46,8 +47,7 @@ public final class LinkServer implements Closeable {
             () -> PRESENCE_INTERVAL,
             () ->
                 presence.publishPresence(
-                    server.listener.hasActiveAgent(),
-                    context.clock().millis()));
+                    server.listener.hasActiveAgent(), context.clock().millis()));
     return server;
   }
 

@@ -1,15 +1,15 @@
 package dev.tallow.server.standby;
 
-import dev.tallow.remote.standby.StepQueue;
-import dev.tallow.remote.catalog.CompletedSteps;
 import dev.tallow.common.config.StandbySettings;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.work.KeyedJob;
 import dev.tallow.hbase.standby.HBaseStandby;
+import dev.tallow.remote.catalog.CompletedSteps;
 import dev.tallow.remote.standby.JobWorkers;
 import dev.tallow.remote.standby.StandbyApplier;
 import dev.tallow.remote.standby.StandbyContext;
 import dev.tallow.remote.standby.StandbyControl;
+import dev.tallow.remote.standby.StepQueue;
 import dev.tallow.server.ServerContext;
 import java.io.Closeable;
 import java.io.IOException;
@@ -101,7 +101,8 @@ public final class StandbyService implements Closeable {
 
   private void applyLog(TenantId tenant) throws IOException, InterruptedException {
     StandbyApplier applier =
-        appliers.computeIfAbsent(tenant, key -> new StandbyApplier(workers.getWorker(key), stepQueue));
+        appliers.computeIfAbsent(
+            tenant, key -> new StandbyApplier(workers.getWorker(key), stepQueue));
     Instant deadline = context.clock().instant().plus(TIME_SLICE);
     while (context.ownership().owns(tenant.name())) {
       if (isShadowed(tenant) || !applier.runOnce() || context.clock().instant().isAfter(deadline)) {

@@ -154,9 +154,7 @@ public final class Sequencer implements CaptureClock {
 
   /** Seals the tenant's segments that are due, and reports the idle range that follows them. */
   public void runOnce(String tenant) throws IOException {
-    TenantState memory =
-        states.computeIfAbsent(
-            tenant, this::createState);
+    TenantState memory = states.computeIfAbsent(tenant, this::createState);
     long interval =
         SealTiming.getIntervalMillis(settings.get(), shards.getView(), shards.getBudget());
     long now = clock.millis();
@@ -209,7 +207,9 @@ public final class Sequencer implements CaptureClock {
     // An agent's tenants are due together and share batch reads; agents are due at different times.
     int offset = Hashing.murmur3_32_fixed().hashUnencodedChars(ownership.getSelf()).asInt();
     return new TenantState(
-        new TenantIdentity(tenant, source, shards, this), new ModeRecord(source), new SealSchedule(offset));
+        new TenantIdentity(tenant, source, shards, this),
+        new ModeRecord(source),
+        new SealSchedule(offset));
   }
 
   /**

@@ -1,12 +1,12 @@
 package dev.tallow.source.spool;
 
-import dev.tallow.common.store.FactAdvancedLog;
 import com.google.common.primitives.Longs;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.FactAdvancedLog;
 import dev.tallow.common.store.FactStore;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.RunFormat;
@@ -48,7 +48,10 @@ public final class TenantQueue implements TenantSpool {
     this.watermarks = watermarks;
     this.log =
         new FactAdvancedLog<>(
-            storage.logs().open(directory + "/queue", SpoolMachine.INSTANCE), SpoolMachine.INSTANCE, watermarks, name);
+            storage.logs().open(directory + "/queue", SpoolMachine.INSTANCE),
+            SpoolMachine.INSTANCE,
+            watermarks,
+            name);
     this.files = new PartFiles(storage.objects(), directory + "/parts");
     this.cap = cap;
     this.clock = clock;

@@ -1,8 +1,8 @@
 package dev.tallow.source.spool;
 
-import dev.tallow.common.store.FactAdvancedLog;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.FactAdvancedLog;
 import dev.tallow.common.store.FactStore;
 import dev.tallow.common.store.Storage;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package dev.tallow.tests.simulation;
 
-import dev.tallow.remote.standby.StepQueue;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.Storage;
@@ -24,6 +23,7 @@ import dev.tallow.remote.standby.JobWorker;
 import dev.tallow.remote.standby.StandbyApplier;
 import dev.tallow.remote.standby.StandbyCluster;
 import dev.tallow.remote.standby.StandbyContext;
+import dev.tallow.remote.standby.StepQueue;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -84,7 +84,9 @@ final class SimulatedServer {
         maintenanceTicks / 2,
         tenant ->
             runWhileBusy(
-                appliers.computeIfAbsent(tenant, id -> new StandbyApplier(getWorker.apply(id), stepQueue))::runOnce));
+                appliers.computeIfAbsent(
+                        tenant, id -> new StandbyApplier(getWorker.apply(id), stepQueue))
+                    ::runOnce));
     process.repeat(
         maintenanceTicks / 4,
         () ->

@@ -1,6 +1,5 @@
 package dev.tallow.tests.standby;
 
-import dev.tallow.remote.standby.StepQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.config.Settings;
@@ -39,6 +38,7 @@ import dev.tallow.remote.standby.StandbyApplier;
 import dev.tallow.remote.standby.StandbyCluster;
 import dev.tallow.remote.standby.StandbyContext;
 import dev.tallow.remote.standby.StandbyStatus;
+import dev.tallow.remote.standby.StepQueue;
 import dev.tallow.tests.harness.FixedOwnership;
 import dev.tallow.tests.harness.SlowStorage;
 import java.io.Closeable;
@@ -122,7 +122,8 @@ final class ScriptedTenant implements Closeable {
         new StandbyApplier(
             ownerThreadCount == 0
                 ? new JobWorker(createContext(servers.get(0), cluster))
-                : startWorkers(servers.get(0), cluster, ownerThreadCount).getWorker(id), StepQueue.of(repository.getCompletedSteps(), () -> groupsSteps));
+                : startWorkers(servers.get(0), cluster, ownerThreadCount).getWorker(id),
+            StepQueue.of(repository.getCompletedSteps(), () -> groupsSteps));
     sealSegment();
     completeFull();
   }
