@@ -1,5 +1,6 @@
 package dev.tallow.common.format;
 
+import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.Cell;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -78,16 +79,16 @@ final class BlockEncoder {
   }
 
   private int findColumnId(Cell cell, int expectedId) {
-    ColumnKey key = new ColumnKey(cell.family(), cell.qualifier());
-    return expectedId < columnKeys.size() && columnKeys.get(expectedId).equals(key)
+    return expectedId < columnKeys.size() && columnKeys.get(expectedId).matchesCell(cell)
         ? expectedId
-        : columnIdsByKey.computeIfAbsent(key, this::addColumn);
+        : columnIdsByKey.computeIfAbsent(
+            new ColumnKey(cell.family(), cell.qualifier(), cell.type()), this::addColumn);
   }
 
   private int addColumn(ColumnKey key) {
     ColumnKey last =
         columnKeys.isEmpty()
-            ? new ColumnKey(Cell.EMPTY, Cell.EMPTY)
+            ? new ColumnKey(Cell.EMPTY, Cell.EMPTY, CellType.PUT)
             : columnKeys.get(columnKeys.size() - 1);
     columnNames.writePrefixCoded(last.family(), key.family());
     columnNames.writePrefixCoded(last.qualifier(), key.qualifier());
@@ -95,7 +96,17 @@ final class BlockEncoder {
     return columnKeys.size() - 1;
   }
 
-  private record ColumnKey(byte[] family, byte[] qualifier) implements Comparable<ColumnKey> {
+  /**
+   * Each cell type has a column of its own, because the value of one tombstone or reset would
+   * prevent the typed encoding of all puts with its qualifier.
+   */
+  private record ColumnKey(byte[] family, byte[] qualifier, CellType type) implements Comparable<ColumnKey> {
+    boolean matchesCell(Cell cell) {
+      return type == cell.type()
+          && Arrays.equals(qualifier, cell.qualifier())
+          && Arrays.equals(family, cell.family());
+    }
+
     @Override
     public boolean equals(Object other) {
       return other instanceof ColumnKey key && compareTo(key) == 0;
@@ -103,14 +114,15 @@ final class BlockEncoder {
 
     @Override
     public int hashCode() {
-      return 31 * Arrays.hashCode(family) + Arrays.hashCode(qualifier);
+      return 31 * (31 * Arrays.hashCode(family) + Arrays.hashCode(qualifier)) + type.ordinal();
     }
 
     /** Keeps hash map look-ups logarithmic when a tenant's qualifiers collide. */
     @Override
     public int compareTo(ColumnKey other) {
       int order = Arrays.compare(qualifier, other.qualifier);
-      return order != 0 ? order : Arrays.compare(family, other.family);
+      order = order != 0 ? order : Arrays.compare(family, other.family);
+      return order != 0 ? order : type.compareTo(other.type);
     }
   }
 }

@@ -1,5 +1,8 @@
 package dev.tallow.common.format;
 
+import dev.tallow.common.model.ColumnResets;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -135,8 +138,7 @@ class TypedValuesTest {
             failure -> assertThat(failure).isInstanceOf(CorruptObjectException.class));
   }
 
-  @Test
-  void typedEncodingsAreSmallerThanPlainValues() {
+  private static List<List<Cell>> createTypedColumns() {
     Random random = new Random(1);
     List<Cell> events = new ArrayList<>();
     List<Cell> measurements = new ArrayList<>();
@@ -150,7 +152,29 @@ class TypedValuesTest {
       measurements.add(createPut(row, Longs.toByteArray(Double.doubleToLongBits(level / 100.0))));
     }
 
-    for (List<Cell> cells : List.of(events, measurements)) {
+    return List.of(events, measurements);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DELETE_VERSION", "DELETE_COLUMN", "COLUMN_RESET"})
+  void cellsOfOtherTypesKeepTheTypedEncodingOfPuts(CellType type) throws IOException {
+    byte[] value =
+        type == CellType.COLUMN_RESET ? ColumnResets.encodeSurvivors(new long[] {1}) : Cell.EMPTY;
+    for (List<Cell> puts : createTypedColumns()) {
+      List<Cell> cells = new ArrayList<>(puts);
+      cells.add(
+          new Cell(Ints.toByteArray(puts.size()), new byte[1], new byte[1], 1, type, value, Cell.EMPTY, 0, 0));
+
+      byte[] block = BlockEncoder.encode(cells, 6);
+
+      assertThat(block.length).isLessThan(BlockEncoder.encode(puts, 6).length + 100);
+      assertThat(decode(block, cells)).isEqualTo(cells);
+    }
+  }
+
+  @Test
+  void typedEncodingsAreSmallerThanPlainValues() {
+    for (List<Cell> cells : createTypedColumns()) {
       List<Cell> untypable = new ArrayList<>(cells);
       untypable.add(createPut(cells.size(), new byte[1]));
       assertThat(BlockEncoder.encode(cells, 6).length)
