@@ -1,5 +1,7 @@
 package dev.tallow.hbase;
 
+import org.apache.hadoop.hbase.util.Bytes;
+import java.util.Arrays;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
 import org.apache.hadoop.hbase.CellUtil;
@@ -28,6 +30,9 @@ public final class CellConverter {
           case DeleteFamily -> CellType.DELETE_FAMILY;
           case DeleteFamilyVersion -> CellType.DELETE_FAMILY_VERSION;
         };
+    if (cell instanceof KeyValue keyValue && !(cell instanceof KeyValue.KeyOnlyKeyValue)) {
+      return convertKeyValue(keyValue, type, sequenceId, previous);
+    }
     return new Cell(
         previous != null && CellUtil.matchingRows(cell, previous.row())
             ? previous.row()
@@ -39,9 +44,44 @@ public final class CellConverter {
         cell.getTimestamp(),
         type,
         CellUtil.cloneValue(cell),
-        cell.getTagsLength() == 0 ? Cell.EMPTY : PrivateCellUtil.cloneTags(cell),
+        copyTags(cell),
         0,
         sequenceId);
+  }
+
+  /** Computes the offsets once; each of HBase's accessors decodes all preceding lengths again. */
+  private static Cell convertKeyValue(
+      KeyValue cell, CellType type, long sequenceId, @Nullable Cell previous) {
+    byte[] buffer = cell.getBuffer();
+    int rowOffset = cell.getRowOffset();
+    int rowLength = cell.getRowLength();
+    int familyOffset = rowOffset + rowLength + KeyValue.FAMILY_LENGTH_SIZE;
+    int familyLength = buffer[rowOffset + rowLength];
+    int qualifierOffset = familyOffset + familyLength;
+    int valueOffset = cell.getValueOffset();
+    int timestampOffset = valueOffset - KeyValue.TIMESTAMP_TYPE_SIZE;
+    return new Cell(
+        shareOrCopyField(
+            buffer, rowOffset, rowLength, previous == null ? Cell.EMPTY : previous.row()),
+        shareOrCopyField(
+            buffer, familyOffset, familyLength, previous == null ? Cell.EMPTY : previous.family()),
+        Bytes.copy(buffer, qualifierOffset, timestampOffset - qualifierOffset),
+        Bytes.toLong(buffer, timestampOffset),
+        type,
+        Bytes.copy(buffer, valueOffset, cell.getValueLength()),
+        copyTags(cell),
+        0,
+        sequenceId);
+  }
+
+  private static byte[] shareOrCopyField(byte[] buffer, int offset, int length, byte[] previous) {
+    return Arrays.equals(buffer, offset, offset + length, previous, 0, previous.length)
+        ? previous
+        : Bytes.copy(buffer, offset, length);
+  }
+
+  private static byte[] copyTags(org.apache.hadoop.hbase.Cell cell) {
+    return cell.getTagsLength() == 0 ? Cell.EMPTY : PrivateCellUtil.cloneTags(cell);
   }
 
   public static KeyValue toHBase(Cell cell) {

@@ -45,7 +45,13 @@ public record TableSchema(String name, byte[] descriptor, List<Family> families)
   }
 
   public Optional<Family> findFamily(byte[] familyName) {
-    return families.stream().filter(family -> Arrays.equals(family.name(), familyName)).findAny();
+    // A loop, because the standby calls this for each cell.
+    for (Family family : families) {
+      if (Arrays.equals(family.name(), familyName)) {
+        return Optional.of(family);
+      }
+    }
+    return Optional.empty();
   }
 
   public boolean keepsDeletedCells(byte[] familyName) {

@@ -48,8 +48,10 @@ final class EditConverter {
               sequenceId));
       reset.survivors().forEach(cell -> cells.add(CellConverter.fromHBase(cell, sequenceId)));
     }
+    Cell previous = null;
     for (org.apache.hadoop.hbase.Cell cell : WalMarkers.listDataCells(edit)) {
-      cells.add(CellConverter.fromHBase(cell, sequenceId));
+      previous = CellConverter.fromHBase(cell, sequenceId, previous);
+      cells.add(previous);
     }
     // The sort is stable.
     cells.sort(Cell::compareKeys);
