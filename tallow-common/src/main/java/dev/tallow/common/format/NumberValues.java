@@ -25,19 +25,27 @@ final class NumberValues {
    */
   static int selectScale(List<byte[]> values) {
     int scale = 1;
-    for (byte[] value : values) {
+    int lastChangeIndex = 0;
+    for (int index = 0; index < values.size(); index++) {
+      byte[] value = values.get(index);
       if (value.length != Long.BYTES) {
         return -1;
       }
-      while (scale != 0 && !isExact(Longs.fromByteArray(value), scale)) {
+      while (scale != 0 && !isExact(readBits(value), scale)) {
         scale = (scale + 1) % SCALES.length;
+        lastChangeIndex = index;
       }
     }
-    int candidate = scale;
-    return candidate == 0
-            || values.stream().allMatch(value -> isExact(Longs.fromByteArray(value), candidate))
-        ? candidate
-        : 0;
+    for (byte[] value : values.subList(0, lastChangeIndex)) {
+      if (!isExact(readBits(value), scale)) {
+        return 0;
+      }
+    }
+    return scale;
+  }
+
+  private static long readBits(byte[] value) {
+    return Long.reverseBytes(ByteScan.getWord(value, 0));
   }
 
   private static boolean isExact(long bits, int scale) {
@@ -69,7 +77,7 @@ final class NumberValues {
 
     /** Adds {@code value} to the cost of both predictions, and returns its integer. */
     long measure(byte[] value, long previousInBlock) {
-      long integer = toInteger(Longs.fromByteArray(value), scale);
+      long integer = toInteger(readBits(value), scale);
       columnBits += SplitIntegers.countBits(integer - previous);
       cellBits += SplitIntegers.countBits(integer - previousInBlock);
       previous = integer;
@@ -100,7 +108,7 @@ final class NumberValues {
     }
 
     void write(Column column, byte[] value) {
-      long integer = toInteger(Longs.fromByteArray(value), column.scale);
+      long integer = toInteger(readBits(value), column.scale);
       if (column.followsCell) {
         cellDeltas.write(integer - previous);
       } else {

@@ -37,11 +37,19 @@ public final class CellCodec {
 
   public static void writeCell(ByteBuffer output, Cell cell, @Nullable Cell previous) {
     output.putLong(cell.timestamp()).put((byte) cell.type().ordinal());
-    writeField(output, cell.row(), previous == null ? null : previous.row());
-    writeField(output, cell.family(), previous == null ? null : previous.family());
-    writeField(output, cell.qualifier(), null);
-    writeField(output, cell.value(), null);
-    writeField(output, cell.tags(), null);
+    if (previous != null && Arrays.equals(cell.row(), previous.row())) {
+      output.putInt(REPEATED);
+    } else {
+      writeField(output, cell.row());
+    }
+    if (previous != null && Arrays.equals(cell.family(), previous.family())) {
+      output.putInt(REPEATED);
+    } else {
+      writeField(output, cell.family());
+    }
+    writeField(output, cell.qualifier());
+    writeField(output, cell.value());
+    writeField(output, cell.tags());
   }
 
   public static Cell readCell(
@@ -77,11 +85,10 @@ public final class CellCodec {
     return start;
   }
 
-  private static void writeField(ByteBuffer output, byte[] field, byte @Nullable [] previous) {
-    if (Arrays.equals(field, previous)) {
-      output.putInt(REPEATED);
-    } else {
-      output.putInt(field.length).put(field);
+  private static void writeField(ByteBuffer output, byte[] field) {
+    output.putInt(field.length);
+    if (field.length > 0) {
+      System.arraycopy(field, 0, output.array(), skipBytes(output, field.length), field.length);
     }
   }
 

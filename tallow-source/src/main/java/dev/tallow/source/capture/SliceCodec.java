@@ -40,8 +40,12 @@ public final class SliceCodec {
 
   private static final int ENTRY_HEADER_BYTES = 21;
 
+  /** Long matches and a small table skip the chance matches of hashes and tokens. */
   private static final ObjectPool<ZstdCompressCtx> COMPRESSORS =
-      new ObjectPool<>(() -> new ZstdCompressCtx().setLevel(1));
+      new ObjectPool<>(() -> new ZstdCompressCtx().setLevel(1).setMinMatch(7).setHashLog(10));
+
+  private static final ObjectPool<byte[]> FRAME_BUFFERS =
+      new ObjectPool<>(() -> new byte[2 * FRAME_BYTES]);
   private static final ObjectPool<ZstdDecompressCtx> DECOMPRESSORS =
       new ObjectPool<>(ZstdDecompressCtx::new);
 
@@ -69,11 +73,15 @@ public final class SliceCodec {
       buffer.put(EPOCH).putInt(key.length).put(key);
       lastEpochKey = epochKey;
     }
-    reserve(ENTRY_HEADER_BYTES);
+    int maxBytes = ENTRY_HEADER_BYTES;
+    for (Cell cell : cells) {
+      maxBytes = Math.addExact(maxBytes, CellCodec.computeMaxBytes(cell));
+    }
+    reserve(maxBytes);
     buffer.put(ENTRY).putLong(time).putLong(sequenceId).putInt(cells.size());
     Cell previous = null;
     for (Cell cell : cells) {
-      reserve(CellCodec.computeMaxBytes(cell));
+      
       CellCodec.writeCell(buffer, cell, previous);
       previous = cell;
     }
@@ -98,19 +106,20 @@ public final class SliceCodec {
   private byte @Nullable [] compressBuffer() {
     int rawLength = buffer.position();
     int bound = (int) Zstd.compressBound(rawLength);
-    byte[] frame = new byte[FRAME_HEADER_BYTES + bound];
+    byte[] pooled = FRAME_BUFFERS.acquire();
     ZstdCompressCtx context = COMPRESSORS.acquire();
-    int length;
+    
     try {
-      length =
-          context.compressByteArray(frame, FRAME_HEADER_BYTES, bound, buffer.array(), 0, rawLength);
+      byte[] frame = FRAME_HEADER_BYTES + bound <= pooled.length ? pooled : new byte[FRAME_HEADER_BYTES + bound];
+      int length = context.compressByteArray(frame, FRAME_HEADER_BYTES, bound, buffer.array(), 0, rawLength);
+      ByteBuffer.wrap(frame).put(FRAME).putInt(rawLength).putInt(length);
+      return FRAME_HEADER_BYTES + length < rawLength
+          ? Arrays.copyOf(frame, FRAME_HEADER_BYTES + length)
+          : null;
     } finally {
       COMPRESSORS.release(context);
+      FRAME_BUFFERS.release(pooled);
     }
-    ByteBuffer.wrap(frame).put(FRAME).putInt(rawLength).putInt(length);
-    return FRAME_HEADER_BYTES + length < rawLength
-        ? Arrays.copyOf(frame, FRAME_HEADER_BYTES + length)
-        : null;
   }
 
   long getRawBytes() {

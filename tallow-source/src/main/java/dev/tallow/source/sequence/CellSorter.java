@@ -1,6 +1,6 @@
 package dev.tallow.source.sequence;
 
-import com.google.common.primitives.Longs;
+
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.store.RunFormat;
 import dev.tallow.source.capture.CellCodec;
@@ -36,7 +36,8 @@ final class CellSorter {
     final ByteBuffer buffer;
     final int offset;
     final int rowLength;
-    final long rowPrefix;
+    final long firstRowWord;
+    final long secondRowWord;
     final long commitTime;
     final long sequenceId;
     int cellCount;
@@ -45,14 +46,19 @@ final class CellSorter {
       this.buffer = buffer;
       this.offset = buffer.position();
       this.rowLength = first.row().length;
-      this.rowPrefix = Longs.fromByteArray(Arrays.copyOf(first.row(), Long.BYTES));
+      ByteBuffer rowPrefix = ByteBuffer.wrap(Arrays.copyOf(first.row(), 2 * Long.BYTES));
+      this.firstRowWord = rowPrefix.getLong();
+      this.secondRowWord = rowPrefix.getLong();
       this.commitTime = first.commitTime();
       this.sequenceId = first.sequenceId();
     }
 
     int compareRows(RowGroup other) {
-      if (rowPrefix != other.rowPrefix) {
-        return Long.compareUnsigned(rowPrefix, other.rowPrefix);
+      if (firstRowWord != other.firstRowWord) {
+        return Long.compareUnsigned(firstRowWord, other.firstRowWord);
+      }
+      if (secondRowWord != other.secondRowWord) {
+        return Long.compareUnsigned(secondRowWord, other.secondRowWord);
       }
       int start = offset + CellCodec.ROW_OFFSET;
       int otherStart = other.offset + CellCodec.ROW_OFFSET;

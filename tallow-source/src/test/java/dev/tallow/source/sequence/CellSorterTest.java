@@ -27,7 +27,7 @@ class CellSorterTest {
         long commitTime = random.nextInt(5);
         byte[] row = Cell.EMPTY;
         for (int timestamp = random.nextInt(6); timestamp >= 0; timestamp--) {
-          row = random.nextBoolean() ? row : createKey(random, 12);
+          row = random.nextBoolean() ? row : createKey(random, 24);
           byte[] value = new byte[random.nextInt(1000) == 0 ? 400_000 : random.nextInt(300)];
           random.nextBytes(value);
           CellType type = CellType.values()[random.nextInt(CellType.values().length)];
