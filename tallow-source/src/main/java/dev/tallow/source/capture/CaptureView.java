@@ -1,5 +1,8 @@
 package dev.tallow.source.capture;
 
+import java.util.HashSet;
+import java.util.Collections;
+import java.util.ArrayList;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import java.util.HashMap;
@@ -16,28 +19,41 @@ import java.util.stream.LongStream;
 /** An immutable state of every shard. */
 public final class CaptureView {
   private final List<ShardState> states;
-  private final Supplier<Map<String, List<Slice>>> slicesByTenant;
-  private final Supplier<long[]> batchBytes;
+  private final List<ShardIndex> indexes;
   private final Map<ShardBudget, Map<String, Long>> earlySealTimes = new ConcurrentHashMap<>();
 
-  CaptureView(List<ShardState> states) {
-    this.states = states;
-    this.slicesByTenant =
-        Suppliers.memoize(
-            () ->
-                states.stream()
-                    .flatMap(state -> state.slices().stream())
-                    .collect(Collectors.groupingBy(Slice::tenant)));
-    this.batchBytes =
-        Suppliers.memoize(() -> states.stream().mapToLong(ShardState::getBatchBytes).toArray());
+  /** What is computed from one state, on first use. Successive views share it. */
+  private record ShardIndex(
+      ShardState state, Supplier<Map<String, List<Slice>>> slicesByTenant, Supplier<Long> batchBytes) {
+    ShardIndex(ShardState state) {
+      this(
+          state,
+          Suppliers.memoize(() -> state.slices().stream().collect(Collectors.groupingBy(Slice::tenant))),
+          Suppliers.memoize(state::getBatchBytes));
+    }
   }
 
-  /** Keeps this view, and what it has computed, unless a state differs. */
+  private CaptureView(List<ShardIndex> indexes) {
+    this.indexes = indexes;
+    this.states = indexes.stream().map(ShardIndex::state).toList();
+  }
+
+  static CaptureView createEmpty(int shardCount) {
+    return new CaptureView(Collections.nCopies(shardCount, new ShardIndex(ShardState.EMPTY)));
+  }
+
+  /** Keeps this view unless a state differs, and the index of each state that does not. */
+  @SuppressWarnings("ReferenceEquality")
   CaptureView withStates(List<ShardState> current) {
-    return IntStream.range(0, states.size())
-            .allMatch(i -> states.get(i).isSameRevision(current.get(i)))
-        ? this
-        : new CaptureView(current);
+    List<ShardIndex> updated = new ArrayList<>(indexes);
+    boolean changed = false;
+    for (int i = 0; i < states.size(); i++) {
+      changed |= !states.get(i).isSameRevision(current.get(i));
+      if (states.get(i) != current.get(i)) {
+        updated.set(i, new ShardIndex(current.get(i)));
+      }
+    }
+    return changed ? new CaptureView(updated) : this;
   }
 
   public ShardState getState(Shard shard) {
@@ -46,11 +62,17 @@ public final class CaptureView {
 
   /** Lists the tenants that have slices. */
   public Set<String> listTenants() {
-    return slicesByTenant.get().keySet();
+    Set<String> tenants = new HashSet<>();
+    indexes.forEach(index -> tenants.addAll(index.slicesByTenant().get().keySet()));
+    return tenants;
   }
 
   public List<Slice> listSlices(String tenant) {
-    return slicesByTenant.get().getOrDefault(tenant, List.of());
+    List<Slice> slices = new ArrayList<>();
+    for (ShardIndex index : indexes) {
+      slices.addAll(index.slicesByTenant().get().getOrDefault(tenant, List.of()));
+    }
+    return slices;
   }
 
   /** Returns the tenant's least progress over all shards; its time is zero before first capture. */
@@ -129,7 +151,7 @@ public final class CaptureView {
     Map<String, Long> times = new HashMap<>();
     Map<String, Progress> progressByTenant = new HashMap<>();
     for (int i = 0; i < states.size(); i++) {
-      if (batchBytes.get()[i] <= budget.getSealPressureBytes()) {
+      if (indexes.get(i).batchBytes().get() <= budget.getSealPressureBytes()) {
         continue;
       }
       long sealableBytes = 0;
@@ -147,13 +169,17 @@ public final class CaptureView {
   }
 
   public long getLargestShardBytes() {
-    return LongStream.of(batchBytes.get()).max().orElseThrow();
+    return streamBatchBytes().max().orElseThrow();
+  }
+
+  private LongStream streamBatchBytes() {
+    return indexes.stream().mapToLong(index -> index.batchBytes().get());
   }
 
   public CaptureStatus getStatus() {
     return new CaptureStatus(
         states.stream().mapToLong(ShardState::walBytes).sum(),
-        LongStream.of(batchBytes.get()).sum(),
+        streamBatchBytes().sum(),
         states.stream().mapToLong(state -> state.progress().time()).min().orElseThrow(),
         states.stream().anyMatch(ShardState::isBacklogged));
   }

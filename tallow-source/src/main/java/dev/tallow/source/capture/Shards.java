@@ -12,7 +12,7 @@ import dev.tallow.common.work.Ownership;
 import dev.tallow.source.spool.CapBudget;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
+
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -43,7 +43,7 @@ public final class Shards {
     this.readers = readers;
     this.settings = settings;
     this.shards = IntStream.range(0, shardCount).mapToObj(i -> new Shard(i, storage)).toList();
-    this.view = new CaptureView(Collections.nCopies(shardCount, ShardState.EMPTY));
+    this.view = CaptureView.createEmpty(shardCount);
   }
 
   public static Shards open(Storage storage, Supplier<Settings> settings) throws IOException {
