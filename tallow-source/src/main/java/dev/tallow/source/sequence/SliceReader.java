@@ -17,8 +17,12 @@ import java.util.concurrent.ExecutionException;
  * agent share a few reads of each batch. Thread-safe.
  */
 final class SliceReader {
-  private static final int BLOCK_BYTES = 1 << 20;
-  private static final long CACHE_BYTES = 192L << 20;
+  private static final int BLOCK_BYTES = 256 << 10;
+
+  /** A tenant with larger slices is sealed at times of its own, so it would share no block. */
+  private static final int MAX_CACHED_SLICE_BYTES = 64 << 10;
+
+  private static final long CACHE_BYTES = 96L << 20;
 
   private final ObjectStore objects;
   private final Cache<Block, byte[]> blocks =
@@ -38,7 +42,7 @@ final class SliceReader {
 
   /** Returns the verified content of {@code extent}. */
   byte[] read(Slice.Extent extent) throws IOException {
-    if (extent.length() < BLOCK_BYTES) {
+    if (extent.length() <= MAX_CACHED_SLICE_BYTES) {
       byte[] content = readBlocks(extent);
       if (Checksums.compute(content) == extent.checksum()) {
         return content;

@@ -1,5 +1,8 @@
 package dev.tallow.tests.capture;
 
+import java.util.stream.Collectors;
+import java.util.Locale;
+import com.google.common.collect.ImmutableMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.agent.capture.CaptureService;
@@ -39,6 +42,29 @@ class CaptureBenchmark {
 
   @TempDir private Path directory;
 
+  /** Cumulative values at {@code nanoTime}, by the unit of their rate. */
+  private record Counters(long nanoTime, ImmutableMap<String, Double> values) {
+    static Counters read(List<SyntheticAgent> agents, MeteredStore store) {
+      return new Counters(
+          System.nanoTime(),
+          ImmutableMap.of(
+              "MB/s captured", agents.get(0).capture.getStatus().walBytes() / 1e6,
+              "MB/s sealed", agents.stream().mapToLong(agent -> agent.sealedBytes.get()).sum() / 1e6,
+              "cores", CpuTimes.getOwnSeconds(),
+              "calls/s", store.callCount.doubleValue(),
+              "creates/s", store.createCount.doubleValue(),
+              "MB/s of batches written", store.batchBytesWritten.get() / 1e6,
+              "MB/s read", store.bytesRead.get() / 1e6));
+    }
+
+    String formatRatesSince(Counters start) {
+      double seconds = (nanoTime - start.nanoTime) / 1e9;
+      return values.keySet().stream()
+          .map(unit -> String.format(Locale.ROOT, "%.1f %s", (values.get(unit) - start.values.get(unit)) / seconds, unit))
+          .collect(Collectors.joining(", "));
+    }
+  }
+
   @Test
   void measureCapture() throws Exception {
     long startTime = System.currentTimeMillis() - BACKLOG_MILLIS;
@@ -54,7 +80,7 @@ class CaptureBenchmark {
     List<Long> worstAges = new ArrayList<>();
 
     List<SyntheticAgent> agents = new ArrayList<>();
-    double cpuBefore = CpuTimes.getOwnSeconds();
+    
     try (TaskRunner tasks = new TaskRunner()) {
       for (int index = 0; index < AGENT_COUNT; index++) {
         Ownership ownership = FixedOwnership.ofAgent(index, AGENT_COUNT);
@@ -63,24 +89,20 @@ class CaptureBenchmark {
       agents.forEach(agent -> agent.connectNotifications(agents));
       CaptureService capture = agents.get(0).capture;
       long peakBatchBytes = 0;
+      List<Counters> samples = new ArrayList<>();
       while (worstAges.size() < SECONDS / SAMPLE_SECONDS) {
         Thread.sleep(SAMPLE_SECONDS * 1000);
+        samples.add(Counters.read(agents, store));
         long sealedTime =
             agents.stream().mapToLong(SyntheticAgent::findSealedTime).min().orElseThrow();
         worstAges.add((System.currentTimeMillis() - Math.max(startTime, sealedTime)) / 1000);
         peakBatchBytes = Math.max(peakBatchBytes, capture.getStatus().batchBytes());
       }
       System.out.printf(
-          "BENCHMARK worst age in s, every %d s: %s%nBENCHMARK captured %d MB/s, sealed %d MB/s,"
-              + " %.1f cores, %d calls/s, %d creates/s, batches %d MB written and %d MB at peak%n",
+          "BENCHMARK worst age in s, every %d s: %s%nBENCHMARK after the first third: %s; batches %d MB at peak%n",
           SAMPLE_SECONDS,
           worstAges,
-          capture.getStatus().walBytes() / SECONDS / 1_000_000,
-          agents.stream().mapToLong(agent -> agent.sealedBytes.get()).sum() / SECONDS / 1_000_000,
-          (CpuTimes.getOwnSeconds() - cpuBefore) / SECONDS,
-          store.callCount.get() / SECONDS,
-          store.createCount.get() / SECONDS,
-          store.batchBytesWritten.get() / 1_000_000,
+          samples.get(samples.size() - 1).formatRatesSince(samples.get((samples.size() - 1) / 3)),
           peakBatchBytes / 1_000_000);
       assertThat(agents).allMatch(agent -> agent.gapCount.get() == 0);
     }

@@ -10,6 +10,7 @@ final class MeteredStore implements ObjectStore {
   final AtomicLong callCount = new AtomicLong();
   final AtomicLong createCount = new AtomicLong();
   final AtomicLong batchBytesWritten = new AtomicLong();
+  final AtomicLong bytesRead = new AtomicLong();
   private final ObjectStore store;
   private final NetworkModel network;
 
@@ -60,6 +61,7 @@ final class MeteredStore implements ObjectStore {
   private byte[] recordRead(byte[] content) {
     recordCall(3);
     network.awaitRead(content.length);
+    bytesRead.addAndGet(content.length);
     return content;
   }
 
