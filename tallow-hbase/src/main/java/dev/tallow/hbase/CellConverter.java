@@ -1,12 +1,12 @@
 package dev.tallow.hbase;
 
-import org.apache.hadoop.hbase.util.Bytes;
-import java.util.Arrays;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
+import java.util.Arrays;
 import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.PrivateCellUtil;
+import org.apache.hadoop.hbase.util.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between HBase's cells and Tallow's. */

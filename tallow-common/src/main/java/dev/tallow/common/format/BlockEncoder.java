@@ -1,7 +1,7 @@
 package dev.tallow.common.format;
 
-import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -100,7 +100,8 @@ final class BlockEncoder {
    * Each cell type has a column of its own, because the value of one tombstone or reset would
    * prevent the typed encoding of all puts with its qualifier.
    */
-  private record ColumnKey(byte[] family, byte[] qualifier, CellType type) implements Comparable<ColumnKey> {
+  private record ColumnKey(byte[] family, byte[] qualifier, CellType type)
+      implements Comparable<ColumnKey> {
     boolean matchesCell(Cell cell) {
       return type == cell.type()
           && Arrays.equals(qualifier, cell.qualifier())

@@ -1,8 +1,5 @@
 package dev.tallow.common.format;
 
-import dev.tallow.common.model.ColumnResets;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -10,6 +7,7 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.ColumnResets;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.RunFormat;
 import java.io.IOException;
@@ -24,6 +22,8 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class TypedValuesTest {
   private static final List<String> FRAGMENTS =
@@ -163,7 +163,16 @@ class TypedValuesTest {
     for (List<Cell> puts : createTypedColumns()) {
       List<Cell> cells = new ArrayList<>(puts);
       cells.add(
-          new Cell(Ints.toByteArray(puts.size()), new byte[1], new byte[1], 1, type, value, Cell.EMPTY, 0, 0));
+          new Cell(
+              Ints.toByteArray(puts.size()),
+              new byte[1],
+              new byte[1],
+              1,
+              type,
+              value,
+              Cell.EMPTY,
+              0,
+              0));
 
       byte[] block = BlockEncoder.encode(cells, 6);
 

@@ -1,11 +1,11 @@
 package dev.tallow.source.capture;
 
-import java.util.HashSet;
-import java.util.Collections;
-import java.util.ArrayList;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,11 +24,14 @@ public final class CaptureView {
 
   /** What is computed from one state, on first use. Successive views share it. */
   private record ShardIndex(
-      ShardState state, Supplier<Map<String, List<Slice>>> slicesByTenant, Supplier<Long> batchBytes) {
+      ShardState state,
+      Supplier<Map<String, List<Slice>>> slicesByTenant,
+      Supplier<Long> batchBytes) {
     ShardIndex(ShardState state) {
       this(
           state,
-          Suppliers.memoize(() -> state.slices().stream().collect(Collectors.groupingBy(Slice::tenant))),
+          Suppliers.memoize(
+              () -> state.slices().stream().collect(Collectors.groupingBy(Slice::tenant))),
           Suppliers.memoize(state::getBatchBytes));
     }
   }

@@ -12,7 +12,6 @@ import dev.tallow.common.work.Ownership;
 import dev.tallow.source.spool.CapBudget;
 import java.io.IOException;
 import java.util.ArrayList;
-
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;

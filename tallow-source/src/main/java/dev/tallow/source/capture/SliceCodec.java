@@ -81,7 +81,7 @@ public final class SliceCodec {
     buffer.put(ENTRY).putLong(time).putLong(sequenceId).putInt(cells.size());
     Cell previous = null;
     for (Cell cell : cells) {
-      
+
       CellCodec.writeCell(buffer, cell, previous);
       previous = cell;
     }
@@ -108,10 +108,14 @@ public final class SliceCodec {
     int bound = (int) Zstd.compressBound(rawLength);
     byte[] pooled = FRAME_BUFFERS.acquire();
     ZstdCompressCtx context = COMPRESSORS.acquire();
-    
+
     try {
-      byte[] frame = FRAME_HEADER_BYTES + bound <= pooled.length ? pooled : new byte[FRAME_HEADER_BYTES + bound];
-      int length = context.compressByteArray(frame, FRAME_HEADER_BYTES, bound, buffer.array(), 0, rawLength);
+      byte[] frame =
+          FRAME_HEADER_BYTES + bound <= pooled.length
+              ? pooled
+              : new byte[FRAME_HEADER_BYTES + bound];
+      int length =
+          context.compressByteArray(frame, FRAME_HEADER_BYTES, bound, buffer.array(), 0, rawLength);
       ByteBuffer.wrap(frame).put(FRAME).putInt(rawLength).putInt(length);
       return FRAME_HEADER_BYTES + length < rawLength
           ? Arrays.copyOf(frame, FRAME_HEADER_BYTES + length)

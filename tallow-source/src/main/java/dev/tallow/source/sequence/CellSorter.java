@@ -1,6 +1,5 @@
 package dev.tallow.source.sequence;
 
-
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.store.RunFormat;
 import dev.tallow.source.capture.CellCodec;

@@ -1,10 +1,8 @@
 package dev.tallow.tests.capture;
 
-import java.util.stream.Collectors;
-import java.util.Locale;
-import com.google.common.collect.ImmutableMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableMap;
 import dev.tallow.agent.capture.CaptureService;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.objectstore.FileObjectStore;
@@ -17,7 +15,9 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -49,7 +49,8 @@ class CaptureBenchmark {
           System.nanoTime(),
           ImmutableMap.of(
               "MB/s captured", agents.get(0).capture.getStatus().walBytes() / 1e6,
-              "MB/s sealed", agents.stream().mapToLong(agent -> agent.sealedBytes.get()).sum() / 1e6,
+              "MB/s sealed",
+                  agents.stream().mapToLong(agent -> agent.sealedBytes.get()).sum() / 1e6,
               "cores", CpuTimes.getOwnSeconds(),
               "calls/s", store.callCount.doubleValue(),
               "creates/s", store.createCount.doubleValue(),
@@ -60,7 +61,13 @@ class CaptureBenchmark {
     String formatRatesSince(Counters start) {
       double seconds = (nanoTime - start.nanoTime) / 1e9;
       return values.keySet().stream()
-          .map(unit -> String.format(Locale.ROOT, "%.1f %s", (values.get(unit) - start.values.get(unit)) / seconds, unit))
+          .map(
+              unit ->
+                  String.format(
+                      Locale.ROOT,
+                      "%.1f %s",
+                      (values.get(unit) - start.values.get(unit)) / seconds,
+                      unit))
           .collect(Collectors.joining(", "));
     }
   }
@@ -80,7 +87,7 @@ class CaptureBenchmark {
     List<Long> worstAges = new ArrayList<>();
 
     List<SyntheticAgent> agents = new ArrayList<>();
-    
+
     try (TaskRunner tasks = new TaskRunner()) {
       for (int index = 0; index < AGENT_COUNT; index++) {
         Ownership ownership = FixedOwnership.ofAgent(index, AGENT_COUNT);

@@ -1,5 +1,6 @@
 package dev.tallow.bench;
 
+import java.util.DoubleSummaryStatistics;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -14,7 +15,18 @@ public record Cost(Map<String, Double> cores, Map<String, Double> nameNodeCallsP
   String formatLine() {
     return "NameNode calls/s: "
         + formatValues("%s %.0f", nameNodeCallsPerSecond)
-        + (cores.isEmpty() ? "" : "; cores: " + formatValues("%s %.2f", cores));
+        + (cores.isEmpty() ? "" : "; cores: " + formatCores());
+  }
+
+  private String formatCores() {
+    DoubleSummaryStatistics summary =
+        cores.values().stream().mapToDouble(Double::doubleValue).summaryStatistics();
+    return String.format(
+        Locale.ROOT,
+        "%.2f, busiest %.2f times the mean (%s)",
+        summary.getSum(),
+        summary.getMax() / summary.getAverage(),
+        formatValues("%s %.2f", cores));
   }
 
   private static String formatValues(String format, Map<String, Double> values) {

@@ -1,5 +1,6 @@
 package dev.tallow.devcluster;
 
+import dev.tallow.common.config.CatalogSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.crypto.MasterKeys;
 import dev.tallow.devcluster.packet.TunDevice;
@@ -180,6 +181,9 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
     values.put("repository.maintenance-interval", "5s");
     values.put("repository.compaction-fan-in", "12");
     values.putAll(spec.getSettings());
+    // Release 0.2.0 refuses this key, and tools/cost-benchmark runs its daemons.
+    values.remove(
+        CatalogSettings.COMPACTION_FAN_IN.key(), CatalogSettings.COMPACTION_FAN_IN.defaultValue());
     new Settings(values);
     StringBuilder yaml = new StringBuilder();
     for (Map.Entry<String, String> entry : values.entrySet()) {
