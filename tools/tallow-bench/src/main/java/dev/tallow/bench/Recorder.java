@@ -1,6 +1,7 @@
 package dev.tallow.bench;
 
 import dev.tallow.common.config.Units;
+import dev.tallow.rpc.api.ApiException;
 import dev.tallow.workload.traffic.TrafficWorkload;
 import java.io.IOException;
 import java.io.Writer;
@@ -25,6 +26,10 @@ final class Recorder {
   /** Decides when a phase ends. */
   interface Condition {
     boolean isMet(Sample sample) throws IOException, InterruptedException;
+  }
+
+  private interface Read<T> {
+    T readValue() throws IOException, InterruptedException;
   }
 
   private final ScenarioPlan plan;
@@ -109,7 +114,7 @@ final class Recorder {
           phase == Phase.CATCH_UP
               && System.currentTimeMillis() < phaseStart + EARLY_CATCH_UP.toMillis();
       long nextTime = System.currentTimeMillis() + (early ? EARLY_INTERVAL : INTERVAL).toMillis();
-      Sample sample = takeSample(phase, periodName);
+      Sample sample = retryRead(() -> takeSample(phase, periodName));
       if (phase != Phase.SETUP && sample.time() >= progressTime) {
         progressTime = sample.time() + PROGRESS_INTERVAL_MILLIS;
         System.err.printf(
@@ -119,7 +124,7 @@ final class Recorder {
             Distribution.fromMillis(sample.streamAges()),
             Units.formatSize(sample.retention().ownBytes()));
       }
-      if (condition.isMet(sample)) {
+      if (retryRead(() -> condition.isMet(sample))) {
         return true;
       }
       if (System.currentTimeMillis() >= deadline) {
@@ -130,16 +135,16 @@ final class Recorder {
   }
 
   /** Retries failed reads, whose duration counts toward the next sample's ages. */
-  private List<SystemUnderTest.Progress> readProgress() throws IOException, InterruptedException {
+  private static <T> T retryRead(Read<T> read) throws IOException, InterruptedException {
     long deadline = System.nanoTime() + PROGRESS_TIMEOUT.toNanos();
     while (true) {
       try {
-        return system.getProgress(traffic.getTenants());
-      } catch (IOException e) {
+        return read.readValue();
+      } catch (IOException | ApiException e) {
         if (System.nanoTime() > deadline) {
           throw e;
         }
-        System.err.println("Reading the tenants' progress failed: " + e.getMessage());
+        System.err.println("Reading the progress failed: " + e.getMessage());
         Thread.sleep(INTERVAL.toMillis());
       }
     }
@@ -147,7 +152,7 @@ final class Recorder {
 
   private Sample takeSample(Phase phase, String periodName)
       throws IOException, InterruptedException {
-    List<SystemUnderTest.Progress> progress = readProgress();
+    List<SystemUnderTest.Progress> progress = system.getProgress(traffic.getTenants());
     Sample sample =
         new Sample(
             System.currentTimeMillis(),

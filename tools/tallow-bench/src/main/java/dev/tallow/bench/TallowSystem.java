@@ -113,7 +113,7 @@ final class TallowSystem implements SystemUnderTest {
         new ApiClient(settings, ApiSettings.REMOTE_URLS)
             .get(ApiClient.formatPath("/v1/backups/%s", fullId), BackupView.class);
     if (full.state() != Backup.State.COMPLETE && full.state() != Backup.State.RUNNING) {
-      throw new IOException("the full did not complete: " + full);
+      throw new IllegalStateException("the full did not complete: " + full);
     }
     return full.state() == Backup.State.COMPLETE;
   }

@@ -57,6 +57,12 @@ public final class TrafficOptions {
   Compression.Algorithm compression = Compression.Algorithm.NONE;
 
   @Option(
+      names = "--table",
+      paramLabel = "NAME",
+      description = "The table of each tenant (default data). A checked run needs new tables.")
+  String table = "data";
+
+  @Option(
       names = "--seed",
       paramLabel = "N",
       description = "Seed of the generated data (default: random).")
@@ -84,6 +90,7 @@ public final class TrafficOptions {
             parseOption("--rate", rate, Units::parseBandwidth, defaultBytesPerSecond),
             seed)
         .withMutations(Objects.requireNonNullElse(mutations, defaultMutations))
+        .withTable(table)
         .withCompression(compression);
   }
 

@@ -71,6 +71,10 @@ public record TrafficPlan(
     return new TrafficPlan(tenants, table, shapes, walBytesPerSecond, seed, value, compression);
   }
 
+  public TrafficPlan withTable(String value) {
+    return new TrafficPlan(tenants, value, shapes, walBytesPerSecond, seed, mutations, compression);
+  }
+
   public TrafficPlan withCompression(Compression.Algorithm value) {
     return new TrafficPlan(tenants, table, shapes, walBytesPerSecond, seed, mutations, value);
   }
