@@ -109,6 +109,7 @@ the [manual](../README.md#documentation) describes the present.
 - [Running stock replication as a peer](bench-peers.md)
 - [Traffic with deletes, and its checker](bench-reference-traffic.md)
 - [Metadata calls and CPU time](cost-metadata-calls.md)
+- [CPU time per byte](cost-per-byte.md)
 - [Libraries for metrics, routing and retries](libraries-metrics-routing-retries.md)
 - [Measurements of releases 0.1.0 and 0.2.0](measurements-0.2.0.md)
 - [A checked tamsin run on one machine](scale-one-machine.md)
