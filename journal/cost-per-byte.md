@@ -31,7 +31,7 @@ allocate 16 bytes for each. Log compaction later decodes and encodes it twice mo
 
 | milliseconds per MB of cells | log | full |
 | --- | --- | --- |
-| one parse, of the WAL or the HFile | 1.4 | 1.4 |
+| one parse of the WAL; an HFile is assumed to cost the same | 1.4 | 1.4 |
 | one encoding, with the sort for log | 4.6 | 3.0 |
 | one decoding | 1.1 | 1.7 |
 | TLS, encryption and socket calls (estimated) | 2.5 | 3.0 |
