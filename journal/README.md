@@ -53,6 +53,7 @@ the [manual](../README.md#documentation) describes the present.
 - [Comparing a full on all servers](fulls-parallel-comparison.md)
 - [A first full that outlives its snapshot, and seeds](fulls-renewed-snapshots.md)
 - [Sharing chunks between fulls](fulls-shared-chunks.md)
+- [Scrubbing and repairing shared chunks](fulls-scrub-repair.md)
 - [DDL and breaks while a full runs](fulls-snapshot-window.md)
 
 ## Catalog, storage and formats
@@ -71,6 +72,7 @@ the [manual](../README.md#documentation) describes the present.
 
 - [Attributes that only the source accepts](restore-site-attributes.md)
 - [Restore speed](restore-speed.md)
+- [What grew with the size of a table](restore-large-tables.md)
 - [What a restore shows](restore-visibility.md)
 - [Reverting a time range in place](revert.md)
 

@@ -48,7 +48,7 @@ Reference counts in the catalog would grow with the table. The catalog records o
 collector reads the dependents' indexes once after each change of that set. A full is stored only if the fulls that it took
 references from are still intact and uncollected, in the same commit. A paused server thus cannot publish a reference to a condemned object.
 
-A damaged object has no second copy to repair it from. Its dependents fail together, and the next full sends those rows.
+The dependents of a damaged object fail together, and the next full sends those rows, from which it may be [repaired](fulls-scrub-repair.md).
 
 ## Proven store files
 

@@ -1,5 +1,7 @@
 package dev.tallow.remote.restore;
 
+import dev.tallow.common.store.GroupCommitter;
+import java.util.List;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.tallow.common.store.CommitLog;
@@ -16,8 +18,9 @@ public final class RestoreStore {
 
   private final Storage storage;
   private final JobDirectory<RestoreSpec> directory;
-  private final Cache<String, CommitLog<RestoreJob, RestoreJob.Change>> logs =
-      CacheBuilder.newBuilder().maximumSize(256).build();
+  private final Cache<String, JobLog> logs = CacheBuilder.newBuilder().maximumSize(256).build();
+
+private record JobLog(CommitLog<RestoreJob, RestoreJob.Change> log, GroupCommitter<RestoreJob, RestoreJob.Change> committer) {}
 
   public RestoreStore(Storage storage) {
     this.storage = storage;
@@ -63,8 +66,9 @@ public final class RestoreStore {
         .state();
   }
 
-  RestoreJob commitChange(String id, RestoreJob.Change change) throws IOException {
-    return commit(id, job -> Optional.of(change));
+  /** All servers commit to one log, so the ranges that end together on one share a commit. */
+RestoreJob commitChange(String id, RestoreJob.Change change) throws IOException {
+return openLog(id).committer().commit(job -> job.accepts(change) ? List.of(change) : List.of());
   }
 
   /** Keeps only what the job's status needs. */
@@ -75,9 +79,14 @@ public final class RestoreStore {
   }
 
   private CommitLog<RestoreJob, RestoreJob.Change> getLog(String id) {
-    return logs.asMap()
-        .computeIfAbsent(
-            id, key -> storage.logs().open(directory.getPath(id, "log"), RestoreJob.MACHINE));
+    return openLog(id).log();
+}
+
+private JobLog openLog(String id) {
+return logs.asMap().computeIfAbsent(id, key -> {
+var log = storage.logs().open(directory.getPath(id, "log"), RestoreJob.MACHINE);
+return new JobLog(log, new GroupCommitter<>(log, RestoreJob.MACHINE));
+});
   }
 
   private <T> T readDocument(String id, String name, Class<T> type) throws IOException {
