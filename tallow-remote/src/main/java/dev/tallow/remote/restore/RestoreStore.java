@@ -1,15 +1,15 @@
 package dev.tallow.remote.restore;
 
-import dev.tallow.common.store.GroupCommitter;
-import java.util.List;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.GroupCommitter;
 import dev.tallow.common.store.Storage;
 import dev.tallow.remote.catalog.RestorePlan;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -20,7 +20,9 @@ public final class RestoreStore {
   private final JobDirectory<RestoreSpec> directory;
   private final Cache<String, JobLog> logs = CacheBuilder.newBuilder().maximumSize(256).build();
 
-private record JobLog(CommitLog<RestoreJob, RestoreJob.Change> log, GroupCommitter<RestoreJob, RestoreJob.Change> committer) {}
+  private record JobLog(
+      CommitLog<RestoreJob, RestoreJob.Change> log,
+      GroupCommitter<RestoreJob, RestoreJob.Change> committer) {}
 
   public RestoreStore(Storage storage) {
     this.storage = storage;
@@ -67,8 +69,8 @@ private record JobLog(CommitLog<RestoreJob, RestoreJob.Change> log, GroupCommitt
   }
 
   /** All servers commit to one log, so the ranges that end together on one share a commit. */
-RestoreJob commitChange(String id, RestoreJob.Change change) throws IOException {
-return openLog(id).committer().commit(job -> job.accepts(change) ? List.of(change) : List.of());
+  RestoreJob commitChange(String id, RestoreJob.Change change) throws IOException {
+    return openLog(id).committer().commit(job -> job.accepts(change) ? List.of(change) : List.of());
   }
 
   /** Keeps only what the job's status needs. */
@@ -80,13 +82,16 @@ return openLog(id).committer().commit(job -> job.accepts(change) ? List.of(chang
 
   private CommitLog<RestoreJob, RestoreJob.Change> getLog(String id) {
     return openLog(id).log();
-}
+  }
 
-private JobLog openLog(String id) {
-return logs.asMap().computeIfAbsent(id, key -> {
-var log = storage.logs().open(directory.getPath(id, "log"), RestoreJob.MACHINE);
-return new JobLog(log, new GroupCommitter<>(log, RestoreJob.MACHINE));
-});
+  private JobLog openLog(String id) {
+    return logs.asMap()
+        .computeIfAbsent(
+            id,
+            key -> {
+              var log = storage.logs().open(directory.getPath(id, "log"), RestoreJob.MACHINE);
+              return new JobLog(log, new GroupCommitter<>(log, RestoreJob.MACHINE));
+            });
   }
 
   private <T> T readDocument(String id, String name, Class<T> type) throws IOException {

@@ -67,9 +67,7 @@ final class LargeTableBenchmark {
     try {
       benchmark.measureAll(String.join(" ", List.of(arguments).subList(3, arguments.length)));
     } finally {
-      if (!Boolean.getBoolean("benchmark.keep")) {
-        benchmark.runTallow("dev down");
-      }
+      benchmark.runTallow("dev down");
     }
   }
 
@@ -225,13 +223,15 @@ final class LargeTableBenchmark {
     return ConnectionFactory.createConnection(configuration);
   }
 
-  private void pinDaemons() throws IOException, InterruptedException {
+  private void pinDaemons() {
     int firstCore = 0;
     for (String role : List.of("source-agent", "remote-server")) {
       for (ProcessHandle daemon : listProcesses(role)) {
-        runCommand(
+        String command =
             "taskset -a -p -c %d-%d %d"
-                .formatted(firstCore, firstCore + CORES_PER_DAEMON - 1, daemon.pid()));
+                .formatted(firstCore, firstCore + CORES_PER_DAEMON - 1, daemon.pid());
+        // The command fails if one of the daemon's threads ends meanwhile.
+        await().untilAsserted(() -> runCommand(command));
         firstCore += CORES_PER_DAEMON;
       }
     }
