@@ -1,5 +1,11 @@
 package dev.tallow.remote.catalog;
 
+import dev.tallow.common.work.Notifications;
+import dev.tallow.common.work.Ownership;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 import com.google.common.collect.Lists;
 import dev.tallow.common.config.CatalogSettings;
 import dev.tallow.common.config.Settings;
@@ -25,7 +31,8 @@ import java.util.function.Supplier;
  * grows with the logarithm of the chain's length. Every cell and commit time is kept.
  */
 public final class LogCompactor {
-  private static final int MIN_GROUP_SIZE = 12;
+  private static final String TOPIC_PREFIX = "compaction/";
+private static final int MIN_GROUP_SIZE = 12;
   private static final int MAX_GROUP_SIZE = 48;
   private static final long FULL_START_MARGIN_MILLIS = 60_000;
   private static final long MAX_PART_BYTES = 64 << 20;
@@ -40,25 +47,35 @@ public final class LogCompactor {
   private final long heapBytes;
   private final Repository repository;
   private final Supplier<Settings> settings;
+private final Ownership ownership;
 
-  public LogCompactor(Repository repository, Supplier<Settings> settings) {
-    this(repository, settings, Runtime.getRuntime().maxMemory());
+  public LogCompactor(Repository repository, Supplier<Settings> settings, Ownership ownership) {
+this(repository, settings, ownership, Runtime.getRuntime().maxMemory());
   }
 
-  LogCompactor(Repository repository, Supplier<Settings> settings, long heapBytes) {
+  LogCompactor(Repository repository, Supplier<Settings> settings, Ownership ownership, long heapBytes) {
+this.ownership = ownership;
     this.heapBytes = heapBytes;
     this.repository = repository;
     this.settings = settings;
   }
 
-  /** Merges one group of segments, and returns whether there was one. */
+  /** Passes on the tenants of other servers whose log this server may have to compact. */
+  public void subscribe(Consumer<TenantId> listener, Notifications notifications) {
+    notifications.subscribe(
+        TOPIC_PREFIX,
+        topic -> {
+          TenantId tenant = TenantId.parse(topic.substring(TOPIC_PREFIX.length()));
+          if (!ownership.owns(tenant.name())) {
+            listener.accept(tenant);
+          }
+        });
+  }
+
+  /** Merges one group of segments in this server's ranges, and returns whether there was one. */
   public boolean runOnce(TenantId tenant) throws IOException {
     TenantRepository catalog = repository.open(tenant);
-    List<Segment> tier =
-        selectGroup(
-            catalog.getState(),
-            settings.get().get(CatalogSettings.COMPACTED_SEGMENT_SIZE),
-            settings.get().get(CatalogSettings.COMPACTION_FAN_IN));
+    List<Segment> tier = selectOwnGroup(catalog);
     if (tier.isEmpty()) {
       return false;
     }
@@ -99,12 +116,35 @@ public final class LogCompactor {
     return true;
   }
 
+  /** A tenant's owner also notifies the other servers if one of their ranges has a group. */
+  private List<Segment> selectOwnGroup(TenantRepository catalog) throws IOException {
+    String owner = ownership.getOwner(catalog.getTenant().name());
+    boolean owned = owner.equals(ownership.getSelf());
+    CatalogState state = owned ? catalog.getState() : catalog.refresh();
+    long maxBytes = settings.get().get(CatalogSettings.COMPACTED_SEGMENT_SIZE);
+    int fanIn = settings.get().get(CatalogSettings.COMPACTION_FAN_IN);
+    Map<String, List<Segment>> groupsByServer = new HashMap<>();
+    for (CompactionRange range : CompactionRange.divideLog(state.log(), maxBytes, ownership.getMembers(), owner)) {
+      List<Segment> group = selectGroup(state, range.segments(), maxBytes, fanIn);
+      if (group.isEmpty() && range.closed()) {
+        group = selectGroup(state, range.segments(), maxBytes, MIN_GROUP_SIZE);
+      }
+      if (!group.isEmpty()) {
+        groupsByServer.putIfAbsent(range.server(), group);
+      }
+    }
+    List<Segment> ownGroup = groupsByServer.remove(ownership.getSelf());
+    if (owned && !groupsByServer.isEmpty()) {
+      catalog.getStorage().notifications().publish(TOPIC_PREFIX + catalog.getTenant());
+    }
+    return Objects.requireNonNullElse(ownGroup, List.of());
+  }
+
   /**
    * Groups end at the start and the cut of each full, so that expiry frees whole segments, and at
-   * the standby's watermark, so that the standby does not read log that it has applied. The last
-   * segment may still grow, so it joins no group.
+   * the standby's watermark, so that the standby does not read log that it has applied.
    */
-  static List<Segment> selectGroup(CatalogState state, long maxBytes, int fanIn) {
+  private static List<Segment> selectGroup(CatalogState state, List<Segment> segments, long maxBytes, int fanIn) {
     TreeSet<Long> boundaries = new TreeSet<>();
     TreeSet<Long> fullStarts = new TreeSet<>();
     for (Backup backup : state.backups()) {
@@ -117,7 +157,7 @@ public final class LogCompactor {
     boundaries.add(state.standby().watermark());
     Optional<Backup> running = state.findRunningFull();
     List<Segment> candidates = new ArrayList<>();
-    for (Segment segment : state.log().subList(0, Math.max(0, state.log().size() - 1))) {
+    for (Segment segment : segments) {
       if (!candidates.isEmpty() && candidates.get(candidates.size() - 1).to() != segment.from()) {
         // The log between two kept fulls has expired.
         candidates.clear();

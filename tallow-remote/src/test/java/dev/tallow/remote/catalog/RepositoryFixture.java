@@ -1,5 +1,6 @@
 package dev.tallow.remote.catalog;
 
+import dev.tallow.common.work.Ownership;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
@@ -30,6 +31,11 @@ import java.util.concurrent.atomic.AtomicLong;
 final class RepositoryFixture {
   static final TenantId TENANT = new TenantId("acme", 1);
   static final String TABLE = "orders";
+  static final Ownership ONLY_SERVER = new Membership("server", List.of("server"));
+
+  /** Fixed members; the components implement the methods of {@link Ownership}. */
+  record Membership(String getSelf, List<String> getMembers) implements Ownership {}
+
 
   final AtomicLong time = new AtomicLong(1_000_000);
   final InstantSource clock = () -> Instant.ofEpochMilli(time.get());

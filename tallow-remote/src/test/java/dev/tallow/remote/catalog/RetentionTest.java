@@ -4,6 +4,10 @@ import static dev.tallow.remote.catalog.RepositoryFixture.TENANT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallow.common.work.Ownership;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tallow.common.config.Settings;
@@ -46,7 +50,7 @@ class RetentionTest {
     TenantCatalog catalog = fixture.catalog;
     LogCompactor compactor =
         new LogCompactor(
-            fixture.repository, () -> new Settings(Map.of("repository.compaction-fan-in", "12")));
+            fixture.repository, () -> new Settings(Map.of("repository.compaction-fan-in", "12")), RepositoryFixture.ONLY_SERVER);
     fixture.completeFull();
     RestorePlan pinnedPlan = Chains.planLatest(TENANT, catalog.pin("restore", Duration.ofDays(1)));
     String runningFull = null;
@@ -199,7 +203,7 @@ class RetentionTest {
     boolean merged =
         new LogCompactor(
                 fixture.repository,
-                () -> new Settings(Map.of("repository.compaction-fan-in", "12")))
+                () -> new Settings(Map.of("repository.compaction-fan-in", "12")), RepositoryFixture.ONLY_SERVER)
             .runOnce(TENANT);
     fixture.collect(Map.of());
 
@@ -223,11 +227,46 @@ class RetentionTest {
     assertThat(
             new LogCompactor(
                     fixture.repository,
-                    () -> new Settings(Map.of("repository.compaction-fan-in", "12")))
+                    () -> new Settings(Map.of("repository.compaction-fan-in", "12")), RepositoryFixture.ONLY_SERVER)
                 .runOnce(TENANT))
         .isTrue();
 
     assertThat(fixture.catalog.refresh().log()).extracting(Segment::to).contains(olderLogEnd);
+  }
+
+  @Test
+  void serversCompactTheLargePeriodsOfOneTenantInTurn(@TempDir Path directory) throws IOException {
+    RepositoryFixture fixture = new RepositoryFixture(directory);
+    fixture.completeFull();
+    List<String> servers = List.of("a", "b", "c");
+    for (int period = 2; period < 2 + servers.size(); period++) {
+      fixture.time.set(period * CompactionRange.PERIOD_MILLIS);
+      for (int i = 0; i < 20; i++) {
+        fixture.appendRow();
+      }
+    }
+    RestorePlan plan = Chains.planLatest(TENANT, fixture.catalog.refresh());
+    List<Long> expectedTimes = fixture.readLog(plan);
+    long periodBytes = 15 * plan.log().get(0).getRawBytes();
+    Settings settings = new Settings(Map.of("repository.compacted-segment-size", periodBytes + "B"));
+    Set<String> notifiedServers = new TreeSet<>();
+    Map<String, LogCompactor> compactors = new TreeMap<>();
+    for (String server : servers) {
+      LogCompactor compactor = new LogCompactor(fixture.repository, () -> settings, new RepositoryFixture.Membership(server, servers));
+      compactor.subscribe(tenant -> notifiedServers.add(server), fixture.storage.notifications());
+      compactors.put(server, compactor);
+    }
+
+    LogCompactor owner = compactors.remove(Ownership.selectOwner(servers, TENANT.name()));
+    assertThat(owner.runOnce(TENANT)).isTrue();
+    assertThat(owner.runOnce(TENANT)).isFalse();
+    assertThat(notifiedServers).isEqualTo(compactors.keySet());
+    for (LogCompactor other : compactors.values()) {
+      assertThat(other.runOnce(TENANT)).isTrue();
+      assertThat(other.runOnce(TENANT)).isFalse();
+    }
+    assertThat(fixture.readLog(Chains.planLatest(TENANT, fixture.catalog.refresh())))
+        .containsExactlyInAnyOrderElementsOf(expectedTimes);
   }
 
   @Test
@@ -236,7 +275,7 @@ class RetentionTest {
     RepositoryFixture fixture = new RepositoryFixture(directory);
     LogCompactor compactor =
         new LogCompactor(
-            fixture.repository, () -> new Settings(Map.of("repository.compaction-fan-in", "12")));
+            fixture.repository, () -> new Settings(Map.of("repository.compaction-fan-in", "12")), RepositoryFixture.ONLY_SERVER);
     fixture.completeFull();
     for (int i = 0; i < 700; i++) {
       fixture.appendRow();
@@ -313,7 +352,7 @@ class RetentionTest {
     long blockBytes = before.get(before.size() - 1).getRawBytes();
 
     // Each of the two threads may open ten such blocks.
-    new LogCompactor(fixture.repository, () -> new Settings(Map.of()), 200 * blockBytes)
+    new LogCompactor(fixture.repository, () -> new Settings(Map.of()), RepositoryFixture.ONLY_SERVER, 200 * blockBytes)
         .runOnce(TENANT);
 
     CatalogState after = fixture.catalog.refresh();

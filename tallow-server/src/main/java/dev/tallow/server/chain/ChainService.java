@@ -1,5 +1,8 @@
 package dev.tallow.server.chain;
 
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.work.KeyedJob;
+import java.util.concurrent.CompletableFuture;
 import dev.tallow.common.config.CatalogSettings;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.remote.catalog.ChainScheduler;
@@ -29,8 +32,6 @@ public final class ChainService {
         () -> context.settings().get().get(CatalogSettings.MAINTENANCE_INTERVAL);
     ChainScheduler scheduler = new ChainScheduler(repository, context.settings());
     Collector collector = new Collector(repository, context.settings(), context.clock());
-    LogCompactor compactor = new LogCompactor(repository, context.settings());
-
     TaskRunner tasks = context.tasks();
     context.repeatForOwnedTenants(
         "schedule", () -> SCHEDULE_INTERVAL, THREAD_COUNT, scheduler::runOnce);
@@ -42,12 +43,24 @@ public final class ChainService {
     Scrubber scrubber = new Scrubber(repository, context.settings(), context.clock());
     tasks.repeatForEach(
         "scrub", interval, SCRUB_THREAD_COUNT, context::listOwnedTenants, scrubber::runOnce);
-    int compactionThreadCount = context.settings().get().get(CatalogSettings.COMPACTION_THREADS);
-    tasks.repeatForEach(
+    startCompaction(context, repository, interval);
+  }
+
+  /** A tenant with a further group is queued again at once, behind the other tenants. */
+  private static void startCompaction(ServerContext context, Repository repository, Supplier<Duration> interval) {
+    LogCompactor compactor = new LogCompactor(repository, context.settings(), context.ownership());
+    CompletableFuture<KeyedJob<TenantId>> startedJob = new CompletableFuture<>();
+    KeyedJob<TenantId> job = context.tasks().repeatForEach(
         "compaction",
         interval,
-        compactionThreadCount,
+        context.settings().get().get(CatalogSettings.COMPACTION_THREADS),
         context::listOwnedTenants,
-        compactor::runOnce);
+        tenant -> {
+          if (compactor.runOnce(tenant)) {
+            startedJob.join().wake(tenant);
+          }
+        });
+    startedJob.complete(job);
+    compactor.subscribe(job::wake, context.storage().notifications());
   }
 }

@@ -96,7 +96,7 @@ final class SimulatedServer {
     repeatForOwned(maintenanceTicks, new Collector(repository, settings, process)::runOnce);
     Settings frequentCompaction = new Settings(Map.of("repository.compaction-fan-in", "12"));
     repeatForOwned(
-        maintenanceTicks, new LogCompactor(repository, () -> frequentCompaction)::runOnce);
+        maintenanceTicks, new LogCompactor(repository, () -> frequentCompaction, process)::runOnce);
 
     Settings frequentScrubs = new Settings(Map.of("policy.scrub-interval", "1m"));
     repeatForOwned(
