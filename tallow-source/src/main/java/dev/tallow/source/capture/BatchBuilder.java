@@ -24,6 +24,12 @@ import java.util.concurrent.Future;
 final class BatchBuilder implements AutoCloseable {
   private static final int MAX_CONCURRENT_WRITES = 3;
 
+  /** The reads of one live pass end within the default capture interval of each other. */
+  private static final long MAX_SLICE_SKEW_MILLIS = 2000;
+
+  /** A slice of this stored size is worth a read of its own. */
+  private static final int MIN_DIVIDED_SLICE_BYTES = 128 << 10;
+
   private final ShardState base;
   private final Shard shard;
   private final Ownership ownership;
@@ -163,7 +169,7 @@ final class BatchBuilder implements AutoCloseable {
     List<Slice> indexes = new ArrayList<>();
     List<Shard.Content> contents = new ArrayList<>();
     for (String tenant : names) {
-      List<StreamRead.TenantEntries> reads = Objects.requireNonNull(tenants.get(tenant));
+      for (List<StreamRead.TenantEntries> reads : divideByTime(Objects.requireNonNull(tenants.get(tenant)))) {
       String id = allocateId();
       Slice index =
           Slice.merge(reads.stream().map(read -> read.toSlice(id, tenant)).toList(), null, null);
@@ -175,9 +181,34 @@ final class BatchBuilder implements AutoCloseable {
                 reads.stream().mapToLong(read -> read.getCells().getRawBytes()).sum()));
       }
     }
-    tenants.clear();
+    }
+ tenants.clear();
     openRawBytes = 0;
     writes.add(Futures.submit(() -> writeBatch(indexes, contents), writers));
+  }
+
+  /**
+   * Divides a tenant's reads into slices, in their order. The streams of a backlog are at different
+   * times, and every segment that overlaps a slice reads all of it.
+   */
+  private static List<List<StreamRead.TenantEntries>> divideByTime(List<StreamRead.TenantEntries> reads) {
+    List<List<StreamRead.TenantEntries>> groups = new ArrayList<>();
+    int start = 0;
+    long groupBytes = 0;
+    long groupTime = 0;
+    for (int index = 0; index < reads.size(); index++) {
+      StreamRead.TenantEntries read = reads.get(index);
+      long time = read.findLastCellTime().orElse(groupTime);
+      if (groupBytes >= MIN_DIVIDED_SLICE_BYTES && Math.abs(time - groupTime) > MAX_SLICE_SKEW_MILLIS) {
+        groups.add(reads.subList(start, index));
+        start = index;
+        groupBytes = 0;
+      }
+      groupTime = groupBytes == 0 ? time : groupTime;
+      groupBytes += read.getCells().getStoredBytes();
+    }
+    groups.add(reads.subList(start, reads.size()));
+    return groups;
   }
 
   private List<Slice> writeBatch(List<Slice> indexes, List<Shard.Content> contents)

@@ -1,5 +1,6 @@
 package dev.tallow.source.capture;
 
+import java.util.OptionalLong;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -48,6 +49,10 @@ final class StreamRead {
 
     Slice toSlice(String id, String tenant) {
       return new Slice(id, tenant, List.copyOf(spans.values()), markers, null, null);
+    }
+
+    OptionalLong findLastCellTime() {
+      return spans.values().stream().mapToLong(Slice.Span::lastTime).max();
     }
 
     SliceCodec getCells() {

@@ -2,6 +2,7 @@ package dev.tallow.tests.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallow.source.capture.Slice;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SpoolSettings;
 import dev.tallow.common.objectstore.FileObjectStore;
@@ -28,6 +29,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -61,6 +63,20 @@ class BacklogWorkTest {
     assertThat(backlog.callCount()).isLessThan(live.callCount());
     assertThat(backlog.createCount()).isLessThan(live.createCount());
     assertThat(backlog.batchBytes()).isLessThan(live.batchBytes() * 5 / 4);
+  }
+
+  @Test
+  void largeReadsOfABacklogShareASliceOnlyIfTheirTimesAreClose() throws Exception {
+    Run run = new Run(directory, END_TIME, 1, new Settings(Map.of("log.cap", "1GB", "capture.shards", "2")));
+    run.shardSteps.get(0).runStep();
+    List<Slice> slices = run.shards.refresh().listSlices("tenant0");
+
+    long skewedBytes = 0;
+    for (Slice slice : slices) {
+      LongSummaryStatistics ends = slice.spans().stream().mapToLong(Slice.Span::lastTime).summaryStatistics();
+      skewedBytes += ends.getMax() - ends.getMin() > 5000 ? slice.getRawBytes() : 0;
+    }
+    assertThat(skewedBytes).isLessThan(slices.stream().mapToLong(Slice::getRawBytes).sum() / 5);
   }
 
   @Test
@@ -154,24 +170,28 @@ class BacklogWorkTest {
     private long sealedCellCount;
 
     Run(Path directory, long firstTime) throws IOException {
+      this(directory, firstTime, 40, SETTINGS);
+    }
+
+    Run(Path directory, long firstTime, int tenantCount, Settings settings) throws IOException {
       time = firstTime;
       InstantSource clock = () -> Instant.ofEpochMilli(time);
       Ownership ownership = FixedOwnership.ofAgent(0, 1);
       store = new MeteredStore(new FileObjectStore(directory), NetworkModel.NONE);
       source =
           new SyntheticWalSource(
-              Zipf.computeShares(40), 24, 1_000_000, START_TIME, clock, NetworkModel.NONE);
+              Zipf.computeShares(tenantCount), 24, 1_000_000, START_TIME, clock, NetworkModel.NONE);
       source.stopWriting(END_TIME);
       Storage storage = Storages.open(store);
-      spool = new CappedSpool(storage, () -> SETTINGS, clock);
-      shards = Shards.open(storage, () -> SETTINGS);
+      spool = new CappedSpool(storage, () -> settings, clock);
+      shards = Shards.open(storage, () -> settings);
       sequencer =
           new Sequencer(
               storage,
               shards,
               spool,
               source,
-              () -> SETTINGS,
+              () -> settings,
               ownership,
               clock,
               SealExecutors.DIRECT);
@@ -181,7 +201,7 @@ class BacklogWorkTest {
                 new ShardCapture(
                     shards, shard, source, ownership, clock, new Stalls(clock), Runnable::run),
                 new BatchCollector(
-                    shards, shard, store, spool, source, () -> SETTINGS, clock, Runnable::run)));
+                    shards, shard, store, spool, source, () -> settings, clock, Runnable::run)));
       }
     }
 
