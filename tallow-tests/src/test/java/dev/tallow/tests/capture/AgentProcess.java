@@ -65,9 +65,8 @@ final class AgentProcess {
   }
 
   /** Starts the process, whose notifications go to the others in {@code agents}. */
-  AgentProcess(int index, int cpuCount, List<AgentProcess> agents) throws IOException {
-    // Neighbouring CPU numbers may share a core.
-    int firstCpu = index * (cpuCount + cpuCount % 2);
+  AgentProcess(int index, int firstCpu, int cpuCount, List<AgentProcess> agents) throws IOException {
+    
     process =
         new ProcessBuilder(
                 "taskset",

@@ -27,6 +27,10 @@ class AgentScalingBenchmark {
   private static final long BYTES_PER_AGENT = Long.getLong("benchmark.megabytes", 1000) * 1_000_000;
   private static final int CPUS_PER_AGENT = Integer.getInteger("benchmark.cpus", 2);
 
+  private static final int FIRST_CPU = Integer.getInteger("benchmark.first-cpu", 0);
+  private static final List<AgentProcess.Mix> MIXES =
+      Splitter.on(',').splitToStream(System.getProperty("benchmark.mixes", "ZIPF,HALF,SINGLE")).map(AgentProcess.Mix::valueOf).toList();
+
   @TempDir private Path directory;
 
   @Test
@@ -34,14 +38,14 @@ class AgentScalingBenchmark {
     List<AgentProcess> agents = new CopyOnWriteArrayList<>();
     try {
       for (int index = 0; index < Collections.max(AGENT_COUNTS); index++) {
-        agents.add(new AgentProcess(index, CPUS_PER_AGENT, agents));
+        agents.add(new AgentProcess(index, FIRST_CPU + index * CPUS_PER_AGENT, CPUS_PER_AGENT, agents));
       }
       // Compiles the code of both paths in every process.
-      measureRate(agents, AgentProcess.Mix.HALF);
-      for (AgentProcess.Mix mix : AgentProcess.Mix.values()) {
+      measureRate(agents, AgentProcess.Mix.HALF, BYTES_PER_AGENT / 3);
+      for (AgentProcess.Mix mix : MIXES) {
         List<String> rates = new ArrayList<>();
         for (int count : AGENT_COUNTS) {
-          rates.add(measureRate(agents.subList(0, count), mix));
+          rates.add(measureRate(agents.subList(0, count), mix, BYTES_PER_AGENT));
         }
         System.out.printf("BENCHMARK %s, agents %s: %s%n", mix, AGENT_COUNTS, rates);
       }
@@ -52,8 +56,7 @@ class AgentScalingBenchmark {
     }
   }
 
-  private String measureRate(List<AgentProcess> agents, AgentProcess.Mix mix) throws Exception {
-    long durationMillis = BYTES_PER_AGENT * agents.size() * 1000 / AgentProcess.WRITE_RATE;
+  private String measureRate(List<AgentProcess> agents, AgentProcess.Mix mix, long bytesPerAgent) throws Exception { long durationMillis = bytesPerAgent * agents.size() * 1000 / AgentProcess.WRITE_RATE;
     // Log this old is sealed without waiting for the seal interval.
     long endTime = System.currentTimeMillis() - 60_000;
     Path spool = Files.createTempDirectory(directory, "spool");
