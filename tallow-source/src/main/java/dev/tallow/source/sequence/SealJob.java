@@ -125,8 +125,7 @@ final class SealJob {
         && !state.isDiscarding()
         && segment.assignments().stream().noneMatch(assignment -> assignment.state == State.FAILED)
         && segment.to() <= limit
-        && SealPlan.of(timeline, segment.from(), segment.to(), Long.MAX_VALUE)
-            .equals(new SealPlan(segment.to(), null, false));
+        && SealPlan.isIntact(timeline, segment.from(), segment.to());
   }
 
   private void recordResults() {

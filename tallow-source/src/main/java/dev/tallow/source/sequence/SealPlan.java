@@ -22,7 +22,17 @@ record SealPlan(long to, @Nullable Gap gap, boolean dropsNamespace) {
 
   /** Plans the segment after {@code from}, up to {@code limit} and about {@code maxBytes}. */
   static SealPlan of(Timeline timeline, long from, long limit, long maxBytes) {
-    long to = Math.min(limit, findSizeLimit(timeline, from, maxBytes));
+    return ofRange(timeline, from, Math.min(limit, findSizeLimit(timeline, from, maxBytes)), limit);
+  }
+
+  /** Whether {@code (from, to]} can be one segment, without a loss or a drop of the namespace. */
+  static boolean isIntact(Timeline timeline, long from, long to) {
+    return ofRange(timeline, from, to, to).equals(new SealPlan(to, null, false));
+  }
+
+  /** A gap may extend to {@code limit}, and any other segment to {@code maxTo}. */
+  private static SealPlan ofRange(Timeline timeline, long from, long maxTo, long limit) {
+    long to = maxTo;
     Gap gap = null;
     Optional<Slice.LostRange> loss = findLoss(timeline, from);
     if (loss.isPresent() && loss.get().firstTime() <= from + 1) {
