@@ -34,7 +34,7 @@ public final class PartExchange {
 
   private static final Logger LOG = LoggerFactory.getLogger(PartExchange.class);
   private static final Backoff FAILURE_BACKOFF =
-      new Backoff(Duration.ofSeconds(2), Duration.ofMinutes(10));
+      new Backoff(Duration.ofSeconds(5), Duration.ofMinutes(10));
   private static final Duration OVERLOAD_DELAY = Duration.ofMillis(500);
 
   /** A task is repeated well before its tenant counts as stalled. */
@@ -60,6 +60,18 @@ public final class PartExchange {
   /** An agent gets no task before {@code endTime}. */
   private record Suspension(int failureCount, long endTime) {
     static final Suspension NONE = new Suspension(0, 0);
+
+    /** The results during a suspension have its cause, so one restart counts as one failure. */
+    Suspension applyOutcome(PartTask.Outcome outcome, long now) {
+      if (now < endTime) {
+        return this;
+      }
+      return switch (outcome) {
+        case STORED, REFUSED -> NONE;
+        case OVERLOADED -> new Suspension(failureCount, now + OVERLOAD_DELAY.toMillis());
+        case FAILED -> new Suspension(failureCount + 1, now + FAILURE_BACKOFF.getDelay(failureCount + 1).toMillis());
+      };
+    }
   }
 
   PartExchange(
@@ -193,17 +205,7 @@ public final class PartExchange {
     if (call == null) {
       return;
     }
-    long now = clock.millis();
-    int failureCount = suspensions.getOrDefault(call.agent(), Suspension.NONE).failureCount();
-    suspensions.put(
-        call.agent(),
-        switch (result.outcome()) {
-          case STORED, REFUSED -> Suspension.NONE;
-          case OVERLOADED -> new Suspension(failureCount, now + OVERLOAD_DELAY.toMillis());
-          case FAILED ->
-              new Suspension(
-                  failureCount + 1, now + FAILURE_BACKOFF.getDelay(failureCount + 1).toMillis());
-        });
+    suspensions.put(call.agent(), suspensions.getOrDefault(call.agent(), Suspension.NONE).applyOutcome(result.outcome(), clock.millis()));
     call.result().complete(result);
   }
 }
