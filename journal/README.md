@@ -15,6 +15,7 @@ the [manual](../README.md#documentation) describes the present.
 - [A dead server retired with unread entries](capture-early-retirement.md)
 - [Tombstones that a flush loses](capture-lost-tombstones.md)
 - [Capture with more agents, and at ten times the reference size](capture-scaling.md)
+- [One tenant's log on all agents and servers](capture-shared-sealing.md)
 - [The seal interval](capture-seal-interval.md)
 - [A burst deadlocked a capture shard](capture-shard-deadlock.md)
 - [The seeded simulation](capture-simulation.md)
