@@ -9,8 +9,6 @@ import dev.tallow.source.capture.RegionEpoch;
 import dev.tallow.source.capture.WalEntry;
 import dev.tallow.source.capture.WalPosition;
 import dev.tallow.source.capture.WalSource;
-import dev.tallow.source.capture.WalSource.Read;
-import dev.tallow.source.capture.WalSource.Sample;
 import java.nio.charset.StandardCharsets;
 import java.time.InstantSource;
 import java.util.ArrayList;

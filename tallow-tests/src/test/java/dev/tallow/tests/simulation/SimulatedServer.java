@@ -92,7 +92,7 @@ final class SimulatedServer {
         () ->
             process.runForEach(
                 repository.listTenants(),
-                tenant -> runWhileBusy(getWorker.apply(tenant)::runSlice)));
+                tenant -> runSlices(getWorker.apply(tenant))));
     repeatForOwned(maintenanceTicks, new Collector(repository, settings, process)::runOnce);
     Settings frequentCompaction = new Settings(Map.of("repository.compaction-fan-in", "12"));
     repeatForOwned(
@@ -145,12 +145,20 @@ final class SimulatedServer {
     boolean run() throws IOException, InterruptedException;
   }
 
-  /** Sometimes stops early, so that other servers get shares of a job. */
-  private void runWhileBusy(Pass pass) throws IOException, InterruptedException {
+  /** As in production, a worker that has run a slice continues without waiting for its next poll. */
+  private void runSlices(JobWorker worker) throws IOException, InterruptedException {
+    if (runWhileBusy(worker::runSlice)) {
+      process.post(simulation.scheduler.scenario.tickMillis() / 4, () -> runSlices(worker), () -> {});
+    }
+  }
+
+  /** Sometimes stops early, so that other servers get shares of a job; returns whether it did. */
+  private boolean runWhileBusy(Pass pass) throws IOException, InterruptedException {
     while (pass.run()) {
       if (simulation.scheduler.drawBoolean(0.25)) {
-        return;
-      }
-    }
+ return true;
+ }
+ }
+ return false;
   }
 }
