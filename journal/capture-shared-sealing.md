@@ -49,7 +49,7 @@ of one batch are far apart in time, and every segment in that span read the tena
 | one slice per tenant and batch | 10.0 GB |
 | a new slice after 128 KiB if the next stream is over 2 s away; such slices bypass the block cache | 5.0 GB |
 
-The remaining excess was not attributed. Small tenants read whole blocks of 1 MiB.
+The two changes were not measured apart, nor was the remaining excess attributed. Small tenants then read whole blocks of 1 MiB.
 
 ## Compaction
 
@@ -61,7 +61,8 @@ The rate was not measured.
 ## What went wrong
 
 - Segments of a job were eight tasks long. With the simulation's tiny threshold they were so many that the standby missed
-  its target in 5 of 500 seeds. They now have the size of any other segment.
+  its target in 5 of 500 seeds. They now have the size of any other segment. That only made the failure rarer: its cause
+  was that a simulated standby worker ran four slices per poll, while a real one continues at once.
 - Every timed-out task doubled its agent's suspension, so one restart excluded an agent for minutes.
 
 ## Check

@@ -1,9 +1,9 @@
 package dev.tallow.agent.capture;
 
-import com.google.common.primitives.Longs;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.link.SealRequests;
@@ -47,13 +47,17 @@ public final class CaptureService implements CaptureClock {
   private static final Duration SEAL_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final int ENCODER_THREADS =
       Ints.constrainToRange(Runtime.getRuntime().availableProcessors(), 2, 7);
-  
+
   /** A worker holds about a third of this: slices, their sorted cells and the encoded part. */
   private static final long HEAP_BYTES_PER_WORKER = 220 << 20;
 
   /** Two more than the cores, because a worker also waits for storage. */
   private static final int WORKER_THREADS =
-      (int) Longs.constrainToRange(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WORKER, 1, Runtime.getRuntime().availableProcessors() + 2L);
+      (int)
+          Longs.constrainToRange(
+              Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WORKER,
+              1,
+              Runtime.getRuntime().availableProcessors() + 2L);
 
   private static final int WRITER_THREADS = 7;
   private static final int READER_THREADS = 48;

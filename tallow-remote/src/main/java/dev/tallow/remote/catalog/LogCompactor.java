@@ -1,11 +1,5 @@
 package dev.tallow.remote.catalog;
 
-import dev.tallow.common.work.Notifications;
-import dev.tallow.common.work.Ownership;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.Consumer;
 import com.google.common.collect.Lists;
 import dev.tallow.common.config.CatalogSettings;
 import dev.tallow.common.config.Settings;
@@ -15,15 +9,21 @@ import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.RunFormat;
 import dev.tallow.common.store.SegmentMerger;
 import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Notifications;
+import dev.tallow.common.work.Ownership;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -32,7 +32,7 @@ import java.util.function.Supplier;
  */
 public final class LogCompactor {
   private static final String TOPIC_PREFIX = "compaction/";
-private static final int MIN_GROUP_SIZE = 12;
+  private static final int MIN_GROUP_SIZE = 12;
   private static final int MAX_GROUP_SIZE = 48;
   private static final long FULL_START_MARGIN_MILLIS = 60_000;
   private static final long MAX_PART_BYTES = 64 << 20;
@@ -47,14 +47,15 @@ private static final int MIN_GROUP_SIZE = 12;
   private final long heapBytes;
   private final Repository repository;
   private final Supplier<Settings> settings;
-private final Ownership ownership;
+  private final Ownership ownership;
 
   public LogCompactor(Repository repository, Supplier<Settings> settings, Ownership ownership) {
-this(repository, settings, ownership, Runtime.getRuntime().maxMemory());
+    this(repository, settings, ownership, Runtime.getRuntime().maxMemory());
   }
 
-  LogCompactor(Repository repository, Supplier<Settings> settings, Ownership ownership, long heapBytes) {
-this.ownership = ownership;
+  LogCompactor(
+      Repository repository, Supplier<Settings> settings, Ownership ownership, long heapBytes) {
+    this.ownership = ownership;
     this.heapBytes = heapBytes;
     this.repository = repository;
     this.settings = settings;
@@ -124,7 +125,8 @@ this.ownership = ownership;
     long maxBytes = settings.get().get(CatalogSettings.COMPACTED_SEGMENT_SIZE);
     int fanIn = settings.get().get(CatalogSettings.COMPACTION_FAN_IN);
     Map<String, List<Segment>> groupsByServer = new HashMap<>();
-    for (CompactionRange range : CompactionRange.divideLog(state.log(), maxBytes, ownership.getMembers(), owner)) {
+    for (CompactionRange range :
+        CompactionRange.divideLog(state.log(), maxBytes, ownership.getMembers(), owner)) {
       List<Segment> group = selectGroup(state, range.segments(), maxBytes, fanIn);
       if (group.isEmpty() && range.closed()) {
         group = selectGroup(state, range.segments(), maxBytes, MIN_GROUP_SIZE);
@@ -144,7 +146,8 @@ this.ownership = ownership;
    * Groups end at the start and the cut of each full, so that expiry frees whole segments, and at
    * the standby's watermark, so that the standby does not read log that it has applied.
    */
-  private static List<Segment> selectGroup(CatalogState state, List<Segment> segments, long maxBytes, int fanIn) {
+  private static List<Segment> selectGroup(
+      CatalogState state, List<Segment> segments, long maxBytes, int fanIn) {
     TreeSet<Long> boundaries = new TreeSet<>();
     TreeSet<Long> fullStarts = new TreeSet<>();
     for (Backup backup : state.backups()) {

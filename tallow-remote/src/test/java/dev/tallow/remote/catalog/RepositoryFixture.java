@@ -1,6 +1,5 @@
 package dev.tallow.remote.catalog;
 
-import dev.tallow.common.work.Ownership;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
@@ -17,6 +16,7 @@ import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.RunFormat;
 import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Ownership;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -35,7 +35,6 @@ final class RepositoryFixture {
 
   /** Fixed members; the components implement the methods of {@link Ownership}. */
   record Membership(String getSelf, List<String> getMembers) implements Ownership {}
-
 
   final AtomicLong time = new AtomicLong(1_000_000);
   final InstantSource clock = () -> Instant.ofEpochMilli(time.get());

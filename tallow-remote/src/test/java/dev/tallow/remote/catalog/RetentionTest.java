@@ -4,10 +4,6 @@ import static dev.tallow.remote.catalog.RepositoryFixture.TENANT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tallow.common.work.Ownership;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tallow.common.config.Settings;
@@ -17,6 +13,7 @@ import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.work.Ownership;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +23,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -50,7 +50,9 @@ class RetentionTest {
     TenantCatalog catalog = fixture.catalog;
     LogCompactor compactor =
         new LogCompactor(
-            fixture.repository, () -> new Settings(Map.of("repository.compaction-fan-in", "12")), RepositoryFixture.ONLY_SERVER);
+            fixture.repository,
+            () -> new Settings(Map.of("repository.compaction-fan-in", "12")),
+            RepositoryFixture.ONLY_SERVER);
     fixture.completeFull();
     RestorePlan pinnedPlan = Chains.planLatest(TENANT, catalog.pin("restore", Duration.ofDays(1)));
     String runningFull = null;
@@ -203,7 +205,8 @@ class RetentionTest {
     boolean merged =
         new LogCompactor(
                 fixture.repository,
-                () -> new Settings(Map.of("repository.compaction-fan-in", "12")), RepositoryFixture.ONLY_SERVER)
+                () -> new Settings(Map.of("repository.compaction-fan-in", "12")),
+                RepositoryFixture.ONLY_SERVER)
             .runOnce(TENANT);
     fixture.collect(Map.of());
 
@@ -227,7 +230,8 @@ class RetentionTest {
     assertThat(
             new LogCompactor(
                     fixture.repository,
-                    () -> new Settings(Map.of("repository.compaction-fan-in", "12")), RepositoryFixture.ONLY_SERVER)
+                    () -> new Settings(Map.of("repository.compaction-fan-in", "12")),
+                    RepositoryFixture.ONLY_SERVER)
                 .runOnce(TENANT))
         .isTrue();
 
@@ -248,11 +252,16 @@ class RetentionTest {
     RestorePlan plan = Chains.planLatest(TENANT, fixture.catalog.refresh());
     List<Long> expectedTimes = fixture.readLog(plan);
     long periodBytes = 15 * plan.log().get(0).getRawBytes();
-    Settings settings = new Settings(Map.of("repository.compacted-segment-size", periodBytes + "B"));
+    Settings settings =
+        new Settings(Map.of("repository.compacted-segment-size", periodBytes + "B"));
     Set<String> notifiedServers = new TreeSet<>();
     Map<String, LogCompactor> compactors = new TreeMap<>();
     for (String server : servers) {
-      LogCompactor compactor = new LogCompactor(fixture.repository, () -> settings, new RepositoryFixture.Membership(server, servers));
+      LogCompactor compactor =
+          new LogCompactor(
+              fixture.repository,
+              () -> settings,
+              new RepositoryFixture.Membership(server, servers));
       compactor.subscribe(tenant -> notifiedServers.add(server), fixture.storage.notifications());
       compactors.put(server, compactor);
     }
@@ -275,7 +284,9 @@ class RetentionTest {
     RepositoryFixture fixture = new RepositoryFixture(directory);
     LogCompactor compactor =
         new LogCompactor(
-            fixture.repository, () -> new Settings(Map.of("repository.compaction-fan-in", "12")), RepositoryFixture.ONLY_SERVER);
+            fixture.repository,
+            () -> new Settings(Map.of("repository.compaction-fan-in", "12")),
+            RepositoryFixture.ONLY_SERVER);
     fixture.completeFull();
     for (int i = 0; i < 700; i++) {
       fixture.appendRow();
@@ -352,7 +363,11 @@ class RetentionTest {
     long blockBytes = before.get(before.size() - 1).getRawBytes();
 
     // Each of the two threads may open ten such blocks.
-    new LogCompactor(fixture.repository, () -> new Settings(Map.of()), RepositoryFixture.ONLY_SERVER, 200 * blockBytes)
+    new LogCompactor(
+            fixture.repository,
+            () -> new Settings(Map.of()),
+            RepositoryFixture.ONLY_SERVER,
+            200 * blockBytes)
         .runOnce(TENANT);
 
     CatalogState after = fixture.catalog.refresh();

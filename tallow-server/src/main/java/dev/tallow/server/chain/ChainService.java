@@ -1,9 +1,8 @@
 package dev.tallow.server.chain;
 
+import dev.tallow.common.config.CatalogSettings;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.work.KeyedJob;
-import java.util.concurrent.CompletableFuture;
-import dev.tallow.common.config.CatalogSettings;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.remote.catalog.ChainScheduler;
 import dev.tallow.remote.catalog.Collector;
@@ -13,6 +12,7 @@ import dev.tallow.remote.catalog.Scrubber;
 import dev.tallow.remote.image.NetSegmentProver;
 import dev.tallow.server.ServerContext;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -47,19 +47,23 @@ public final class ChainService {
   }
 
   /** A tenant with a further group is queued again at once, behind the other tenants. */
-  private static void startCompaction(ServerContext context, Repository repository, Supplier<Duration> interval) {
+  private static void startCompaction(
+      ServerContext context, Repository repository, Supplier<Duration> interval) {
     LogCompactor compactor = new LogCompactor(repository, context.settings(), context.ownership());
     CompletableFuture<KeyedJob<TenantId>> startedJob = new CompletableFuture<>();
-    KeyedJob<TenantId> job = context.tasks().repeatForEach(
-        "compaction",
-        interval,
-        context.settings().get().get(CatalogSettings.COMPACTION_THREADS),
-        context::listOwnedTenants,
-        tenant -> {
-          if (compactor.runOnce(tenant)) {
-            startedJob.join().wake(tenant);
-          }
-        });
+    KeyedJob<TenantId> job =
+        context
+            .tasks()
+            .repeatForEach(
+                "compaction",
+                interval,
+                context.settings().get().get(CatalogSettings.COMPACTION_THREADS),
+                context::listOwnedTenants,
+                tenant -> {
+                  if (compactor.runOnce(tenant)) {
+                    startedJob.join().wake(tenant);
+                  }
+                });
     startedJob.complete(job);
     compactor.subscribe(job::wake, context.storage().notifications());
   }

@@ -169,20 +169,21 @@ final class BatchBuilder implements AutoCloseable {
     List<Slice> indexes = new ArrayList<>();
     List<Shard.Content> contents = new ArrayList<>();
     for (String tenant : names) {
-      for (List<StreamRead.TenantEntries> reads : divideByTime(Objects.requireNonNull(tenants.get(tenant)))) {
-      String id = allocateId();
-      Slice index =
-          Slice.merge(reads.stream().map(read -> read.toSlice(id, tenant)).toList(), null, null);
-      indexes.add(index);
-      if (!index.spans().isEmpty()) {
-        contents.add(
-            new Shard.Content(
-                reads.stream().flatMap(read -> read.getCells().listFrames().stream()).toList(),
-                reads.stream().mapToLong(read -> read.getCells().getRawBytes()).sum()));
+      for (List<StreamRead.TenantEntries> reads :
+          divideByTime(Objects.requireNonNull(tenants.get(tenant)))) {
+        String id = allocateId();
+        Slice index =
+            Slice.merge(reads.stream().map(read -> read.toSlice(id, tenant)).toList(), null, null);
+        indexes.add(index);
+        if (!index.spans().isEmpty()) {
+          contents.add(
+              new Shard.Content(
+                  reads.stream().flatMap(read -> read.getCells().listFrames().stream()).toList(),
+                  reads.stream().mapToLong(read -> read.getCells().getRawBytes()).sum()));
+        }
       }
     }
-    }
- tenants.clear();
+    tenants.clear();
     openRawBytes = 0;
     writes.add(Futures.submit(() -> writeBatch(indexes, contents), writers));
   }
@@ -191,7 +192,8 @@ final class BatchBuilder implements AutoCloseable {
    * Divides a tenant's reads into slices, in their order. The streams of a backlog are at different
    * times, and every segment that overlaps a slice reads all of it.
    */
-  private static List<List<StreamRead.TenantEntries>> divideByTime(List<StreamRead.TenantEntries> reads) {
+  private static List<List<StreamRead.TenantEntries>> divideByTime(
+      List<StreamRead.TenantEntries> reads) {
     List<List<StreamRead.TenantEntries>> groups = new ArrayList<>();
     int start = 0;
     long groupBytes = 0;
@@ -199,7 +201,8 @@ final class BatchBuilder implements AutoCloseable {
     for (int index = 0; index < reads.size(); index++) {
       StreamRead.TenantEntries read = reads.get(index);
       long time = read.findLastCellTime().orElse(groupTime);
-      if (groupBytes >= MIN_DIVIDED_SLICE_BYTES && Math.abs(time - groupTime) > MAX_SLICE_SKEW_MILLIS) {
+      if (groupBytes >= MIN_DIVIDED_SLICE_BYTES
+          && Math.abs(time - groupTime) > MAX_SLICE_SKEW_MILLIS) {
         groups.add(reads.subList(start, index));
         start = index;
         groupBytes = 0;

@@ -69,7 +69,9 @@ public final class PartExchange {
       return switch (outcome) {
         case STORED, REFUSED -> NONE;
         case OVERLOADED -> new Suspension(failureCount, now + OVERLOAD_DELAY.toMillis());
-        case FAILED -> new Suspension(failureCount + 1, now + FAILURE_BACKOFF.getDelay(failureCount + 1).toMillis());
+        case FAILED ->
+            new Suspension(
+                failureCount + 1, now + FAILURE_BACKOFF.getDelay(failureCount + 1).toMillis());
       };
     }
   }
@@ -205,7 +207,11 @@ public final class PartExchange {
     if (call == null) {
       return;
     }
-    suspensions.put(call.agent(), suspensions.getOrDefault(call.agent(), Suspension.NONE).applyOutcome(result.outcome(), clock.millis()));
+    suspensions.put(
+        call.agent(),
+        suspensions
+            .getOrDefault(call.agent(), Suspension.NONE)
+            .applyOutcome(result.outcome(), clock.millis()));
     call.result().complete(result);
   }
 }

@@ -65,8 +65,9 @@ final class AgentProcess {
   }
 
   /** Starts the process, whose notifications go to the others in {@code agents}. */
-  AgentProcess(int index, int firstCpu, int cpuCount, List<AgentProcess> agents) throws IOException {
-    
+  AgentProcess(int index, int firstCpu, int cpuCount, List<AgentProcess> agents)
+      throws IOException {
+
     process =
         new ProcessBuilder(
                 "taskset",

@@ -29,7 +29,10 @@ class AgentScalingBenchmark {
 
   private static final int FIRST_CPU = Integer.getInteger("benchmark.first-cpu", 0);
   private static final List<AgentProcess.Mix> MIXES =
-      Splitter.on(',').splitToStream(System.getProperty("benchmark.mixes", "ZIPF,HALF,SINGLE")).map(AgentProcess.Mix::valueOf).toList();
+      Splitter.on(',')
+          .splitToStream(System.getProperty("benchmark.mixes", "ZIPF,HALF,SINGLE"))
+          .map(AgentProcess.Mix::valueOf)
+          .toList();
 
   @TempDir private Path directory;
 
@@ -38,7 +41,8 @@ class AgentScalingBenchmark {
     List<AgentProcess> agents = new CopyOnWriteArrayList<>();
     try {
       for (int index = 0; index < Collections.max(AGENT_COUNTS); index++) {
-        agents.add(new AgentProcess(index, FIRST_CPU + index * CPUS_PER_AGENT, CPUS_PER_AGENT, agents));
+        agents.add(
+            new AgentProcess(index, FIRST_CPU + index * CPUS_PER_AGENT, CPUS_PER_AGENT, agents));
       }
       // Compiles the code of both paths in every process.
       measureRate(agents, AgentProcess.Mix.HALF, BYTES_PER_AGENT / 3);
@@ -56,7 +60,9 @@ class AgentScalingBenchmark {
     }
   }
 
-  private String measureRate(List<AgentProcess> agents, AgentProcess.Mix mix, long bytesPerAgent) throws Exception { long durationMillis = bytesPerAgent * agents.size() * 1000 / AgentProcess.WRITE_RATE;
+  private String measureRate(List<AgentProcess> agents, AgentProcess.Mix mix, long bytesPerAgent)
+      throws Exception {
+    long durationMillis = bytesPerAgent * agents.size() * 1000 / AgentProcess.WRITE_RATE;
     // Log this old is sealed without waiting for the seal interval.
     long endTime = System.currentTimeMillis() - 60_000;
     Path spool = Files.createTempDirectory(directory, "spool");

@@ -2,7 +2,6 @@ package dev.tallow.tests.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tallow.source.capture.Slice;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SpoolSettings;
 import dev.tallow.common.objectstore.FileObjectStore;
@@ -14,6 +13,7 @@ import dev.tallow.source.capture.CaptureClock;
 import dev.tallow.source.capture.Shard;
 import dev.tallow.source.capture.ShardCapture;
 import dev.tallow.source.capture.Shards;
+import dev.tallow.source.capture.Slice;
 import dev.tallow.source.sequence.BatchCollector;
 import dev.tallow.source.sequence.SealExecutors;
 import dev.tallow.source.sequence.Sequencer;
@@ -67,13 +67,16 @@ class BacklogWorkTest {
 
   @Test
   void largeReadsOfABacklogShareASliceOnlyIfTheirTimesAreClose() throws Exception {
-    Run run = new Run(directory, END_TIME, 1, new Settings(Map.of("log.cap", "1GB", "capture.shards", "2")));
+    Run run =
+        new Run(
+            directory, END_TIME, 1, new Settings(Map.of("log.cap", "1GB", "capture.shards", "2")));
     run.shardSteps.get(0).runStep();
     List<Slice> slices = run.shards.refresh().listSlices("tenant0");
 
     long skewedBytes = 0;
     for (Slice slice : slices) {
-      LongSummaryStatistics ends = slice.spans().stream().mapToLong(Slice.Span::lastTime).summaryStatistics();
+      LongSummaryStatistics ends =
+          slice.spans().stream().mapToLong(Slice.Span::lastTime).summaryStatistics();
       skewedBytes += ends.getMax() - ends.getMin() > 5000 ? slice.getRawBytes() : 0;
     }
     assertThat(skewedBytes).isLessThan(slices.stream().mapToLong(Slice::getRawBytes).sum() / 5);

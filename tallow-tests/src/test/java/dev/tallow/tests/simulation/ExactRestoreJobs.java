@@ -81,7 +81,8 @@ final class ExactRestoreJobs extends Invariant {
     private NavigableSet<Cell> getStagedCells(RestoreSpec spec) throws IOException {
       process.injectFault();
       return Optional.ofNullable(stagedCellsByJob.get(spec.id()))
-          .orElseThrow(() -> new IOException("restore " + spec.id() + " has no staging table"));
+          .orElseThrow(
+              () -> new RefusedException("restore " + spec.id() + " has no staging table"));
     }
 
     @Override

@@ -91,8 +91,7 @@ final class SimulatedServer {
         maintenanceTicks / 4,
         () ->
             process.runForEach(
-                repository.listTenants(),
-                tenant -> runSlices(getWorker.apply(tenant))));
+                repository.listTenants(), tenant -> runSlices(getWorker.apply(tenant))));
     repeatForOwned(maintenanceTicks, new Collector(repository, settings, process)::runOnce);
     Settings frequentCompaction = new Settings(Map.of("repository.compaction-fan-in", "12"));
     repeatForOwned(
@@ -145,10 +144,13 @@ final class SimulatedServer {
     boolean run() throws IOException, InterruptedException;
   }
 
-  /** As in production, a worker that has run a slice continues without waiting for its next poll. */
+  /**
+   * As in production, a worker that has run a slice continues without waiting for its next poll.
+   */
   private void runSlices(JobWorker worker) throws IOException, InterruptedException {
     if (runWhileBusy(worker::runSlice)) {
-      process.post(simulation.scheduler.scenario.tickMillis() / 4, () -> runSlices(worker), () -> {});
+      process.post(
+          simulation.scheduler.scenario.tickMillis() / 4, () -> runSlices(worker), () -> {});
     }
   }
 
@@ -156,9 +158,9 @@ final class SimulatedServer {
   private boolean runWhileBusy(Pass pass) throws IOException, InterruptedException {
     while (pass.run()) {
       if (simulation.scheduler.drawBoolean(0.25)) {
- return true;
- }
- }
- return false;
+        return true;
+      }
+    }
+    return false;
   }
 }
