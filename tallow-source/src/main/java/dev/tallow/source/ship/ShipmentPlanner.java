@@ -105,6 +105,22 @@ final class ShipmentPlanner {
     }
   }
 
+  /** Returns the end of the last segment with a part that is in flight or stored, or zero. */
+  long findShippingEnd(List<SpoolState.Queued> queue) {
+    long end = 0;
+    int unmatchedCount = partsInFlight.size() + storedParts.size();
+    for (int index = 0; index < queue.size() && unmatchedCount > 0; index++) {
+      Segment segment = queue.get(index).segment();
+      for (ObjectRef part : segment.parts()) {
+        if (partsInFlight.contains(part.name()) || storedParts.containsKey(part.name())) {
+          unmatchedCount--;
+          end = segment.to();
+        }
+      }
+    }
+    return end;
+  }
+
   long getStoredBytes() {
     return storedParts.values().stream().mapToLong(Long::longValue).sum();
   }

@@ -145,6 +145,7 @@ final class TenantShipper {
   }
 
   private void updateBacklog() {
+    spool.reportShipping(planner.findShippingEnd(state.queue()));
     priorities.setBacklog(
         name,
         QueuedLog.of(
@@ -202,6 +203,7 @@ final class TenantShipper {
       return null;
     }
     planner.recordStart(shipment);
+    spool.reportShipping(planner.findShippingEnd(state.queue()));
     shipmentCount++;
     heldBytes += shipment.getUploadBytes();
     return shipment;

@@ -270,6 +270,11 @@ final class BufferedQueue implements TenantSpool {
   }
 
   @Override
+  public void reportShipping(long time) {
+    queue.reportShipping(time);
+  }
+
+  @Override
   public void release(TenantId tenant, long time) throws IOException {
     if (!queue.getState().queue().isEmpty()) {
       queue.release(tenant, time);

@@ -36,6 +36,7 @@ public final class TenantQueue implements TenantSpool {
   private final InstantSource clock;
   private volatile boolean measured;
   private volatile @Nullable Segment idleRange;
+  private volatile long shippingTo;
 
   TenantQueue(
       String name,
@@ -233,7 +234,7 @@ public final class TenantQueue implements TenantSpool {
       List<Segment> inputs, List<ObjectRef> storedParts, List<SpoolChange> changes)
       throws IOException {
     boolean replaced =
-        commitParts(storedParts, state -> isQueued(state, inputs) ? changes : List.of());
+        commitParts(storedParts, state -> isQueued(state, inputs) && !isShipping(inputs.get(0)) ? changes : List.of());
     if (replaced) {
       files.delete(inputs.stream().flatMap(segment -> segment.parts().stream()).toList());
     }
@@ -294,6 +295,15 @@ public final class TenantQueue implements TenantSpool {
   @Override
   public byte[] readPart(ObjectRef part, int offset, int maxLength) throws IOException {
     return files.read(part, offset, maxLength);
+  }
+
+  @Override
+  public void reportShipping(long time) {
+    shippingTo = time;
+  }
+
+  boolean isShipping(Segment segment) {
+    return segment.from() < shippingTo;
   }
 
   @Override

@@ -72,6 +72,12 @@ public interface TenantSpool extends PartStore {
   byte[] readPart(ObjectRef part, int offset, int maxLength) throws IOException;
 
   /**
+   * Keeps this process from replacing the segments up to {@code time}, whose parts are in flight or
+   * stored at the remote site and would cross the link again. Replaces the previous report.
+   */
+  void reportShipping(long time);
+
+  /**
    * Frees the segments of {@code tenant} up to {@code time}, which are durable at the remote site.
    */
   void release(TenantId tenant, long time) throws IOException;

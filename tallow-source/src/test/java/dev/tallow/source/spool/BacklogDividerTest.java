@@ -1,5 +1,15 @@
 package dev.tallow.source.spool;
 
+import dev.tallow.common.link.LinkDownException;
+import dev.tallow.common.link.LogTransport;
+import dev.tallow.common.link.Shipment;
+import dev.tallow.common.link.Priorities;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.source.ship.Shipper;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.config.Settings;
@@ -39,8 +49,11 @@ class BacklogDividerTest {
   private final Map<String, String> texts =
       new HashMap<>(
           Map.of("log.cap", "100MB", "link.bandwidth", "80Kbps", "log.seal-interval", "1s"));
+  private final Supplier<Settings> settings = () -> new Settings(texts);
+  private final InstantSource clock = () -> Instant.ofEpochMilli(time.get());
   private final TableSchema schema = createSchema(1);
   private OptionalLong barrierTime = OptionalLong.of(0);
+  private Runnable barrierListener = () -> {};
   private CappedSpool spool;
   private TenantQueue queue;
   private BacklogMerger merger;
@@ -56,8 +69,6 @@ class BacklogDividerTest {
 
   @BeforeEach
   void openSpool(@TempDir Path directory) throws IOException {
-    Supplier<Settings> settings = () -> new Settings(texts);
-    InstantSource clock = () -> Instant.ofEpochMilli(time.get());
     spool = new CappedSpool(Storages.open(new FileObjectStore(directory)), settings, clock);
     merger =
         new BacklogMerger(
@@ -65,7 +76,7 @@ class BacklogDividerTest {
             settings,
             clock,
             new BacklogDivider(
-                spool, settings, tenant -> List.of(schema), tenant -> () -> barrierTime));
+                spool, settings, tenant -> List.of(schema), tenant -> () -> { barrierListener.run(); return barrierTime; }));
     queue = spool.open(TENANT);
     queue.register();
   }
@@ -140,6 +151,56 @@ class BacklogDividerTest {
     assertThat(countBackfillPuts(queue.refresh())).isBetween(1L, 10L);
 
     assertThat(countBackfillPuts(mergeQueue())).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 60})
+  void segmentsThatAreBeingShippedAreNeitherDividedNorMerged(int rowCount) throws IOException {
+    sealPuts(60, rowCount);
+    SilentTransport transport = new SilentTransport();
+    Shipper shipper =
+        new Shipper(spool, new SingleMember(), transport, new Priorities(settings, clock), settings, clock, Runnable::run);
+    shipper.updateTenants();
+    shipper.runOnce();
+
+    SpoolState state = mergeQueue();
+    assertThat(transport.partNames).hasSizeGreaterThan(10);
+    assertThat(PartFiles.listNames(state)).containsAll(transport.partNames);
+    assertThat(state.queue()).hasSize(transport.partNames.size() + 1);
+
+    transport.receipt.completeExceptionally(new LinkDownException("the link is down"));
+    assertThat(mergeQueue().queue()).hasSizeLessThan(10);
+  }
+
+  private static final class SilentTransport implements LogTransport {
+    final List<String> partNames = new ArrayList<>();
+    final CompletableFuture<Shipment.Receipt> receipt = new CompletableFuture<>();
+
+    @Override
+    public boolean isUp() {
+      return true;
+    }
+
+    @Override
+    public CompletableFuture<Shipment.Receipt> sendShipment(Shipment shipment, byte[] payload) {
+      shipment.uploads().forEach(part -> partNames.add(part.name()));
+      return receipt;
+    }
+
+    @Override
+    public CompletableFuture<?> sendIdleRanges(Map<TenantId, Segment> ranges) {
+      return receipt;
+    }
+  }
+
+  @Test
+  void aDivisionIsDiscardedIfShippingReachesItsSegmentsBeforeItsCommit() throws IOException {
+    sealPuts(20, 1);
+    SpoolState undivided = queue.getState();
+    barrierListener = () -> queue.reportShipping(undivided.sealedTo());
+
+    assertThat(mergeQueue().queue()).isEqualTo(undivided.queue());
+    assertThat(queue.measureUsedBytes()).isEqualTo(undivided.getRetainedBytes());
   }
 
   @Test

@@ -12,7 +12,6 @@ import dev.tallow.common.model.Operation;
 import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.ObjectStore;
-import dev.tallow.common.work.Ownership;
 import dev.tallow.common.work.Stalls;
 import dev.tallow.source.capture.CaptureView;
 import dev.tallow.source.capture.RegionEpoch;
@@ -171,19 +170,6 @@ class ShardSpaceTest {
         InstantSource.system(),
         new Stalls(InstantSource.system()),
         Runnable::run);
-  }
-
-  private record SingleMember() implements Ownership {
-
-    @Override
-    public String getSelf() {
-      return "agent";
-    }
-
-    @Override
-    public List<String> getMembers() {
-      return List.of(getSelf());
-    }
   }
 
   /** One server with more unread entries than a shard holds. */
