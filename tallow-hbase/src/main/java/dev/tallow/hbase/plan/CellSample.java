@@ -9,12 +9,12 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Cells that are encoded as the link would carry them, to measure the ratio. Thread-safe. */
-final class CellSample {
+public final class CellSample {
   private final Map<String, SortedSet<Cell>> tables = new TreeMap<>();
   private long rawBytes;
   private long cellCount;
 
-  synchronized void addCell(String table, Cell cell) {
+  public synchronized void addCell(String table, Cell cell) {
     if (tables.computeIfAbsent(table, name -> new TreeSet<>(Cell.ORDER)).add(cell)) {
       rawBytes += cell.rawSize();
       cellCount++;
@@ -29,7 +29,7 @@ final class CellSample {
     return cellCount;
   }
 
-  synchronized long computeStoredBytes() {
+  public synchronized long computeStoredBytes() {
     if (cellCount == 0) {
       return 0;
     }

@@ -37,7 +37,7 @@ public final class EncodingBenchmark {
       int segmentBytes = Integer.parseInt(kilobytes) * 1000;
       int batchBytes = Math.min(MAX_BATCH_BYTES, Math.max(2000, segmentBytes / 16));
       Map<String, LogSample> samples = new LinkedHashMap<>();
-      for (Shape shape : Shape.values()) {
+      for (Shape shape : Shape.BY_ENCODING) {
         samples.put(
             shape.name(), new LogSample(new ShapeSample(shape, 1, batchBytes)::generateBatch));
       }

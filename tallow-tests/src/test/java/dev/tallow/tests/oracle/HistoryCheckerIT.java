@@ -46,7 +46,7 @@ class HistoryCheckerIT {
   @Test
   void acceptsTheSourceThroughARegionServerCrash() throws Exception {
     Connection source = FIXTURE.getConnection(Site.SOURCE);
-    TrafficPlan plan = TrafficPlan.of(5, List.of(Shape.values()), 500_000, 1);
+    TrafficPlan plan = TrafficPlan.of(5, Shape.BY_ENCODING, 500_000, 1);
     try (HistoryWorkload history = new HistoryWorkload(source, 1, 1000);
         TrafficWorkload traffic = new TrafficWorkload(source, plan)) {
       List<Workload> workloads = List.of(history, traffic);

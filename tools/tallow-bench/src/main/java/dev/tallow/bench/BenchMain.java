@@ -1,5 +1,6 @@
 package dev.tallow.bench;
 
+import dev.tallow.bench.catchup.CatchUpCommand;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.common.io.MoreFiles;
 import dev.tallow.bench.faults.FaultsCommand;
@@ -33,7 +34,7 @@ import picocli.CommandLine.Option;
     name = "tallow bench",
     description =
         "Measure a full beside live log, an outage and the catch-up on a temporary two-site cluster.",
-    footer = "'tallow bench plot' draws the time series of earlier runs.")
+    footer = "'tallow bench catch-up' compares orders of catch-up, and 'tallow bench plot' draws the time series of earlier runs.")
 public final class BenchMain implements Callable<Integer> {
   /**
    * The source, the repository's log and full, the standby and two restores each hold the table.
@@ -62,6 +63,9 @@ public final class BenchMain implements Callable<Integer> {
   private static Object selectCommand(List<String> arguments) {
     if (arguments.remove("link")) {
       return new LinkCommand();
+    }
+    if (arguments.remove("catch-up")) {
+      return new CatchUpCommand();
     }
     if (arguments.remove("faults")) {
       return new FaultsCommand();
@@ -127,7 +131,7 @@ public final class BenchMain implements Callable<Integer> {
       Report report = scenario.runPhases(csv);
       List<Scenario.ShapeResult> shapes = new ArrayList<>();
       if (!shapeDuration.isZero()) {
-        for (Shape shape : Shape.values()) {
+        for (Shape shape : Shape.BY_ENCODING) {
           shapes.add(scenario.measureShape(shape, shapeDuration));
         }
       }

@@ -38,6 +38,7 @@ public record Report(
     double catchUpGoodput,
     @Nullable Double medianInTargetSeconds,
     @Nullable Double p90InTargetSeconds,
+    @Nullable Double worstInTargetSeconds,
     @Nullable Double standbyCatchUpSeconds,
     long outageWalBytes,
     long peakRetainedBytes,
@@ -122,6 +123,7 @@ public record Report(
         plan.computeGoodput(outageEnd, last),
         findRecoverySeconds(outageEnd, catchUp, plan.target().toMillis(), 50),
         findRecoverySeconds(outageEnd, catchUp, plan.target().toMillis(), 90),
+        findRecoverySeconds(outageEnd, catchUp, plan.target().toMillis(), 100),
         observations.hasStandby() ? findStandbyRecoverySeconds(outageEnd, samples) : null,
         outageWalBytes,
         measured.stream().mapToLong(sample -> sample.retention().ownBytes()).max().orElseThrow(),
@@ -154,6 +156,7 @@ public record Report(
         Catch-up                       %s, bound %s, link goodput %.1f%%
           Median tenant in target      %s
           90%% of tenants in target     %s
+          Worst tenant in target       %s
           Standbys caught up           %s
         Restore of the busiest tenant  %s
         Events                         %s
@@ -184,6 +187,7 @@ public record Report(
         100 * catchUpGoodput,
         formatSeconds(medianInTargetSeconds),
         formatSeconds(p90InTargetSeconds),
+        formatSeconds(worstInTargetSeconds),
         standbyLag == null ? "no standby" : formatSeconds(standbyCatchUpSeconds),
         largeRestoreSeconds == null ? "none" : formatSeconds(largeRestoreSeconds),
         eventCounts.isEmpty() ? "none" : eventCounts,

@@ -1,5 +1,6 @@
 package dev.tallow.devcluster;
 
+import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.devcluster.packet.NetworkNamespace;
@@ -27,6 +28,7 @@ public final class ClusterSpec {
   private boolean hbaseProxied;
   private boolean https;
   private boolean c2Disabled;
+  private @Nullable String daemonHome;
   private final List<String> hbaseJars = new ArrayList<>();
   private final List<String> codecJars = new ArrayList<>();
   private final Map<Site, Map<Role, Integer>> nodeCounts = new TreeMap<>();
@@ -167,6 +169,12 @@ public final class ClusterSpec {
     return this;
   }
 
+  /** Takes the agents, the servers and the plugin from the installation in {@code home}. */
+  ClusterSpec withDaemonHome(Path home) {
+    daemonHome = home.toAbsolutePath().toString();
+    return this;
+  }
+
   /** Adds a jar to the classpaths of HBase and of Tallow's daemons. */
   public ClusterSpec withCodecJar(Path jar) {
     codecJars.add(jar.toAbsolutePath().toString());
@@ -272,6 +280,10 @@ public final class ClusterSpec {
   /** Returns whether this machine has so few cores that demos and tests reduce their load. */
   public static boolean isSmallHost() {
     return Runtime.getRuntime().availableProcessors() <= SMALL_HOST_CORE_COUNT;
+  }
+
+  Optional<Installation> findDaemonInstallation() {
+    return Optional.ofNullable(daemonHome).map(home -> new Installation(Path.of(home)));
   }
 
   boolean isC2Disabled() {

@@ -73,10 +73,12 @@ record NodeCommands(Installation installation, ClusterFiles files) {
   private List<String> buildClasspath(Node node) throws IOException {
     List<String> classpath = new ArrayList<>();
     Role role = node.role();
+    Installation origin =
+        role == Role.LINK ? installation : files.spec().findDaemonInstallation().orElse(installation);
     if (role == Role.AGENT || role == Role.SERVER || role == Role.LINK) {
       String module = role == Role.LINK ? "devcluster" : "cli";
-      classpath.add(copyIfRebuildable(installation.getJar(module)));
-      for (Path jar : installation.listDependencies(module)) {
+      classpath.add(copyIfRebuildable(origin.getJar(module)));
+      for (Path jar : origin.listDependencies(module)) {
         classpath.add(copyIfRebuildable(jar));
       }
       classpath.addAll(files.spec().listCodecJars());
@@ -86,7 +88,7 @@ record NodeCommands(Installation installation, ClusterFiles files) {
     classpath.add(files.getHBaseLib() + "/*");
     classpath.addAll(files.spec().getHBaseJars());
     if ((role == Role.MASTER || role == Role.REGIONSERVER) && files.spec().isPluginEnabled()) {
-      classpath.add(copyIfRebuildable(installation.getJar("plugin")));
+      classpath.add(copyIfRebuildable(origin.getJar("plugin")));
     }
     return classpath;
   }

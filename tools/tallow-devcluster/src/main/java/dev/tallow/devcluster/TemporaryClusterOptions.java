@@ -1,5 +1,6 @@
 package dev.tallow.devcluster;
 
+import org.jspecify.annotations.Nullable;
 import dev.tallow.common.config.Units;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +22,12 @@ public final class TemporaryClusterOptions {
       description = "First of 200 ports (default ${DEFAULT-VALUE}).")
   int portBase = ClusterSpec.DEFAULT_PORT_BASE + ClusterSpec.PORT_COUNT;
 
+  @Option(
+      names = "--daemon-home",
+      paramLabel = "D",
+      description = "Run the agents, servers and plugin of another installation or built checkout.")
+  @Nullable Path daemonHome;
+
   @Mixin PacketLinkOption packetLink = new PacketLinkOption();
 
   public void requireFreeSpace(long byteCount, String nextStep) throws IOException {
@@ -38,6 +45,9 @@ public final class TemporaryClusterOptions {
   }
 
   public TemporaryCluster startCluster(ClusterSpec spec) throws IOException, InterruptedException {
+    if (daemonHome != null) {
+      spec.withDaemonHome(daemonHome);
+    }
     return new TemporaryCluster(parent, packetLink.applyTo(spec).withPortBase(portBase));
   }
 }

@@ -39,6 +39,8 @@ final class RowStream {
   static final int DELETE_DELAY = 2;
 
   private static final int HOT_KEY_COUNT = 100_000;
+  private static final int MIN_OVERWRITTEN_KEY_COUNT = 200;
+  private static final int MESSAGE_BYTES = 1000;
   private static final int METRIC_COUNT = 500;
   private static final int FIELD_COUNT = 10;
   private static final int VALUES_PER_BATCH = 4;
@@ -175,7 +177,7 @@ final class RowStream {
     return requests;
   }
 
-  private List<Delete> buildDeletes(Batch batch) {
+  List<Delete> buildDeletes(Batch batch) {
     if (batch.index() < DELETE_DELAY) {
       return List.of();
     }
@@ -225,7 +227,7 @@ final class RowStream {
   }
 
   private boolean isTemporary(long sequence) {
-    return mutations == Mutations.ALL && sequence % ROWS_PER_TEMPORARY_ROW == 0;
+    return shape == Shape.QUEUE ? mutations != Mutations.INSERTS : mutations == Mutations.ALL && sequence % ROWS_PER_TEMPORARY_ROW == 0;
   }
 
   private Row generateTemporaryRow(SplittableRandom random, long sequence, long timestamp) {
@@ -258,7 +260,30 @@ final class RowStream {
         random.nextBytes(value);
         yield createRow(createPut(sequence, "", timestamp), "blob", value);
       }
+      case QUEUE, APPEND -> generateCellRow(random, sequence, -1, timestamp);
+      case COUNTER, HOT -> {
+        // The rows of a batch differ, so there must be several keys for each.
+        int keyCount = Math.max(MIN_OVERWRITTEN_KEY_COUNT, 4 * rowsPerBatch);
+        yield generateCellRow(random, sequence, Zipf.drawIndex(random, keyCount), timestamp);
+      }
+      case MIXED ->
+          generateCellRow(
+              random, sequence, sequence % 2 == 0 ? -1 : (int) (sequence % rowsPerBatch), timestamp);
     };
+  }
+
+  /** Generates one cell, which overwrites the row {@code hotIndex}, or is a new row for -1. */
+  private Row generateCellRow(SplittableRandom random, long sequence, int hotIndex, long timestamp) {
+    byte[] value;
+    if (shape == Shape.COUNTER) {
+      value = Bytes.toBytes(sequence / (hotIndex + 1));
+    } else {
+      value = new byte[MESSAGE_BYTES];
+      random.nextBytes(value);
+    }
+    boolean overwriting = hotIndex >= 0 && mutations != Mutations.INSERTS;
+    Put put = overwriting ? createPut(hotIndex, "-hot", timestamp) : createPut(sequence, "", timestamp);
+    return new Row(put.addColumn(FAMILY, Bytes.toBytes("value"), value), overwriting ? hotIndex : -1);
   }
 
   private Row generateYcsbRow(SplittableRandom random, long sequence, long timestamp) {

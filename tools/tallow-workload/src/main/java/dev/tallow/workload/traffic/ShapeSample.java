@@ -1,5 +1,11 @@
 package dev.tallow.workload.traffic;
 
+import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.client.Mutation;
+import java.time.Duration;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.Collection;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -26,5 +32,25 @@ public final class ShapeSample {
     List<RowStream.Row> rows = stream.generateRows(stream.beginBatch(time));
     stream.acknowledgeBatch(time, 0);
     return rows.stream().map(RowStream.Row::put).toList();
+  }
+
+  /**
+   * Generates {@code walBytes} of puts evenly over {@code duration}, and returns the last put or
+   * delete of each row.
+   */
+  public Collection<Mutation> generateNetChanges(long walBytes, Duration duration) {
+    Map<byte[], Mutation> lastMutations = new TreeMap<>(Bytes.BYTES_COMPARATOR);
+    long startTime = System.currentTimeMillis();
+    for (long byteCount = 0; byteCount < walBytes; ) {
+      long time = startTime + duration.toMillis() * byteCount / walBytes;
+      RowStream stream = streams.get(random.nextInt(streams.size()));
+      RowStream.Batch batch = stream.beginBatch(time);
+      stream.acknowledgeBatch(time, 0);
+      List<RowStream.Row> rows = stream.generateRows(batch);
+      rows.forEach(row -> lastMutations.put(row.put().getRow(), row.put()));
+      stream.buildDeletes(batch).forEach(delete -> lastMutations.put(delete.getRow(), delete));
+      byteCount += RowStream.countWalBytes(rows);
+    }
+    return lastMutations.values();
   }
 }

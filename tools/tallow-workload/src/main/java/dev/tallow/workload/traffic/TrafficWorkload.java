@@ -287,6 +287,11 @@ public final class TrafficWorkload implements Workload {
     return byteCount;
   }
 
+  /** Returns the intended WAL bytes of one batch at a rate of all tenants. */
+  public static int computeBatchBytes(long walBytesPerSecond) {
+    return (int) Math.min(MAX_BATCH_BYTES, walBytesPerSecond / BATCHES_PER_SECOND);
+  }
+
   /** Writers wait for each batch, so a high rate needs more of them to absorb slow requests. */
   private static int getWriterCount(TrafficPlan plan) {
     return (int)
@@ -321,7 +326,7 @@ public final class TrafficWorkload implements Workload {
         (int)
             Math.max(
                 1,
-                Math.min(MAX_BATCH_BYTES, plan.walBytesPerSecond() / BATCHES_PER_SECOND)
+                computeBatchBytes(plan.walBytesPerSecond())
                     / rowBytes);
     List<RowStream> streams =
         IntStream.range(0, getWriterCount(plan))
