@@ -1,5 +1,9 @@
 package dev.tallow.operations.status;
 
+import dev.tallow.remote.full.FullProgressReader;
+import dev.tallow.remote.full.FullProgress;
+import dev.tallow.common.store.CachedValue;
+import java.time.Duration;
 import com.google.common.collect.Iterables;
 import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Settings;
@@ -34,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 public final class RemoteReporter implements SiteReader<RemoteReport> {
   private static final long USAGE_SPAN_MILLIS = 3_600_000;
 
+  /** Each reading of the progress costs a storage call for every running full. */
+  private static final Duration FULL_PROGRESS_INTERVAL = Duration.ofSeconds(5);
+
   private final Storage storage;
   private final InstantSource clock;
   private final TenantReports<RemoteTenant> reports;
@@ -46,9 +53,10 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
       Executor executor) {
     this.storage = storage;
     this.clock = clock;
+    FullProgressReader fulls = new FullProgressReader(storage, catalog, settings, clock);
     this.reports =
         new TenantReports<>(
-            storage, clock, executor, new CatalogReporter(catalog, settings, clock));
+            storage, clock, executor, new CatalogReporter(catalog, settings, clock, new CachedValue<>(clock, FULL_PROGRESS_INTERVAL, fulls::getProgress)));
   }
 
   public void publish(Ownership ownership) throws IOException {
@@ -80,7 +88,7 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
     return EventMerger.mergeEvents(reports.listEvents(tenant, limit), List.of(), limit);
   }
 
-  private record CatalogReporter(Catalog catalog, Supplier<Settings> settings, InstantSource clock)
+  private record CatalogReporter(Catalog catalog, Supplier<Settings> settings, InstantSource clock, CachedValue<Map<String, FullProgress>> fullProgress)
       implements TenantReports.Reporter<RemoteTenant> {
     @Override
     public Class<RemoteTenant[]> getArrayType() {
@@ -111,6 +119,8 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
       Window window = Chains.findNewestWindow(state).orElse(null);
       Gap lastGap = state.log().isEmpty() ? null : state.log().get(state.log().size() - 1).gap();
       boolean isLive = window != null && window.to() == state.logEnd();
+      String runningFull = state.findRunningFull().map(Backup::id).orElse(null);
+      FullProgress baseline = isLive || runningFull == null ? null : fullProgress.get().get(runningFull);
       return new RemoteTenant(
           key,
           now,
@@ -119,7 +129,7 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
           lastGap != null && lastGap.cause() == Gap.Cause.TENANT_REMOVED,
           window,
           isLive,
-          state.findRunningFull().map(Backup::id).orElse(null),
+          runningFull,
           RemoteTenant.Position.of(
               state.logEnd(), previous == null ? null : previous.logEnd(), now),
           settings.get().get(PolicySettings.STANDBY, id.name())
@@ -128,7 +138,7 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
           measureUsage(id, state),
           describeSuspicion(state),
           state.controls(),
-          PendingBackfill.of(state));
+          PendingBackfill.of(state), baseline == null ? null : baseline.etaSeconds());
     }
 
     private static RemoteTenant.@Nullable Suspicion describeSuspicion(CatalogState state) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param standby null if the tenant's policy has no standby
  * @param usage rates over the last hour of log
  * @param backfill null unless cuts await backfill
+ * @param baselineEtaSeconds null unless the recovery point awaits a full that makes progress
  * @param suspicion null unless the repository holds a disproved chain
  */
 public record RemoteTenant(
@@ -36,7 +37,8 @@ public record RemoteTenant(
     Usage usage,
     @Nullable Suspicion suspicion,
     Controls controls,
-    @Nullable PendingBackfill backfill)
+    @Nullable PendingBackfill backfill,
+    @Nullable Long baselineEtaSeconds)
     implements TenantReport {
 
   /** A stored report may lack {@code controls}. */
@@ -110,6 +112,16 @@ public record RemoteTenant(
     };
   }
 
+  /** Whether the recovery point stays before net changes until their proof or their backfill. */
+  boolean awaitsProof() {
+    return backfill != null && backfill.blocksLaterCuts();
+  }
+
+  /** Whether log was lost, and no baseline repairs it yet. */
+  public boolean needsRebaseline() {
+    return window != null && !live && !awaitsProof();
+  }
+
   public boolean hasFailedDrill() {
     return controls.drill() != null && Boolean.FALSE.equals(controls.drill().passed());
   }
@@ -138,6 +150,7 @@ public record RemoteTenant(
         usage,
         suspicion,
         controls,
-        backfill);
+        backfill,
+        baselineEtaSeconds);
   }
 }

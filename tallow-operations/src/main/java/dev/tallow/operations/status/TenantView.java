@@ -123,17 +123,27 @@ record TenantView(
         overall.cause(),
         overall.nextStep(),
         forecast.map(LinkStatus.Backlog::etaSeconds).orElse(null),
-        // A tenant that awaits a baseline is not brought into its target by log.
-        forecast
-            .filter(
-                queued ->
-                    backup.state() != State.NEEDS_REBASELINE && backup.state() != State.BASELINING)
-            .map(LinkStatus.Backlog::inTargetSeconds)
-            .orElse(null),
+        estimateInTargetSeconds(backup.state(), forecast.orElse(null)),
         isDropped() || isRemoved(),
         getControls().hold() != null,
         getControls().isActiveBranch(),
         backfill == null ? null : Status.Backfill.of(backfill));
+  }
+
+  /** A baseline takes effect only with the log up to its cut, so the slower of the two decides. */
+  private @Nullable Long estimateInTargetSeconds(State state, LinkStatus.@Nullable Backlog backlog) {
+    if (state == State.NEEDS_REBASELINE || stall != null || (remote != null && remote.awaitsProof())) {
+      return null;
+    }
+    if (state != State.BASELINING) {
+      return backlog == null ? null : backlog.inTargetSeconds();
+    }
+    Long baselineSeconds = remote == null ? null : remote.baselineEtaSeconds();
+    if (baselineSeconds == null || backlog == null) {
+      return baselineSeconds;
+    }
+    Long logSeconds = backlog.etaSeconds();
+    return logSeconds == null ? null : Math.max(baselineSeconds, logSeconds);
   }
 
   private Diagnosis diagnoseHold(Controls.Hold hold, @Nullable Instant syncPoint) {
@@ -217,8 +227,7 @@ record TenantView(
           "tallow backup list " + name);
     }
     if (remote != null
-        && !remote.live()
-        && remote.window() != null
+        && remote.needsRebaseline()
         && remote.runningFull() == null) {
       return new Diagnosis(
           State.NEEDS_REBASELINE,
@@ -268,6 +277,12 @@ record TenantView(
     if (lagMillis > maxLagMillis
         && (remote == null || now - remote.logEnd().advancedAt() > maxLagMillis)) {
       return diagnoseStall();
+    }
+    if (remote != null && remote.awaitsProof()) {
+      return new Diagnosis(
+          State.CATCHING_UP,
+          "the net changes have arrived; the recovery point awaits their proof or their backfill",
+          "tallow wait " + name + " --time now");
     }
     if (remote == null || !remote.live()) {
       String full = remote == null ? null : remote.runningFull();

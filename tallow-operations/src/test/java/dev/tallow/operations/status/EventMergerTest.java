@@ -102,7 +102,7 @@ class EventMergerTest {
         null,
         new RemoteTenant.Usage(0, 0, 0),
         null,
-        Controls.NONE,
+        Controls.NONE, null,
         null);
   }
 

@@ -1,5 +1,6 @@
 package dev.tallow.operations.status;
 
+import dev.tallow.remote.catalog.PendingBackfill;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -59,6 +60,29 @@ class StatusMergerTest {
 
     assertThat(status.tenants().get(0).state()).isEqualTo(State.STALLED);
     assertThat(status.secondsUntilCap()).isEqualTo(50);
+  }
+
+  @Test
+  void netChangesThatAwaitTheirProofNeedNoRebaseline() {
+    RemoteTenant catalog =
+        newBlockedCatalog(
+            new PendingBackfill(List.of(new Window(OLD + 1, RECENT - 1)), 100, true), null, null);
+
+    Status.Tenant tenant = merge(newSource(true, newQueue("acme", null)), catalog).tenants().get(0);
+
+    assertThat(tenant.state()).isEqualTo(State.CATCHING_UP);
+    assertThat(tenant.cause()).contains("awaits their proof");
+    assertThat(catalog.needsRebaseline()).isFalse();
+  }
+
+  @Test
+  void aTenantThatAwaitsABaselineIsBackInTargetWhenItEnds() {
+    Status status =
+        merge(newSource(true, newQueue("acme", null)), newBlockedCatalog(null, "full-1", 7200L));
+
+    assertThat(status.tenants())
+        .extracting(Status.Tenant::state, Status.Tenant::inTargetSeconds)
+        .containsExactly(tuple(State.BASELINING, 7200L));
   }
 
   @Test
@@ -358,6 +382,15 @@ class StatusMergerTest {
         USAGE,
         null,
         controls,
+        null,
         null);
+  }
+
+  /** Returns a catalog whose log is current, and whose recovery point is not. */
+  private static RemoteTenant newBlockedCatalog(
+      PendingBackfill backfill, String runningFull, Long baselineEtaSeconds) {
+    return new RemoteTenant(
+        "acme@1", NOW, 0, false, false, new Window(1, OLD), false, runningFull,
+        new Position(RECENT, RECENT), null, USAGE, null, Controls.NONE, backfill, baselineEtaSeconds);
   }
 }

@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * The backfill that a tenant's catalog awaits.
  *
  * @param cuts the ranges that are not restorable without it, oldest first
+ * @param blocksLaterCuts whether the cuts after those ranges await it too, for lack of a proof
  */
-public record PendingBackfill(List<Window> cuts, long storedBytes) {
+public record PendingBackfill(List<Window> cuts, long storedBytes, boolean blocksLaterCuts) {
   /** Returns null if the catalog awaits none. */
   public static @Nullable PendingBackfill of(CatalogState state) {
     List<Window> cuts = NetSegments.listPendingCuts(state);
@@ -22,7 +23,7 @@ public record PendingBackfill(List<Window> cuts, long storedBytes) {
             .flatMap(superseded -> superseded.parts().stream())
             .mapToLong(ObjectRef::size)
             .sum();
-    return cuts.isEmpty() ? null : new PendingBackfill(cuts, storedBytes);
+    return cuts.isEmpty() ? null : new PendingBackfill(cuts, storedBytes, Chains.findLiveChain(state).filter(chain -> chain.lacksProof() && !NetSegments.hasLoss(chain)).isPresent());
   }
 
   /** Returns the time up to which no cut is pending. */

@@ -210,10 +210,12 @@ class NetSegmentsTest {
     Segment segment = appendAfterTombstone(tombstoneRow, leadMillis);
     String full = storeFullWithCut(segment.to());
     assertEndIsNotReported(segment);
+    assertThat(PendingBackfill.of(fixture.catalog.refresh()).blocksLaterCuts()).isTrue();
     assertThat(fixture.getBackup(full).state()).isEqualTo(Backup.State.RUNNING);
 
     runProver();
 
+    assertThat(PendingBackfill.of(fixture.catalog.refresh()).blocksLaterCuts()).isFalse();
     assertThat(fixture.getBackup(full).state()).isEqualTo(Backup.State.COMPLETE);
     assertThat(fixture.catalog.commitIncremental().requireCut()).isEqualTo(segment.to());
   }
