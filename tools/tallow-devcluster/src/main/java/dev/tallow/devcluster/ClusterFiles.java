@@ -179,7 +179,10 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
     values.put("capture.interval", "500ms");
     values.put("log.seal-interval", "2s");
     values.put("repository.maintenance-interval", "5s");
-    values.put("repository.compaction-fan-in", "12");
+    // Releases before 0.3.0 reject this key.
+    if (spec.findDaemonInstallation().isEmpty()) {
+      values.put("repository.compaction-fan-in", "12");
+    }
     values.putAll(spec.getSettings());
     // Release 0.2.0 refuses this key, and tools/cost-benchmark runs its daemons.
     values.remove(

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * One system's catch-up on one shape. Times start when the link returns, and are null if the run
  * ended first.
  *
- * @param netBoundSeconds the outage's encoded net changes divided by the link's spare rate
+ * @param netBoundSeconds the outage's encoded net changes divided by the link's spare rate; null if live log leaves none
  * @param logBoundSeconds the same for all of its log
  * @param linkBytesPerWalByte from the start of the outage until the standbys have caught up
  * @param agentCores the mean of all agents together over that time
@@ -21,7 +21,7 @@ record CatchUpResult(
     @Nullable Double medianInTargetSeconds,
     @Nullable Double p90InTargetSeconds,
     @Nullable Double worstInTargetSeconds,
-    double netBoundSeconds,
+    @Nullable Double netBoundSeconds,
     @Nullable Double standbyCatchUpSeconds,
     @Nullable Double logBoundSeconds,
     double linkBytesPerWalByte,
@@ -62,7 +62,7 @@ record CatchUpResult(
         findSeconds(report, "median_in_target_seconds"),
         findSeconds(report, "p90_in_target_seconds"),
         findSeconds(report, "worst_in_target_seconds"),
-        netBytes / (linkRate - liveRate),
+        liveRate < linkRate ? netBytes / (linkRate - liveRate) : null,
         findSeconds(report, "standby_catch_up_seconds"),
         findSeconds(report, "catch_up_bound_seconds"),
         linkBytes / walBytes,

@@ -17,7 +17,7 @@ record CatchUpTraffic(Shape shape, long walBytesPerSecond, int linkMbps) {
   private static final int TENANT_COUNT = 10;
 
   static CatchUpTraffic of(Shape shape) {
-    return new CatchUpTraffic(shape, 500_000, shape == Shape.COUNTER ? 2 : 8);
+    return new CatchUpTraffic(shape, 500_000, shape == Shape.COUNTER ? 1 : 8);
   }
 
   /** Returns the options of {@code tallow bench} that generate this traffic. */
