@@ -53,7 +53,11 @@ final class PlanCommand extends Subcommand {
             tenants,
             getSettings(),
             new CapacityPlan.Conditions(
-                outage, replication, survey.getCapacity(), System.currentTimeMillis()));
+                outage,
+                replication,
+                survey.getCapacity(),
+                survey.getUncapturedWalBytes(),
+                System.currentTimeMillis()));
     if (plan.compressionRatio() == null) {
       System.err.println(
           "tallow: warning: no tenant wrote, so the plan holds no log; run this under normal load");

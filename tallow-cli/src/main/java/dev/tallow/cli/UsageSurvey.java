@@ -34,6 +34,7 @@ final class UsageSurvey {
   private final Map<String, TenantUsage.TableSizes> sizes = new TreeMap<>();
   private final Set<String> removedTenants = new HashSet<>();
   private @Nullable LinkCapacity capacity;
+  private long uncapturedWalBytes;
 
   UsageSurvey(Settings settings) {
     this.settings = settings;
@@ -41,6 +42,11 @@ final class UsageSurvey {
 
   @Nullable LinkCapacity getCapacity() {
     return capacity;
+  }
+
+  /** Returns the length of the source's WALs before enrolment, and zero after it. */
+  long getUncapturedWalBytes() {
+    return uncapturedWalBytes;
   }
 
   /**
@@ -59,10 +65,11 @@ final class UsageSurvey {
         System.err.println(
             "Sampling the source cluster's writes for "
                 + TextTable.formatSeconds(duration.toSeconds()));
+        boolean enrolled = !rates.isEmpty();
+        WriteSampler sampler = new WriteSampler(site, settings, SAMPLED_SERVER_COUNT);
         rates.clear();
-        rates.putAll(
-            new WriteSampler(site, settings, SAMPLED_SERVER_COUNT)
-                .measureRates(duration, executor));
+        rates.putAll(sampler.measureRates(duration, executor));
+        uncapturedWalBytes = enrolled ? 0 : sampler.measureWalBytes();
       }
       sizes.putAll(new TableSampler(site).measureNamespaces(settings, executor));
     } catch (IOException | ConfigException e) {
@@ -106,7 +113,7 @@ final class UsageSurvey {
                     name,
                     new TenantUsage.LogRates(
                         usage.rawBytesPerSecond(), usage.storedBytesPerSecond()));
-                sizes.put(name, new TenantUsage.TableSizes(0, usage.fullBytes(), 0));
+                sizes.put(name, new TenantUsage.TableSizes(0, usage.fullBytes(), 0, 0));
               }
             });
   }

@@ -111,18 +111,20 @@ public final class TableSampler {
       return new TenantUsage.TableSizes(
           sample.getRawBytes(),
           sample.computeStoredBytes(),
-          diskBytes > 0 ? diskBytes : sample.getRawBytes());
+          diskBytes > 0 ? diskBytes : sample.getRawBytes(),
+          1);
     }
     if (sample.getCellCount() == 0) {
       // A disabled table cannot be scanned, so its files stand for its full.
-      return new TenantUsage.TableSizes(diskBytes, diskBytes, diskBytes);
+      return new TenantUsage.TableSizes(diskBytes, diskBytes, diskBytes, 1);
     }
     double cellCount = estimateCellCount(files, storeFiles);
     double rawBytes = cellCount * sample.getRawBytes() / sample.getCellCount() + memStoreBytes;
     return new TenantUsage.TableSizes(
         Math.round(rawBytes),
         Math.round(rawBytes * sample.computeStoredBytes() / sample.getRawBytes()),
-        diskBytes + Math.round(memStoreBytes));
+        diskBytes + Math.round(memStoreBytes),
+        1);
   }
 
   /**

@@ -100,6 +100,14 @@ public final class WriteSampler {
     return computeRates(estimateRawBytes(counts, servers), (to - from) / 1000.0);
   }
 
+  /** Returns the length of the live and archived WALs, without their open blocks. */
+  public long measureWalBytes() throws IOException {
+    Path root = CommonFSUtils.getWALRootDir(site.getConfiguration());
+    FileSystem files = root.getFileSystem(site.getConfiguration());
+    return files.getContentSummary(new Path(root, HConstants.HREGION_LOGDIR_NAME)).getLength()
+        + files.getContentSummary(new Path(root, HConstants.HREGION_OLDLOGDIR_NAME)).getLength();
+  }
+
   private Map<RegionKey, Long> readWriteCounts() throws IOException {
     Map<RegionKey, Long> counts = new HashMap<>();
     try (Admin admin = site.getConnection().getAdmin()) {

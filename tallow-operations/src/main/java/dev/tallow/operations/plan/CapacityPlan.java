@@ -1,8 +1,6 @@
 package dev.tallow.operations.plan;
 
 import dev.tallow.common.config.BandwidthSchedule;
-import dev.tallow.common.config.CaptureSettings;
-import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.config.LinkSettings;
 import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Setting;
@@ -68,9 +66,9 @@ public record CapacityPlan(
   private static final int SPOOL_FILES_PER_TENANT = 20;
 
   /** Raw log per core with a full in flight, on 6 agents and 6 servers. */
-  private static final double AGENT_BYTES_PER_CORE_SECOND = 10e6;
+  private static final double AGENT_BYTES_PER_CORE_SECOND = 14e6;
 
-  private static final double SERVER_BYTES_PER_CORE_SECOND = 8e6;
+  private static final double SERVER_BYTES_PER_CORE_SECOND = 11e6;
   private static final double USABLE_CORES_PER_MACHINE = 2;
 
   /**
@@ -78,9 +76,14 @@ public record CapacityPlan(
    *
    * @param replication of the spool in HDFS
    * @param capacity null if the link was not measured
+   * @param uncapturedWalBytes the WALs that HBase has at enrolment, which cross the link as log
    */
   public record Conditions(
-      Duration outage, int replication, @Nullable LinkCapacity capacity, long now) {}
+      Duration outage,
+      int replication,
+      @Nullable LinkCapacity capacity,
+      long uncapturedWalBytes,
+      long now) {}
 
   public static CapacityPlan compute(
       List<TenantUsage> tenants, Settings settings, Conditions conditions) {
@@ -113,8 +116,11 @@ public record CapacityPlan(
         new CapBudget(Math.max(requiredCap, currentCap == null ? 0 : currentCap))
             .getMaxObjectBytes();
     int agentCount = computeMachineCount(rawRate / AGENT_BYTES_PER_CORE_SECOND);
-    double readSeconds =
-        (double) tables.rawBytes() / agentCount / settings.get(FullSettings.READ_RATE);
+    double walRatio =
+        rawRate > 0
+            ? storedRate / rawRate
+            : (double) tables.storedBytes() / Math.max(1, tables.rawBytes());
+    double enrolmentBytes = tables.storedBytes() + walRatio * conditions.uncapturedWalBytes();
     // Without the source cluster, only the sizes of fulls are known.
     boolean diskKnown = tables.diskBytes() > 0 || tables.storedBytes() == 0;
     return new CapacityPlan(
@@ -142,8 +148,8 @@ public record CapacityPlan(
         tables.storedBytes(),
         spareRate > 0
             ? Math.round(
-                Math.max(readSeconds, tables.storedBytes() / spareRate)
-                    + toSeconds(settings.get(CaptureSettings.SEAL_INTERVAL)))
+                EnrolmentEstimate.computeSeconds(
+                    tenants, settings, agentCount, enrolmentBytes / spareRate))
             : null,
         diskKnown ? streamDiskBytes(tenants, settings, PolicySettings.STANDBY).sum() : null,
         diskKnown ? streamDiskBytes(tenants, settings, PolicySettings.DRILL).max().orElse(0) : null,

@@ -14,12 +14,15 @@ public record TenantUsage(String name, LogRates log, TableSizes tables) {
    * @param storedBytes of a full
    * @param diskBytes in HBase, before HDFS replication
    */
-  public record TableSizes(long rawBytes, long storedBytes, long diskBytes) {
-    public static final TableSizes EMPTY = new TableSizes(0, 0, 0);
+  public record TableSizes(long rawBytes, long storedBytes, long diskBytes, int tableCount) {
+    public static final TableSizes EMPTY = new TableSizes(0, 0, 0, 0);
 
     public TableSizes plus(TableSizes other) {
       return new TableSizes(
-          rawBytes + other.rawBytes, storedBytes + other.storedBytes, diskBytes + other.diskBytes);
+          rawBytes + other.rawBytes,
+          storedBytes + other.storedBytes,
+          diskBytes + other.diskBytes,
+          tableCount + other.tableCount);
     }
   }
 }

@@ -1,9 +1,5 @@
 package dev.tallow.operations.status;
 
-import dev.tallow.remote.full.FullProgressReader;
-import dev.tallow.remote.full.FullProgress;
-import dev.tallow.common.store.CachedValue;
-import java.time.Duration;
 import com.google.common.collect.Iterables;
 import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Settings;
@@ -12,6 +8,7 @@ import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.CachedValue;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.remote.catalog.Backup;
@@ -23,8 +20,11 @@ import dev.tallow.remote.catalog.PendingBackfill;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.Suspects;
 import dev.tallow.remote.catalog.Window;
+import dev.tallow.remote.full.FullProgress;
+import dev.tallow.remote.full.FullProgressReader;
 import dev.tallow.remote.standby.StandbyStatus;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +56,14 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
     FullProgressReader fulls = new FullProgressReader(storage, catalog, settings, clock);
     this.reports =
         new TenantReports<>(
-            storage, clock, executor, new CatalogReporter(catalog, settings, clock, new CachedValue<>(clock, FULL_PROGRESS_INTERVAL, fulls::getProgress)));
+            storage,
+            clock,
+            executor,
+            new CatalogReporter(
+                catalog,
+                settings,
+                clock,
+                new CachedValue<>(clock, FULL_PROGRESS_INTERVAL, fulls::getProgress)));
   }
 
   public void publish(Ownership ownership) throws IOException {
@@ -88,7 +95,11 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
     return EventMerger.mergeEvents(reports.listEvents(tenant, limit), List.of(), limit);
   }
 
-  private record CatalogReporter(Catalog catalog, Supplier<Settings> settings, InstantSource clock, CachedValue<Map<String, FullProgress>> fullProgress)
+  private record CatalogReporter(
+      Catalog catalog,
+      Supplier<Settings> settings,
+      InstantSource clock,
+      CachedValue<Map<String, FullProgress>> fullProgress)
       implements TenantReports.Reporter<RemoteTenant> {
     @Override
     public Class<RemoteTenant[]> getArrayType() {
@@ -120,7 +131,8 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
       Gap lastGap = state.log().isEmpty() ? null : state.log().get(state.log().size() - 1).gap();
       boolean isLive = window != null && window.to() == state.logEnd();
       String runningFull = state.findRunningFull().map(Backup::id).orElse(null);
-      FullProgress baseline = isLive || runningFull == null ? null : fullProgress.get().get(runningFull);
+      FullProgress baseline =
+          isLive || runningFull == null ? null : fullProgress.get().get(runningFull);
       return new RemoteTenant(
           key,
           now,
@@ -138,7 +150,8 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
           measureUsage(id, state),
           describeSuspicion(state),
           state.controls(),
-          PendingBackfill.of(state), baseline == null ? null : baseline.etaSeconds());
+          PendingBackfill.of(state),
+          baseline == null ? null : baseline.etaSeconds());
     }
 
     private static RemoteTenant.@Nullable Suspicion describeSuspicion(CatalogState state) {

@@ -131,8 +131,11 @@ record TenantView(
   }
 
   /** A baseline takes effect only with the log up to its cut, so the slower of the two decides. */
-  private @Nullable Long estimateInTargetSeconds(State state, LinkStatus.@Nullable Backlog backlog) {
-    if (state == State.NEEDS_REBASELINE || stall != null || (remote != null && remote.awaitsProof())) {
+  private @Nullable Long estimateInTargetSeconds(
+      State state, LinkStatus.@Nullable Backlog backlog) {
+    if (state == State.NEEDS_REBASELINE
+        || stall != null
+        || (remote != null && remote.awaitsProof())) {
       return null;
     }
     if (state != State.BASELINING) {
@@ -226,9 +229,7 @@ record TenantView(
               + suspicion.disproof().cause(),
           "tallow backup list " + name);
     }
-    if (remote != null
-        && remote.needsRebaseline()
-        && remote.runningFull() == null) {
+    if (remote != null && remote.needsRebaseline() && remote.runningFull() == null) {
       return new Diagnosis(
           State.NEEDS_REBASELINE,
           "no chain reaches the end of the log",

@@ -35,7 +35,8 @@ final class FakeRemoteSite implements SiteReader<RemoteReport> {
             null,
             new RemoteTenant.Usage(0, 0, 0),
             null,
-            Controls.NONE, null,
+            Controls.NONE,
+            null,
             null);
     report = new RemoteReport(newLink(true), 0, List.of(), List.of(), List.of(tenant));
   }

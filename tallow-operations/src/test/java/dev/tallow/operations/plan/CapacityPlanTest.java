@@ -19,19 +19,24 @@ class CapacityPlanTest {
           new TenantUsage(
               "busy",
               new TenantUsage.LogRates(80e6, 40e6),
-              new TenantUsage.TableSizes(10 * TB, 4 * TB, 7 * TB)),
+              new TenantUsage.TableSizes(10 * TB, 4 * TB, 7 * TB, 100)),
           new TenantUsage(
               "idle",
               TenantUsage.LogRates.IDLE,
-              new TenantUsage.TableSizes(5 * TB, 2 * TB, 3 * TB)));
+              new TenantUsage.TableSizes(5 * TB, 2 * TB, 3 * TB, 2000)));
 
   private static CapacityPlan computePlan(Map<String, String> overrides, LinkCapacity capacity) {
+    return computePlan(overrides, capacity, 0);
+  }
+
+  private static CapacityPlan computePlan(
+      Map<String, String> overrides, LinkCapacity capacity, long uncapturedWalBytes) {
     Map<String, String> values = new HashMap<>(Map.of("link.bandwidth", "800Mbps"));
     values.putAll(overrides);
     return CapacityPlan.compute(
         TENANTS,
         new Settings(values),
-        new CapacityPlan.Conditions(Duration.ofHours(36), 3, capacity, 0));
+        new CapacityPlan.Conditions(Duration.ofHours(36), 3, capacity, uncapturedWalBytes, 0));
   }
 
   @Test
@@ -43,6 +48,17 @@ class CapacityPlanTest {
     assertThat(plan.catchUpSeconds()).isEqualTo(24 * 3600);
     assertThat(plan.firstProtectionSeconds()).isBetween(100_000L, 100_060L);
     assertThat(plan.currentCapBytes()).isNull();
+  }
+
+  @Test
+  void firstProtectionAwaitsTheExistingWalsAndThePacedSnapshots() {
+    assertThat(computePlan(Map.of(), null, 12 * TB).firstProtectionSeconds())
+        .isBetween(200_000L, 200_060L);
+    // 2,000 snapshots of 3 s, with pauses of a quarter of the time after the first 48 minutes.
+    assertThat(
+            computePlan(Map.of("link.bandwidth", "100Gbps", "full.read-rate", "1TB"), null)
+                .firstProtectionSeconds())
+        .isBetween(6780L, 6840L);
   }
 
   @Test

@@ -102,7 +102,8 @@ class EventMergerTest {
         null,
         new RemoteTenant.Usage(0, 0, 0),
         null,
-        Controls.NONE, null,
+        Controls.NONE,
+        null,
         null);
   }
 

@@ -1,6 +1,5 @@
 package dev.tallow.operations.status;
 
-import dev.tallow.remote.catalog.PendingBackfill;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -12,6 +11,7 @@ import dev.tallow.common.work.Stall;
 import dev.tallow.operations.status.RemoteTenant.Position;
 import dev.tallow.operations.status.Status.State;
 import dev.tallow.remote.catalog.Controls;
+import dev.tallow.remote.catalog.PendingBackfill;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.Window;
 import dev.tallow.source.spool.SpoolState;
@@ -390,7 +390,20 @@ class StatusMergerTest {
   private static RemoteTenant newBlockedCatalog(
       PendingBackfill backfill, String runningFull, Long baselineEtaSeconds) {
     return new RemoteTenant(
-        "acme@1", NOW, 0, false, false, new Window(1, OLD), false, runningFull,
-        new Position(RECENT, RECENT), null, USAGE, null, Controls.NONE, backfill, baselineEtaSeconds);
+        "acme@1",
+        NOW,
+        0,
+        false,
+        false,
+        new Window(1, OLD),
+        false,
+        runningFull,
+        new Position(RECENT, RECENT),
+        null,
+        USAGE,
+        null,
+        Controls.NONE,
+        backfill,
+        baselineEtaSeconds);
   }
 }

@@ -23,7 +23,14 @@ public record PendingBackfill(List<Window> cuts, long storedBytes, boolean block
             .flatMap(superseded -> superseded.parts().stream())
             .mapToLong(ObjectRef::size)
             .sum();
-    return cuts.isEmpty() ? null : new PendingBackfill(cuts, storedBytes, Chains.findLiveChain(state).filter(chain -> chain.lacksProof() && !NetSegments.hasLoss(chain)).isPresent());
+    return cuts.isEmpty()
+        ? null
+        : new PendingBackfill(
+            cuts,
+            storedBytes,
+            Chains.findLiveChain(state)
+                .filter(chain -> chain.lacksProof() && !NetSegments.hasLoss(chain))
+                .isPresent());
   }
 
   /** Returns the time up to which no cut is pending. */

@@ -11,8 +11,8 @@ import java.util.function.Supplier;
  * an agent that takes snapshots continuously pauses for the last fifth of each cycle. Cycles are
  * aligned to the clock, so all busy agents pause together. Thread-safe.
  */
-final class SnapshotGate {
-  private static final int PAUSES_PER_CYCLE = 5;
+public final class SnapshotGate {
+  public static final int PAUSES_PER_CYCLE = 5;
 
   private final Supplier<Settings> settings;
   private final InstantSource clock;
@@ -28,6 +28,11 @@ final class SnapshotGate {
     this.agentCount = agentCount;
   }
 
+  /** Returns how many snapshots one of {@code agentCount} agents takes at once. */
+  public static int computeAgentLimit(Settings settings, int agentCount) {
+    return Math.max(1, settings.get(FullSettings.CONCURRENCY) / agentCount);
+  }
+
   /** Returns whether a snapshot may start now; if so, the caller must {@link #leave}. */
   synchronized boolean tryEnter() {
     long now = clock.millis();
@@ -40,8 +45,8 @@ final class SnapshotGate {
     if (pause > 0 && now - busySince >= busyLimit && now % cycle >= busyLimit) {
       pausedUntil = now - now % cycle + cycle;
     }
-    int share = settings.get().get(FullSettings.CONCURRENCY) / agentCount.getAsInt();
-    if (now < pausedUntil || activeCount >= Math.max(1, share)) {
+    if (now < pausedUntil
+        || activeCount >= computeAgentLimit(settings.get(), agentCount.getAsInt())) {
       return false;
     }
     activeCount++;

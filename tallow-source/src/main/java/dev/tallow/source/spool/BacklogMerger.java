@@ -51,7 +51,10 @@ public final class BacklogMerger {
   public void runOnce(String tenant) throws IOException {
     TenantQueue queue = spool.open(tenant);
     SpoolState state = queue.getState();
-    List<SpoolState.Queued> waiting = listWaiting(tenant, state).stream().dropWhile(queued -> queue.isShipping(queued.segment())).toList();
+    List<SpoolState.Queued> waiting =
+        listWaiting(tenant, state).stream()
+            .dropWhile(queued -> queue.isShipping(queued.segment()))
+            .toList();
     if (divider.maybeDivide(tenant, state, waiting)) {
       return;
     }

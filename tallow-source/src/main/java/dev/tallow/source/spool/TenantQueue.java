@@ -234,7 +234,9 @@ public final class TenantQueue implements TenantSpool {
       List<Segment> inputs, List<ObjectRef> storedParts, List<SpoolChange> changes)
       throws IOException {
     boolean replaced =
-        commitParts(storedParts, state -> isQueued(state, inputs) && !isShipping(inputs.get(0)) ? changes : List.of());
+        commitParts(
+            storedParts,
+            state -> isQueued(state, inputs) && !isShipping(inputs.get(0)) ? changes : List.of());
     if (replaced) {
       files.delete(inputs.stream().flatMap(segment -> segment.parts().stream()).toList());
     }

@@ -1,18 +1,12 @@
 package dev.tallow.source.spool;
 
-import dev.tallow.common.link.LinkDownException;
-import dev.tallow.common.link.LogTransport;
-import dev.tallow.common.link.Shipment;
-import dev.tallow.common.link.Priorities;
-import dev.tallow.common.model.TenantId;
-import dev.tallow.source.ship.Shipper;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.config.Settings;
+import dev.tallow.common.link.LinkDownException;
+import dev.tallow.common.link.LogTransport;
+import dev.tallow.common.link.Priorities;
+import dev.tallow.common.link.Shipment;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.Event;
@@ -20,24 +14,30 @@ import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TableSchema;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.common.model.TimedOperation;
 import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.RunFormat;
+import dev.tallow.source.ship.Shipper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BacklogDividerTest {
   private static final String TENANT = "acme";
@@ -76,7 +76,14 @@ class BacklogDividerTest {
             settings,
             clock,
             new BacklogDivider(
-                spool, settings, tenant -> List.of(schema), tenant -> () -> { barrierListener.run(); return barrierTime; }));
+                spool,
+                settings,
+                tenant -> List.of(schema),
+                tenant ->
+                    () -> {
+                      barrierListener.run();
+                      return barrierTime;
+                    }));
     queue = spool.open(TENANT);
     queue.register();
   }
@@ -159,7 +166,14 @@ class BacklogDividerTest {
     sealPuts(60, rowCount);
     SilentTransport transport = new SilentTransport();
     Shipper shipper =
-        new Shipper(spool, new SingleMember(), transport, new Priorities(settings, clock), settings, clock, Runnable::run);
+        new Shipper(
+            spool,
+            new SingleMember(),
+            transport,
+            new Priorities(settings, clock),
+            settings,
+            clock,
+            Runnable::run);
     shipper.updateTenants();
     shipper.runOnce();
 

@@ -1,8 +1,8 @@
 package dev.tallow.bench;
 
-import dev.tallow.bench.catchup.CatchUpCommand;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.common.io.MoreFiles;
+import dev.tallow.bench.catchup.CatchUpCommand;
 import dev.tallow.bench.faults.FaultsCommand;
 import dev.tallow.bench.link.LinkCommand;
 import dev.tallow.common.config.ConfigException;
@@ -34,7 +34,8 @@ import picocli.CommandLine.Option;
     name = "tallow bench",
     description =
         "Measure a full beside live log, an outage and the catch-up on a temporary two-site cluster.",
-    footer = "'tallow bench catch-up' compares orders of catch-up, and 'tallow bench plot' draws the time series of earlier runs.")
+    footer =
+        "'tallow bench catch-up' compares orders of catch-up, 'tallow bench plan' checks estimates, and 'tallow bench plot' draws the time series of earlier runs.")
 public final class BenchMain implements Callable<Integer> {
   /**
    * The source, the repository's log and full, the standby and two restores each hold the table.
@@ -66,6 +67,9 @@ public final class BenchMain implements Callable<Integer> {
     }
     if (arguments.remove("catch-up")) {
       return new CatchUpCommand();
+    }
+    if (arguments.remove("plan")) {
+      return new PlanCheckCommand();
     }
     if (arguments.remove("faults")) {
       return new FaultsCommand();

@@ -1,6 +1,5 @@
 package dev.tallow.devcluster;
 
-import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.devcluster.packet.NetworkNamespace;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;

@@ -74,7 +74,9 @@ record NodeCommands(Installation installation, ClusterFiles files) {
     List<String> classpath = new ArrayList<>();
     Role role = node.role();
     Installation origin =
-        role == Role.LINK ? installation : files.spec().findDaemonInstallation().orElse(installation);
+        role == Role.LINK
+            ? installation
+            : files.spec().findDaemonInstallation().orElse(installation);
     if (role == Role.AGENT || role == Role.SERVER || role == Role.LINK) {
       String module = role == Role.LINK ? "devcluster" : "cli";
       classpath.add(copyIfRebuildable(origin.getJar(module)));

@@ -1,10 +1,10 @@
 package dev.tallow.devcluster;
 
-import org.jspecify.annotations.Nullable;
 import dev.tallow.common.config.Units;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 

@@ -148,7 +148,8 @@ public final class CatchUpCommand implements Callable<Integer> {
     Path log = Files.writeString(outputDirectory.resolve(name + ".log"), output.stderr());
     Files.writeString(outputDirectory.resolve(name + ".json"), output.stdout());
     if (output.exitCode() != 0) {
-      System.err.println("tallow: %s exited with code %d; see %s".formatted(name, output.exitCode(), log));
+      System.err.println(
+          "tallow: %s exited with code %d; see %s".formatted(name, output.exitCode(), log));
       return Optional.empty();
     }
     return Optional.of(

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * One system's catch-up on one shape. Times start when the link returns, and are null if the run
  * ended first.
  *
- * @param netBoundSeconds the outage's encoded net changes divided by the link's spare rate; null if live log leaves none
+ * @param netBoundSeconds the outage's encoded net changes divided by the link's spare rate; null if
+ *     live log leaves none
  * @param logBoundSeconds the same for all of its log
  * @param linkBytesPerWalByte from the start of the outage until the standbys have caught up
  * @param agentCores the mean of all agents together over that time
@@ -31,7 +32,8 @@ record CatchUpResult(
       "shape    system  in target: median    90%  worst  net bound  all log  bound  link/WAL  agent cores  checked rows";
 
   /** {@code report} is the output of {@code tallow bench --json}. */
-  static CatchUpResult of(CatchUpTraffic traffic, CatchUpCommand.Candidate system, JsonNode report) {
+  static CatchUpResult of(
+      CatchUpTraffic traffic, CatchUpCommand.Candidate system, JsonNode report) {
     double linkRate = traffic.linkMbps() * 1e6 / Byte.SIZE;
     double linkBytes = 0;
     double walBytes = 0;
@@ -71,7 +73,10 @@ record CatchUpResult(
   }
 
   private static double sumAgentCores(JsonNode period) {
-    return period.path("cost").path("cores").propertyStream()
+    return period
+        .path("cost")
+        .path("cores")
+        .propertyStream()
         .filter(process -> process.getKey().contains("agent"))
         .mapToDouble(process -> process.getValue().asDouble())
         .sum();

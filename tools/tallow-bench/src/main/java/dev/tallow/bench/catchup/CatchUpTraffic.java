@@ -47,7 +47,11 @@ record CatchUpTraffic(Shape shape, long walBytesPerSecond, int linkMbps) {
     for (Mutation mutation : traffic.generateNetChanges(walBytes, outage)) {
       for (List<Cell> family : mutation.getFamilyCellMap().values()) {
         family.forEach(
-            cell -> cells.addCell("data", CellConverter.fromHBase(cell, 0).withPosition(cell.getTimestamp(), cell.getTimestamp())));
+            cell ->
+                cells.addCell(
+                    "data",
+                    CellConverter.fromHBase(cell, 0)
+                        .withPosition(cell.getTimestamp(), cell.getTimestamp())));
       }
     }
     return cells.computeStoredBytes();

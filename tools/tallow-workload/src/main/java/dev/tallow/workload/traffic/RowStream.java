@@ -227,7 +227,9 @@ final class RowStream {
   }
 
   private boolean isTemporary(long sequence) {
-    return shape == Shape.QUEUE ? mutations != Mutations.INSERTS : mutations == Mutations.ALL && sequence % ROWS_PER_TEMPORARY_ROW == 0;
+    return shape == Shape.QUEUE
+        ? mutations != Mutations.INSERTS
+        : mutations == Mutations.ALL && sequence % ROWS_PER_TEMPORARY_ROW == 0;
   }
 
   private Row generateTemporaryRow(SplittableRandom random, long sequence, long timestamp) {
@@ -268,12 +270,16 @@ final class RowStream {
       }
       case MIXED ->
           generateCellRow(
-              random, sequence, sequence % 2 == 0 ? -1 : (int) (sequence % rowsPerBatch), timestamp);
+              random,
+              sequence,
+              sequence % 2 == 0 ? -1 : (int) (sequence % rowsPerBatch),
+              timestamp);
     };
   }
 
   /** Generates one cell, which overwrites the row {@code hotIndex}, or is a new row for -1. */
-  private Row generateCellRow(SplittableRandom random, long sequence, int hotIndex, long timestamp) {
+  private Row generateCellRow(
+      SplittableRandom random, long sequence, int hotIndex, long timestamp) {
     byte[] value;
     if (shape == Shape.COUNTER) {
       value = Bytes.toBytes(sequence / (hotIndex + 1));
@@ -282,8 +288,10 @@ final class RowStream {
       random.nextBytes(value);
     }
     boolean overwriting = hotIndex >= 0 && mutations != Mutations.INSERTS;
-    Put put = overwriting ? createPut(hotIndex, "-hot", timestamp) : createPut(sequence, "", timestamp);
-    return new Row(put.addColumn(FAMILY, Bytes.toBytes("value"), value), overwriting ? hotIndex : -1);
+    Put put =
+        overwriting ? createPut(hotIndex, "-hot", timestamp) : createPut(sequence, "", timestamp);
+    return new Row(
+        put.addColumn(FAMILY, Bytes.toBytes("value"), value), overwriting ? hotIndex : -1);
   }
 
   private Row generateYcsbRow(SplittableRandom random, long sequence, long timestamp) {

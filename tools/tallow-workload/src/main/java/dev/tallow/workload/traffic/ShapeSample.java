@@ -1,15 +1,15 @@
 package dev.tallow.workload.traffic;
 
-import org.apache.hadoop.hbase.util.Bytes;
-import org.apache.hadoop.hbase.client.Mutation;
 import java.time.Duration;
-import java.util.TreeMap;
-import java.util.Map;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.util.Bytes;
 
 /** The puts that a {@link TrafficWorkload} sends to one table, for use without a cluster. */
 public final class ShapeSample {

@@ -322,12 +322,7 @@ public final class TrafficWorkload implements Workload {
             .build();
     RecordedTable table = RecordedTable.create(source, descriptor, getRegionCount(plan, share));
     double rowBytes = RowStream.estimateRowBytes(shape);
-    int rowsPerBatch =
-        (int)
-            Math.max(
-                1,
-                computeBatchBytes(plan.walBytesPerSecond())
-                    / rowBytes);
+    int rowsPerBatch = (int) Math.max(1, computeBatchBytes(plan.walBytesPerSecond()) / rowBytes);
     List<RowStream> streams =
         IntStream.range(0, getWriterCount(plan))
             .mapToObj(writer -> new RowStream(shape, seed, writer, rowsPerBatch, plan.mutations()))
