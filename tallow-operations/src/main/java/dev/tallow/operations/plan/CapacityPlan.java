@@ -1,5 +1,6 @@
 package dev.tallow.operations.plan;
 
+import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.config.BandwidthSchedule;
 import dev.tallow.common.config.LinkSettings;
 import dev.tallow.common.config.PolicySettings;
@@ -63,7 +64,7 @@ public record CapacityPlan(
   private static final CapBudget REFERENCE_BUDGET = new CapBudget(1_000_000);
 
   /** A tenant's recent commits, and its segments that await merging. */
-  private static final int SPOOL_FILES_PER_TENANT = 20;
+  private static final int SPOOL_FILES_PER_TENANT = 25;
 
   /** Raw log per core with a full in flight, on 6 agents and 6 servers. */
   private static final double AGENT_BYTES_PER_CORE_SECOND = 14e6;
@@ -107,7 +108,8 @@ public record CapacityPlan(
     double spareRate = linkRate - storedRate;
 
     double outageSeconds = toSeconds(conditions.outage());
-    double backlog = storedRate * outageSeconds;
+    // Up to one seal interval of earlier log is still at the source when the link fails.
+    double backlog = storedRate * (outageSeconds + toSeconds(settings.get(CaptureSettings.SEAL_INTERVAL)));
     long requiredCap =
         Math.round(
             backlog * MARGIN * REFERENCE_BUDGET.capBytes() / REFERENCE_BUDGET.getQuotaBytes());

@@ -151,7 +151,7 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
           describeSuspicion(state),
           state.controls(),
           PendingBackfill.of(state),
-          baseline == null ? null : baseline.etaSeconds());
+          baseline);
     }
 
     private static RemoteTenant.@Nullable Suspicion describeSuspicion(CatalogState state) {

@@ -1,5 +1,6 @@
 package dev.tallow.operations.status;
 
+import dev.tallow.remote.full.FullProgress;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.Controls;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param standby null if the tenant's policy has no standby
  * @param usage rates over the last hour of log
  * @param backfill null unless cuts await backfill
- * @param baselineEtaSeconds null unless the recovery point awaits a full that makes progress
+ * @param baseline null unless the recovery point awaits a running full
  * @param suspicion null unless the repository holds a disproved chain
  */
 public record RemoteTenant(
@@ -38,7 +39,7 @@ public record RemoteTenant(
     @Nullable Suspicion suspicion,
     Controls controls,
     @Nullable PendingBackfill backfill,
-    @Nullable Long baselineEtaSeconds)
+    @Nullable FullProgress baseline)
     implements TenantReport {
 
   /** A stored report may lack {@code controls}. */
@@ -151,6 +152,6 @@ public record RemoteTenant(
         suspicion,
         controls,
         backfill,
-        baselineEtaSeconds);
+        baseline);
   }
 }

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param remoteReceiving whether any tenant's log has advanced within {@code maxLagMillis}
  * @param maxLagMillis the greatest lag of a working pipeline, and the time without progress after
  *     which a consumer is stalled
+ * @param baselineSeconds until its running baseline ends; null if unknown
  */
 record TenantView(
     String name,
@@ -38,7 +39,8 @@ record TenantView(
     @Nullable Stall stall,
     long now,
     long maxLagMillis,
-    Duration target) {
+    Duration target,
+    @Nullable Long baselineSeconds) {
 
   boolean isDropped() {
     if (getControls().isActiveBranch()) {
@@ -130,23 +132,14 @@ record TenantView(
         backfill == null ? null : Status.Backfill.of(backfill));
   }
 
-  /** A baseline takes effect only with the log up to its cut, so the slower of the two decides. */
-  private @Nullable Long estimateInTargetSeconds(
-      State state, LinkStatus.@Nullable Backlog backlog) {
-    if (state == State.NEEDS_REBASELINE
-        || stall != null
-        || (remote != null && remote.awaitsProof())) {
+  private @Nullable Long estimateInTargetSeconds(State state, LinkStatus.@Nullable Backlog backlog) {
+    if (state == State.NEEDS_REBASELINE || stall != null || remote == null || remote.awaitsProof()) {
       return null;
     }
-    if (state != State.BASELINING) {
+    if (remote.live()) {
       return backlog == null ? null : backlog.inTargetSeconds();
     }
-    Long baselineSeconds = remote == null ? null : remote.baselineEtaSeconds();
-    if (baselineSeconds == null || backlog == null) {
-      return baselineSeconds;
-    }
-    Long logSeconds = backlog.etaSeconds();
-    return logSeconds == null ? null : Math.max(baselineSeconds, logSeconds);
+    return state == State.BASELINING || state == State.CATCHING_UP ? baselineSeconds : null;
   }
 
   private Diagnosis diagnoseHold(Controls.Hold hold, @Nullable Instant syncPoint) {

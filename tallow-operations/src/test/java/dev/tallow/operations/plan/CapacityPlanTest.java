@@ -42,10 +42,10 @@ class CapacityPlanTest {
   @Test
   void plannedCapHoldsTheBacklogOfTheOutage() {
     CapacityPlan plan = computePlan(Map.of(), null);
-    assertThat(plan.backlogBytes()).isEqualTo(40_000_000L * 36 * 3600);
+    assertThat(plan.backlogBytes()).isEqualTo(40_000_000L * (36 * 3600 + 12));
     assertThat(new CapBudget(plan.requiredCapBytes()).getQuotaBytes())
         .isGreaterThan(plan.backlogBytes());
-    assertThat(plan.catchUpSeconds()).isEqualTo(24 * 3600);
+    assertThat(plan.catchUpSeconds()).isEqualTo(24 * 3600 + 8);
     assertThat(plan.firstProtectionSeconds()).isBetween(100_000L, 100_060L);
     assertThat(plan.currentCapBytes()).isNull();
   }
@@ -84,7 +84,7 @@ class CapacityPlanTest {
   void timesUseTheMeasuredCapacityOnlyIfTheLinkWasTheLimit() {
     CapacityPlan slow = computePlan(Map.of(), new LinkCapacity(50_000_000, 100_000_000, 0, true));
     assertThat(slow.linkLimited()).isTrue();
-    assertThat(slow.catchUpSeconds()).isEqualTo(144 * 3600);
+    assertThat(slow.catchUpSeconds()).isEqualTo(144 * 3600 + 48);
     assertThat(
             computePlan(Map.of(), new LinkCapacity(10_000_000, 100_000_000, 0, true))
                 .catchUpSeconds())
@@ -92,6 +92,6 @@ class CapacityPlanTest {
     assertThat(
             computePlan(Map.of(), new LinkCapacity(49_000_000, 50_000_000, 0, false))
                 .catchUpSeconds())
-        .isEqualTo(24 * 3600);
+        .isEqualTo(24 * 3600 + 8);
   }
 }

@@ -1,5 +1,6 @@
 package dev.tallow.operations.status;
 
+import dev.tallow.remote.full.FullProgress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -65,8 +66,7 @@ class StatusMergerTest {
   @Test
   void netChangesThatAwaitTheirProofNeedNoRebaseline() {
     RemoteTenant catalog =
-        newBlockedCatalog(
-            new PendingBackfill(List.of(new Window(OLD + 1, RECENT - 1)), 100, true), null, null);
+        newBlockedCatalog("acme", new Window(1, OLD), new PendingBackfill(List.of(new Window(OLD + 1, RECENT - 1)), 100, true), null);
 
     Status.Tenant tenant = merge(newSource(true, newQueue("acme", null)), catalog).tenants().get(0);
 
@@ -76,13 +76,28 @@ class StatusMergerTest {
   }
 
   @Test
-  void aTenantThatAwaitsABaselineIsBackInTargetWhenItEnds() {
+  void aBaselineEndsAfterTheWaitingLogAndTheSmallerBaselinesWhateverItsOwnRate() {
+    long spareRate = 20_000_000;
+    LinkStatus link =
+        new LinkStatus(true, 100_000_000, 100_000_000, Map.of(),
+            Map.of("small", new LinkStatus.Backlog(100 * spareRate, 100L, 1L)), null);
+
     Status status =
-        merge(newSource(true, newQueue("acme", null)), newBlockedCatalog(null, "full-1", 7200L));
+        StatusMerger.mergeReports(
+            null,
+            new RemoteReport(link, RECENT, List.of(), List.of(),
+                List.of(newBaseline("large", 400 * spareRate), newBaseline("small", 20 * spareRate))),
+            null, List.of(), SETTINGS, NOW);
 
     assertThat(status.tenants())
-        .extracting(Status.Tenant::state, Status.Tenant::inTargetSeconds)
-        .containsExactly(tuple(State.BASELINING, 7200L));
+        .extracting(Status.Tenant::name, Status.Tenant::inTargetSeconds)
+        .containsOnly(tuple("small", 110L), tuple("large", 310L));
+  }
+
+  /** Returns a tenant whose first full encodes to half its size, and has advanced very slowly. */
+  private static RemoteTenant newBaseline(String name, long remainingBytes) {
+    return newBlockedCatalog(name, null, null,
+        new FullProgress("full", new TenantId(name, 1), FullProgress.Phase.TRANSFERRING, remainingBytes + 2, 2, 1, 1, remainingBytes));
   }
 
   @Test
@@ -387,23 +402,8 @@ class StatusMergerTest {
   }
 
   /** Returns a catalog whose log is current, and whose recovery point is not. */
-  private static RemoteTenant newBlockedCatalog(
-      PendingBackfill backfill, String runningFull, Long baselineEtaSeconds) {
-    return new RemoteTenant(
-        "acme@1",
-        NOW,
-        0,
-        false,
-        false,
-        new Window(1, OLD),
-        false,
-        runningFull,
-        new Position(RECENT, RECENT),
-        null,
-        USAGE,
-        null,
-        Controls.NONE,
-        backfill,
-        baselineEtaSeconds);
+  private static RemoteTenant newBlockedCatalog(String name, Window window, PendingBackfill backfill, FullProgress baseline) {
+    return new RemoteTenant(name + "@1", NOW, 0, false, false, window, false, baseline == null ? null : baseline.backupId(),
+        new Position(RECENT, RECENT), null, USAGE, null, Controls.NONE, backfill, baseline);
   }
 }

@@ -1,5 +1,9 @@
 package dev.tallow.bench;
 
+import org.apache.hadoop.hbase.client.RegionInfo;
+import org.apache.hadoop.hbase.Size;
+import org.apache.hadoop.hbase.RegionMetrics;
+import org.apache.hadoop.hbase.ServerName;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.devcluster.DevCluster;
@@ -20,7 +24,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.apache.hadoop.fs.ContentSummary;
 import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 
@@ -149,12 +152,7 @@ final class PlanCheck {
     long cut = System.currentTimeMillis();
     recorder.waitUntilCurrent();
     flushTables(Site.REMOTE);
-    Path tables =
-        new Path(
-            cluster.loadConfiguration(Site.REMOTE).get(HConstants.HBASE_DIR),
-            HConstants.BASE_NAMESPACE_DIR);
-    addSize(
-        "standby", plan.path("standby_bytes"), summarizeDirectory(Site.REMOTE, tables).getLength());
+    addSize("standby", plan.path("standby_bytes"), measureStoreBytes(traffic.getTenants()));
     String namespace = cli.restoreTime(scenario.getLargeTenant(), cut);
     traffic
         .check(scenario.getLargeTenant(), testbed.remote(), namespace, Cut.at(cut))
@@ -162,7 +160,7 @@ final class PlanCheck {
     addSize(
         "largest drill",
         plan.path("drill_bytes"),
-        summarizeDirectory(Site.REMOTE, new Path(tables, namespace)).getLength());
+        measureStoreBytes(List.of(namespace)));
   }
 
   /**
@@ -205,6 +203,21 @@ final class PlanCheck {
     return directory
         .getFileSystem(testbed.getConnection(site).getConfiguration())
         .getContentSummary(directory);
+  }
+
+  /** Asks HBase, because a restored table's directory holds only links to its files. */
+  private long measureStoreBytes(List<String> namespaces) throws IOException {
+    double byteCount = 0;
+    try (Admin admin = testbed.remote().getAdmin()) {
+      for (ServerName server : admin.getRegionServers()) {
+        for (RegionMetrics region : admin.getRegionMetrics(server)) {
+          if (namespaces.contains(RegionInfo.getTable(region.getRegionName()).getNamespaceAsString())) {
+            byteCount += region.getStoreFileSize().get(Size.Unit.BYTE);
+          }
+        }
+      }
+    }
+    return Math.round(byteCount);
   }
 
   private void flushTables(Site site) throws IOException {
