@@ -1,7 +1,7 @@
 package dev.tallow.operations.plan;
 
-import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.config.BandwidthSchedule;
+import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.config.LinkSettings;
 import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Setting;
@@ -64,7 +64,10 @@ public record CapacityPlan(
   private static final CapBudget REFERENCE_BUDGET = new CapBudget(1_000_000);
 
   /** A tenant's recent commits, and its segments that await merging. */
-  private static final int SPOOL_FILES_PER_TENANT = 25;
+  private static final int SPOOL_FILES_PER_TENANT = 14;
+
+  /** The capture shards' batches and commits, and the plugin's records. */
+  private static final int SHARED_SPOOL_FILE_COUNT = 250;
 
   /** Raw log per core with a full in flight, on 6 agents and 6 servers. */
   private static final double AGENT_BYTES_PER_CORE_SECOND = 14e6;
@@ -109,7 +112,8 @@ public record CapacityPlan(
 
     double outageSeconds = toSeconds(conditions.outage());
     // Up to one seal interval of earlier log is still at the source when the link fails.
-    double backlog = storedRate * (outageSeconds + toSeconds(settings.get(CaptureSettings.SEAL_INTERVAL)));
+    double backlog =
+        storedRate * (outageSeconds + toSeconds(settings.get(CaptureSettings.SEAL_INTERVAL)));
     long requiredCap =
         Math.round(
             backlog * MARGIN * REFERENCE_BUDGET.capBytes() / REFERENCE_BUDGET.getQuotaBytes());
@@ -138,7 +142,8 @@ public record CapacityPlan(
         requiredCap,
         requiredCap * conditions.replication(),
         Math.round(rawRate * outageSeconds / Math.max(1, partBytes))
-            + (long) SPOOL_FILES_PER_TENANT * tenants.size(),
+            + (long) SPOOL_FILES_PER_TENANT * tenants.size()
+            + SHARED_SPOOL_FILE_COUNT,
         Math.round(estimates.stream().mapToDouble(RepositoryEstimate::maxBytes).sum()),
         Math.round(estimates.stream().mapToDouble(RepositoryEstimate::minBytes).sum()),
         Math.round(estimates.stream().mapToDouble(RepositoryEstimate::fileCount).sum()),

@@ -16,8 +16,8 @@ final class EnrolmentEstimate {
   private EnrolmentEstimate() {}
 
   /**
-   * Snapshots, reading and sending overlap, so the slowest decides. The first full awaits one seal
-   * of the log, and the last another.
+   * Snapshots, reading and sending overlap, so the slowest decides. Three seals of the log add to
+   * it: about two pass before the first snapshot, and one after the last.
    */
   static double computeSeconds(
       List<TenantUsage> tenants, Settings settings, int agentCount, double linkSeconds) {
@@ -26,7 +26,8 @@ final class EnrolmentEstimate {
             linkSeconds,
             rawBytes / agentCount / settings.get(FullSettings.READ_RATE),
             computeSnapshotSeconds(tenants, settings, agentCount))
-        + CapacityPlan.toSeconds(settings.get(CaptureSettings.SEAL_INTERVAL));
+        + SNAPSHOT_SECONDS
+        + 3 * CapacityPlan.toSeconds(settings.get(CaptureSettings.SEAL_INTERVAL));
   }
 
   /** One tenant's snapshots are taken one after the other. */

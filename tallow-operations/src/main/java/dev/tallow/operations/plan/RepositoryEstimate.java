@@ -1,7 +1,7 @@
 package dev.tallow.operations.plan;
 
-import dev.tallow.common.config.CatalogSettings;
 import dev.tallow.common.config.CaptureSettings;
+import dev.tallow.common.config.CatalogSettings;
 import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Settings;
@@ -20,7 +20,7 @@ record RepositoryEstimate(double maxBytes, double minBytes, double fileCount) {
   private static final double LOG_PART_BYTES = 64 << 20;
 
   /** Recent commits, the checkpoint and the key. */
-  private static final int CATALOG_FILE_COUNT = 25;
+  private static final int CATALOG_FILE_COUNT = 40;
 
   static RepositoryEstimate of(TenantUsage tenant, Settings settings) {
     String name = tenant.name();
@@ -55,7 +55,8 @@ record RepositoryEstimate(double maxBytes, double minBytes, double fileCount) {
 
   /** Each level of compaction holds, on average, half of the segments that it merges. */
   private static double computeSegmentCount(double logSeconds, Settings settings) {
-    double sealCount = logSeconds / CapacityPlan.toSeconds(settings.get(CaptureSettings.SEAL_INTERVAL));
+    double sealCount =
+        logSeconds / CapacityPlan.toSeconds(settings.get(CaptureSettings.SEAL_INTERVAL));
     int fanIn = settings.get(CatalogSettings.COMPACTION_FAN_IN);
     return sealCount <= fanIn ? sealCount : fanIn / 2.0 * Math.log(sealCount) / Math.log(fanIn);
   }

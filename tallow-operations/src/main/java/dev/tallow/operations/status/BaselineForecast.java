@@ -34,7 +34,9 @@ final class BaselineForecast {
               ? usage.storedBytesPerSecond() / usage.rawBytesPerSecond()
               : 1;
       return getRemainingBytes()
-          * (progress.doneBytes() > 0 ? (double) progress.linkBytes() / progress.doneBytes() : logRatio);
+          * (progress.doneBytes() > 0
+              ? (double) progress.linkBytes() / progress.doneBytes()
+              : logRatio);
     }
 
     /** A re-baseline sends only differences, so the rate of its comparison limits it. */
@@ -61,12 +63,16 @@ final class BaselineForecast {
         (name, tenant) -> {
           if (tenant.baseline() != null && spareRate > 0) {
             baselines.add(
-                new Baseline(name, tenant, tenant.baseline(), settings.get(PolicySettings.PRIORITY, name)));
+                new Baseline(
+                    name, tenant, tenant.baseline(), settings.get(PolicySettings.PRIORITY, name)));
           }
         });
     baselines.sort(
-        Comparator.comparingInt(Baseline::priority).reversed().thenComparingLong(Baseline::getRemainingBytes));
-    double bytesAhead = link.backlogs().values().stream().mapToDouble(LinkStatus.Backlog::bytes).sum();
+        Comparator.comparingInt(Baseline::priority)
+            .reversed()
+            .thenComparingLong(Baseline::getRemainingBytes));
+    double bytesAhead =
+        link.backlogs().values().stream().mapToDouble(LinkStatus.Backlog::bytes).sum();
     Map<String, Long> secondsByName = new HashMap<>();
     for (Baseline baseline : baselines) {
       bytesAhead += baseline.computeLinkBytes();

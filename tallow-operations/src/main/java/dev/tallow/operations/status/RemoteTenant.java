@@ -1,6 +1,5 @@
 package dev.tallow.operations.status;
 
-import dev.tallow.remote.full.FullProgress;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.Controls;
@@ -8,6 +7,7 @@ import dev.tallow.remote.catalog.Disproof;
 import dev.tallow.remote.catalog.PendingBackfill;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.Window;
+import dev.tallow.remote.full.FullProgress;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -64,7 +64,8 @@ public final class StatusMerger {
     }
     problems.addAll(StallReports.describeStalls(stalls));
     Map<String, Stall> oldestStalls = findOldestStalls(stalls);
-    Map<String, Long> baselineSeconds = requestedTenant == null ? BaselineForecast.predictEnds(catalogs, link, settings) : Map.of();
+    Map<String, Long> baselineSeconds =
+        requestedTenant == null ? BaselineForecast.predictEnds(catalogs, link, settings) : Map.of();
     List<Status.Tenant> tenants = new ArrayList<>();
     for (String name : Sets.union(queues.keySet(), catalogs.keySet())) {
       SourceTenant queue = queues.get(name);
@@ -93,7 +94,8 @@ public final class StatusMerger {
               oldestStalls.get(name),
               now,
               maxLagMillis,
-              settings.get(PolicySettings.TARGET, name), baselineSeconds.get(name));
+              settings.get(PolicySettings.TARGET, name),
+              baselineSeconds.get(name));
       tenants.add(view.buildStatus());
     }
     tenants.sort(WORST_FIRST);

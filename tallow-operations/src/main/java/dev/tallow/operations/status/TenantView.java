@@ -132,8 +132,12 @@ record TenantView(
         backfill == null ? null : Status.Backfill.of(backfill));
   }
 
-  private @Nullable Long estimateInTargetSeconds(State state, LinkStatus.@Nullable Backlog backlog) {
-    if (state == State.NEEDS_REBASELINE || stall != null || remote == null || remote.awaitsProof()) {
+  private @Nullable Long estimateInTargetSeconds(
+      State state, LinkStatus.@Nullable Backlog backlog) {
+    if (state == State.NEEDS_REBASELINE
+        || stall != null
+        || remote == null
+        || remote.awaitsProof()) {
       return null;
     }
     if (remote.live()) {

@@ -1,6 +1,5 @@
 package dev.tallow.operations.status;
 
-import dev.tallow.remote.full.FullProgress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -15,6 +14,7 @@ import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.PendingBackfill;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.Window;
+import dev.tallow.remote.full.FullProgress;
 import dev.tallow.source.spool.SpoolState;
 import java.time.Duration;
 import java.util.List;
@@ -66,7 +66,11 @@ class StatusMergerTest {
   @Test
   void netChangesThatAwaitTheirProofNeedNoRebaseline() {
     RemoteTenant catalog =
-        newBlockedCatalog("acme", new Window(1, OLD), new PendingBackfill(List.of(new Window(OLD + 1, RECENT - 1)), 100, true), null);
+        newBlockedCatalog(
+            "acme",
+            new Window(1, OLD),
+            new PendingBackfill(List.of(new Window(OLD + 1, RECENT - 1)), 100, true),
+            null);
 
     Status.Tenant tenant = merge(newSource(true, newQueue("acme", null)), catalog).tenants().get(0);
 
@@ -79,15 +83,28 @@ class StatusMergerTest {
   void aBaselineEndsAfterTheWaitingLogAndTheSmallerBaselinesWhateverItsOwnRate() {
     long spareRate = 20_000_000;
     LinkStatus link =
-        new LinkStatus(true, 100_000_000, 100_000_000, Map.of(),
-            Map.of("small", new LinkStatus.Backlog(100 * spareRate, 100L, 1L)), null);
+        new LinkStatus(
+            true,
+            100_000_000,
+            100_000_000,
+            Map.of(),
+            Map.of("small", new LinkStatus.Backlog(100 * spareRate, 100L, 1L)),
+            null);
 
     Status status =
         StatusMerger.mergeReports(
             null,
-            new RemoteReport(link, RECENT, List.of(), List.of(),
-                List.of(newBaseline("large", 400 * spareRate), newBaseline("small", 20 * spareRate))),
-            null, List.of(), SETTINGS, NOW);
+            new RemoteReport(
+                link,
+                RECENT,
+                List.of(),
+                List.of(),
+                List.of(
+                    newBaseline("large", 400 * spareRate), newBaseline("small", 20 * spareRate))),
+            null,
+            List.of(),
+            SETTINGS,
+            NOW);
 
     assertThat(status.tenants())
         .extracting(Status.Tenant::name, Status.Tenant::inTargetSeconds)
@@ -96,8 +113,19 @@ class StatusMergerTest {
 
   /** Returns a tenant whose first full encodes to half its size, and has advanced very slowly. */
   private static RemoteTenant newBaseline(String name, long remainingBytes) {
-    return newBlockedCatalog(name, null, null,
-        new FullProgress("full", new TenantId(name, 1), FullProgress.Phase.TRANSFERRING, remainingBytes + 2, 2, 1, 1, remainingBytes));
+    return newBlockedCatalog(
+        name,
+        null,
+        null,
+        new FullProgress(
+            "full",
+            new TenantId(name, 1),
+            FullProgress.Phase.TRANSFERRING,
+            remainingBytes + 2,
+            2,
+            1,
+            1,
+            remainingBytes));
   }
 
   @Test
@@ -402,8 +430,23 @@ class StatusMergerTest {
   }
 
   /** Returns a catalog whose log is current, and whose recovery point is not. */
-  private static RemoteTenant newBlockedCatalog(String name, Window window, PendingBackfill backfill, FullProgress baseline) {
-    return new RemoteTenant(name + "@1", NOW, 0, false, false, window, false, baseline == null ? null : baseline.backupId(),
-        new Position(RECENT, RECENT), null, USAGE, null, Controls.NONE, backfill, baseline);
+  private static RemoteTenant newBlockedCatalog(
+      String name, Window window, PendingBackfill backfill, FullProgress baseline) {
+    return new RemoteTenant(
+        name + "@1",
+        NOW,
+        0,
+        false,
+        false,
+        window,
+        false,
+        baseline == null ? null : baseline.backupId(),
+        new Position(RECENT, RECENT),
+        null,
+        USAGE,
+        null,
+        Controls.NONE,
+        backfill,
+        baseline);
   }
 }

@@ -1,9 +1,5 @@
 package dev.tallow.bench;
 
-import org.apache.hadoop.hbase.client.RegionInfo;
-import org.apache.hadoop.hbase.Size;
-import org.apache.hadoop.hbase.RegionMetrics;
-import org.apache.hadoop.hbase.ServerName;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.devcluster.DevCluster;
@@ -24,8 +20,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.apache.hadoop.fs.ContentSummary;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.RegionMetrics;
+import org.apache.hadoop.hbase.ServerName;
+import org.apache.hadoop.hbase.Size;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.RegionInfo;
 
 /** Measures what {@code tallow plan} estimates, on a cluster whose agents have never run. */
 final class PlanCheck {
@@ -157,10 +157,7 @@ final class PlanCheck {
     traffic
         .check(scenario.getLargeTenant(), testbed.remote(), namespace, Cut.at(cut))
         .requireValid();
-    addSize(
-        "largest drill",
-        plan.path("drill_bytes"),
-        measureStoreBytes(List.of(namespace)));
+    addSize("largest drill", plan.path("drill_bytes"), measureStoreBytes(List.of(namespace)));
   }
 
   /**
@@ -211,7 +208,8 @@ final class PlanCheck {
     try (Admin admin = testbed.remote().getAdmin()) {
       for (ServerName server : admin.getRegionServers()) {
         for (RegionMetrics region : admin.getRegionMetrics(server)) {
-          if (namespaces.contains(RegionInfo.getTable(region.getRegionName()).getNamespaceAsString())) {
+          if (namespaces.contains(
+              RegionInfo.getTable(region.getRegionName()).getNamespaceAsString())) {
             byteCount += region.getStoreFileSize().get(Size.Unit.BYTE);
           }
         }
