@@ -153,6 +153,18 @@ final class HdfsObjectStore extends StagedObjectStore {
 
   @Override
   public byte[] read(String name) throws IOException {
+    try {
+      return readFile(name);
+    } catch (IOException e) {
+      // A stream that waited for a DataNode finds that the object was replaced meanwhile.
+      if (!String.valueOf(e.getMessage()).startsWith("Blocklist for ")) {
+        throw e;
+      }
+      return readFile(name);
+    }
+  }
+
+  private byte[] readFile(String name) throws IOException {
     try (FSDataInputStream input = fileSystem.open(resolve(name))) {
       return input.readAllBytes();
     } catch (EOFException e) {
