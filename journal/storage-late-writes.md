@@ -62,3 +62,11 @@ it also lacks log that it had confirmed.
 
 One gap keeps the wrong cause, in about 1 of 1,000 seeds. If the spool's copy precedes the drop and re-creation of a namespace, the source
 releases the new tenant's first log as the old tenant's, and the remote site takes that for log that it had confirmed. The range is right.
+
+## A drop that the master did not repeat
+
+On two cores a cluster test failed once: after a spool rollback, a namespace that had been created again kept its predecessor's id,
+whose catalog accepts nothing. The master repeats a lost drop only if it knows the earlier directory's inode id. HBase calls
+`postCreateNamespace` after validation, possibly before that directory exists, and the id was then recorded as unknown. This cause is inferred
+from HBase's source; the logs show only the missing drop. The hook now waits for the directory. Independently, an agent ends
+a queue's id if the namespace has a later recorded one.

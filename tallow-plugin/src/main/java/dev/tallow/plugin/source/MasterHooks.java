@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
@@ -45,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * own validation and runs again after a crash.
  */
 final class MasterHooks implements MasterObserver {
-  private static final long NAMESPACE_DROP_TIMEOUT_MILLIS = 10_000;
+  private static final long DIRECTORY_TIMEOUT_MILLIS = 10_000;
 
   private final MasterServices master;
   private @Nullable MasterJournal journal;
@@ -75,10 +76,16 @@ final class MasterHooks implements MasterObserver {
     runHook(namespace.getName(), () -> recordDropIfMissing(namespace.getName()));
   }
 
+  /** HBase may call this before it creates the directory, whose id reveals a lost drop later. */
   @Override
   public void postCreateNamespace(
       ObserverContext<MasterCoprocessorEnvironment> context, NamespaceDescriptor namespace) {
-    runHook(namespace.getName(), () -> getJournal().defineNamespaces(List.of(namespace)));
+    runHook(
+        namespace.getName(),
+        () -> {
+          waitForDirectory(() -> hasDirectory(namespace.getName()));
+          getJournal().defineNamespaces(List.of(namespace));
+        });
   }
 
   @Override
@@ -96,10 +103,7 @@ final class MasterHooks implements MasterObserver {
     runHook(
         namespace,
         () -> {
-          long deadline = System.currentTimeMillis() + NAMESPACE_DROP_TIMEOUT_MILLIS;
-          while (hasDirectory(namespace) && System.currentTimeMillis() < deadline) {
-            Thread.sleep(10);
-          }
+          waitForDirectory(() -> !hasDirectory(namespace));
           getJournal().dropNamespace(namespace);
         });
   }
@@ -389,6 +393,13 @@ final class MasterHooks implements MasterObserver {
   private void recordDropIfMissing(String namespace) {
     if (!hasDirectory(namespace)) {
       getJournal().dropNamespace(namespace);
+    }
+  }
+
+  private static void waitForDirectory(BooleanSupplier condition) throws InterruptedException {
+    long deadline = System.currentTimeMillis() + DIRECTORY_TIMEOUT_MILLIS;
+    while (!condition.getAsBoolean() && System.currentTimeMillis() < deadline) {
+      Thread.sleep(10);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tallow.source.sequence;
 
+import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.source.capture.CaptureClock;
 import dev.tallow.source.capture.Shards;
@@ -15,9 +16,13 @@ import org.jspecify.annotations.Nullable;
  * spool is lost. Not thread-safe.
  *
  * <p>The queue's id may belong to a dropped namespace of the same name. So it is recorded only once
- * capture has passed the moment at which the namespace id was read, with no drop left to seal.
+ * capture has passed the moment at which the namespace id was read, with no drop left to seal. If
+ * the namespace has a later id by then, the spool has lost the drop, and the queue gets one.
  */
 final class TenantIdentity {
+  private static final Gap LOST_DROP =
+      new Gap(Gap.Cause.CAPTURE_LOSS, "an older copy of the spool lacks the namespace's drop");
+
   private final String name;
   private final WalSource source;
   private final Shards shards;
@@ -63,8 +68,18 @@ final class TenantIdentity {
       SpoolState state = queue.refresh();
       if (tenant.equals(state.tenant())
           && timeline.findDropTime(state.sealedTo(), Long.MAX_VALUE).isEmpty()) {
-        source.recordTenantId(tenant, candidate.namespaceId());
-        recordedTenant = tenant;
+        long namespaceId = candidate.namespaceId();
+        candidate = null;
+        if (source.findIncarnation(name, namespaceId).orElse(0) > tenant.incarnation()) {
+          // The queued log may hold writes of the later namespace.
+          queue.evict(LOST_DROP);
+          if (tenant.equals(queue.getState().tenant())) {
+            queue.discard(state.sealedTo(), true);
+          }
+        } else {
+          source.recordTenantId(tenant, namespaceId);
+          recordedTenant = tenant;
+        }
       }
     }
   }

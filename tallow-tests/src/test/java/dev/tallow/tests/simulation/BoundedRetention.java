@@ -73,7 +73,7 @@ final class BoundedRetention extends Invariant {
 
   /** An older spool releases the tenant's first log as its predecessor's, whose drop it lacks. */
   private boolean followsLostDrop(TenantId tenant) throws IOException {
-    return simulation.cluster.repeatedDrops.contains(tenant.name())
+    return simulation.cluster.lostDrops.contains(tenant.name())
         && simulation.repository.listTenants().stream()
             .anyMatch(other -> other.name().equals(tenant.name()) && other.compareTo(tenant) < 0);
   }

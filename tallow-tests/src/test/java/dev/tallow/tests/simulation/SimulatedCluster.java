@@ -36,8 +36,10 @@ final class SimulatedCluster {
 
   final Map<TenantId, SpoolState.Mode> modes = new HashMap<>();
 
-  /** The namespaces whose drop was journaled again after a swap of the spool. */
-  final Set<String> repeatedDrops = new LinkedHashSet<>();
+  /** The namespaces whose drop an older spool lacks. */
+  final Set<String> lostDrops = new LinkedHashSet<>();
+
+  boolean repeatsDrops = true;
 
   private final Map<SimulatedRegionServer, Long> retirementTimes = new LinkedHashMap<>();
   private final Scheduler scheduler;
@@ -136,8 +138,10 @@ final class SimulatedCluster {
                 copyTime > 0
                     && entry.payload().equals(new WalEntry.Change(new Operation.DropNamespace())))
         .map(WalEntry::tenant)
-        .forEach(repeatedDrops::add);
-    repeatedDrops.forEach(tenant -> journal(tenant, null, new Operation.DropNamespace()));
+        .forEach(lostDrops::add);
+    if (repeatsDrops) {
+      lostDrops.forEach(tenant -> journal(tenant, null, new Operation.DropNamespace()));
+    }
     tables.forEach(
         (name, table) ->
             journal(name, null, new Operation.DefineNamespace(table.history().getSettings())));
@@ -390,11 +394,15 @@ final class SimulatedCluster {
       scheduler.count("truncate");
       createTable(table);
     } else {
-      scheduler.count("namespace drop");
-      clearTable(table, new Operation.DropTable(NamespaceHistory.TABLE));
-      journal(name, null, new Operation.DropNamespace());
-      tables.remove(name);
-      scheduler.schedule(scheduler.drawMillis(3), () -> createNamespace(name));
+      recreateNamespace(name);
     }
+  }
+
+  void recreateNamespace(String name) {
+    scheduler.count("namespace drop");
+    clearTable(tables.get(name), new Operation.DropTable(NamespaceHistory.TABLE));
+    journal(name, null, new Operation.DropNamespace());
+    tables.remove(name);
+    scheduler.schedule(scheduler.drawMillis(3), () -> createNamespace(name));
   }
 }

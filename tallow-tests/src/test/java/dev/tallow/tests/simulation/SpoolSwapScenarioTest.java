@@ -11,14 +11,20 @@ import dev.tallow.source.spool.TenantSpool;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** An operator changes a tenant's mode, and a copy from before that replaces the spool. */
+/** A tenant's mode or id changes, and a copy from before that replaces the spool. */
 @ExtendWith(SimulationLogging.class)
 class SpoolSwapScenarioTest {
   private static final String TENANT = "n1";
+  private static final Scenario SCENARIO =
+      Scenario.createFaultFree(1, 0, false)
+          .withTotalTicks(80)
+          .withFeatures(Scenario.Feature.SPOOL_SWAP);
 
   @ParameterizedTest
   @CsvSource({
@@ -31,9 +37,7 @@ class SpoolSwapScenarioTest {
   })
   void tenantKeepsItsMode(long copyMillis, Mode earlierMode, Mode expectedMode) {
     Simulation.run(
-        Scenario.createFaultFree(1, 0, false)
-            .withTotalTicks(80)
-            .withFeatures(Scenario.Feature.SPOOL_SWAP),
+        SCENARIO,
         simulation -> {
           Scheduler scheduler = simulation.scheduler;
           simulation.onceExcluded.add(TENANT);
@@ -47,6 +51,25 @@ class SpoolSwapScenarioTest {
               () -> simulation.spoolSwap.swapStore(simulation.cluster::restoreServerRecords));
           scheduler.schedule(79_000, () -> assertMode(simulation, expectedMode));
         });
+  }
+
+  @Test
+  void recreatedNamespaceRecoversAlthoughTheMasterDoesNotRepeatItsDrop() {
+    Map<String, Long> counts =
+        Simulation.run(
+            SCENARIO,
+            simulation -> {
+              Scheduler scheduler = simulation.scheduler;
+              SimulatedCluster cluster = simulation.cluster;
+              scheduler.schedule(15_000, simulation.spoolSwap::takeCopy);
+              scheduler.schedule(16_000, () -> cluster.recreateNamespace(TENANT));
+              cluster.repeatsDrops = false;
+              scheduler.schedule(
+                  30_000, () -> simulation.spoolSwap.swapStore(cluster::restoreServerRecords));
+              scheduler.schedule(79_000, () -> assertMode(simulation, Mode.ACTIVE));
+            });
+
+    assertThat(counts).containsKeys("namespace drop", "old spool");
   }
 
   private static void assertMode(Simulation simulation, Mode expectedMode) throws IOException {
