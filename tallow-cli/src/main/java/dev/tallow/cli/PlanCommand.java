@@ -107,12 +107,18 @@ final class PlanCommand extends Subcommand {
                     Units.formatSize(plan.minRepositoryBytes()),
                     Units.formatSize(plan.repositoryBytes()),
                     plan.repositoryFileCount()))
-        .addRow("Standby", TextTable.formatSize(plan.standbyBytes()) + " before replication")
-        .addRow("Largest drill", TextTable.formatSize(plan.drillBytes()) + " before replication")
+        .addRow("Standby", formatDiskSize(plan.standbyBytes()))
+        .addRow("Largest drill", formatDiskSize(plan.drillBytes()))
         .addRow(
             "Machines of 4 cores",
             plan.agentMachineCount() + " agents, " + plan.serverMachineCount() + " servers")
         .toString();
+  }
+
+  private static String formatDiskSize(@Nullable Long byteCount) {
+    return byteCount == null
+        ? "unknown: the source cluster's tables could not be read"
+        : Units.formatSize(byteCount) + " before replication";
   }
 
   private static String formatLinkTime(@Nullable Long seconds) {

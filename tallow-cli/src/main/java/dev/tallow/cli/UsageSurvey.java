@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class UsageSurvey {
   private static final Duration DEFAULT_SAMPLE = Duration.ofMinutes(1);
   private static final int SAMPLED_SERVER_COUNT = 16;
+  private static final int THREAD_COUNT = 32;
 
   private final Settings settings;
   private final Map<String, TenantUsage.LogRates> rates = new HashMap<>();
@@ -59,7 +60,7 @@ final class UsageSurvey {
         sample != null || rates.values().stream().allMatch(log -> log.rawRate() == 0);
     try (TaskRunner tasks = new TaskRunner();
         HBaseSite site = HBaseSite.loadInteractive(settings, SiteSettings.SOURCE_HBASE_CONFIG)) {
-      Executor executor = tasks.newExecutor("plan", SAMPLED_SERVER_COUNT);
+      Executor executor = tasks.newExecutor("plan", THREAD_COUNT);
       if (sampling) {
         Duration duration = Objects.requireNonNullElse(sample, DEFAULT_SAMPLE);
         System.err.println(
@@ -71,6 +72,7 @@ final class UsageSurvey {
         rates.putAll(sampler.measureRates(duration, executor));
         uncapturedWalBytes = enrolled ? 0 : sampler.measureWalBytes();
       }
+      System.err.println("Sampling the source cluster's tables");
       sizes.putAll(new TableSampler(site).measureNamespaces(settings, executor));
     } catch (IOException | ConfigException e) {
       if (sampling) {

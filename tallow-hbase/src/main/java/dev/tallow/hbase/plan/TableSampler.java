@@ -1,5 +1,6 @@
 package dev.tallow.hbase.plan;
 
+import com.google.common.primitives.Ints;
 import dev.tallow.common.config.SelectionSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.store.IoFutures;
@@ -50,7 +51,9 @@ import org.slf4j.LoggerFactory;
 public final class TableSampler {
   private static final Logger LOG = LoggerFactory.getLogger(TableSampler.class);
   private static final int SAMPLED_REGION_COUNT = 8;
-  private static final int SAMPLE_BYTES = 8 << 20;
+  private static final int MIN_TABLE_SAMPLE_BYTES = 1 << 20;
+  private static final int MAX_TABLE_SAMPLE_BYTES = 8 << 20;
+  private static final int TOTAL_SAMPLE_BYTES = 512 << 20;
 
   private final HBaseSite site;
 
@@ -67,13 +70,15 @@ public final class TableSampler {
       Stream.of(admin.listNamespaces())
           .filter(name -> SelectionSettings.isIncluded(settings, name))
           .forEach(name -> sizes.put(name, TenantUsage.TableSizes.EMPTY));
-      for (TableName table : admin.listTableNames()) {
+      TableName[] tables = admin.listTableNames();
+      int sampleBytes = Ints.constrainToRange(TOTAL_SAMPLE_BYTES / Math.max(1, tables.length), MIN_TABLE_SAMPLE_BYTES, MAX_TABLE_SAMPLE_BYTES);
+      for (TableName table : tables) {
         if (sizes.containsKey(table.getNamespaceAsString())) {
           calls.add(
               () ->
                   sizes.merge(
                       table.getNamespaceAsString(),
-                      measureTable(table),
+                      measureTable(table, sampleBytes),
                       TenantUsage.TableSizes::plus));
         }
       }
@@ -82,7 +87,7 @@ public final class TableSampler {
     return sizes;
   }
 
-  private TenantUsage.TableSizes measureTable(TableName table) throws IOException {
+  private TenantUsage.TableSizes measureTable(TableName table, int sampleBytes) throws IOException {
     Path root = CommonFSUtils.getRootDir(site.getConfiguration());
     FileSystem files = root.getFileSystem(site.getConfiguration());
     List<FileStatus> storeFiles = listStoreFiles(files, CommonFSUtils.getTableDir(root, table));
@@ -96,11 +101,13 @@ public final class TableSampler {
         exhausted = regions.size() <= SAMPLED_REGION_COUNT;
         List<RegionInfo> sampled = selectEvenly(regions, SAMPLED_REGION_COUNT);
         for (RegionInfo region : sampled) {
-          exhausted &=
-              scanRegion(region, sample, sample.getRawBytes() + SAMPLE_BYTES / sampled.size());
+          exhausted &= scanRegion(region, sample, sampleBytes / sampled.size());
         }
-        memStoreBytes = measureMemStores(admin, table);
+        memStoreBytes = exhausted ? 0 : measureMemStores(admin, table);
       }
+    } catch (IOException e) {
+      LOG.warn("table {} cannot be sampled, so its files stand for its size: {}", table, e.toString());
+      exhausted = false;
     }
     long fileBytes = sumLengths(storeFiles);
     long diskBytes =
@@ -127,12 +134,10 @@ public final class TableSampler {
         1);
   }
 
-  /**
-   * Adds cells until {@code sample} has {@code limitBytes}, and returns whether the region has no
-   * more.
-   */
-  private boolean scanRegion(RegionInfo region, CellSample sample, long limitBytes)
+  /** Adds about {@code byteCount} bytes of cells, and returns whether the region has no more. */
+  private boolean scanRegion(RegionInfo region, CellSample sample, int byteCount)
       throws IOException {
+    long limitBytes = sample.getRawBytes() + byteCount;
     Scan scan =
         new Scan()
             .withStartRow(region.getStartKey())
@@ -140,7 +145,7 @@ public final class TableSampler {
             .readAllVersions()
             .setCacheBlocks(false)
             .setAllowPartialResults(true)
-            .setMaxResultSize(SAMPLE_BYTES / SAMPLED_REGION_COUNT);
+            .setMaxResultSize(byteCount);
     try (Table table = site.getConnection().getTable(region.getTable());
         ResultScanner scanner = table.getScanner(scan)) {
       while (sample.getRawBytes() < limitBytes) {
