@@ -36,6 +36,7 @@ the [manual](../README.md#documentation) describes the present.
 
 ## Link and catch-up
 
+- [Catch-up against its bound, the previous release and replication](catch-up-comparison.md)
 - [Net changes first](catch-up-net-changes.md)
 - [Encoding for the link](encoding-link-bytes.md)
 - [One tenant above the link's rate, among 400](isolation-400-tenants.md)

@@ -68,9 +68,9 @@ The figures are in docs/performance.md.
   and 1.1: its backlog is decoded once more and never encoded. Two runs each, on a busy machine.
 - The mix sent 5% more on the cluster although it stored the same bytes. The probable cause is older than
   this work: a head segment that takes three seal intervals to send makes the queue look stalled, and the merger
-  then replaces parts that have already crossed.
+  then replaces parts that have already crossed. That is fixed.
 - Windows end at 4 GiB of cells. A tenant that overwrites a far larger key set evenly gains little.
-- Stock replication was not measured on this traffic.
+- [The comparison](catch-up-comparison.md) has the previous release and stock replication.
 
 ## Eviction
 

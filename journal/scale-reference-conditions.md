@@ -20,7 +20,7 @@ byte counters, so `link_bytes` in that file is valid only from second 1038.
 | HBase's recovery + 30 s through one fault | agent paused: 44 and 58 s; server paused: 25 and 44 s | Missed. The session timeout of 15 s adds to the usual 17 s before a successor starts. |
 | 95% of plain TCP's 782 Mbps; 90% at 0.1% loss and above | 761 to 774 Mbps | Met by the transport; see [packet loss](link-packet-loss.md). |
 | 0.44 link bytes per WAL byte | 0.441, against 0.439 | Unchanged. |
-| catch-up within 1.1 times the link's bound | 101 s against 68 s | Missed. About 10 s pass before the first byte, which matters in an outage of two minutes. |
+| catch-up within 1.1 times the link's bound | 101 s against 68 s | Missed. The link returned about 8 s after the clock had started, so it took 93 s; see [the comparison](catch-up-comparison.md). |
 | weekly full at 1 GB/s | about 255 MB/s after the snapshot | Missed; see [parallel comparison](fulls-parallel-comparison.md). |
 | restore at 1.2 GB/s, standby catch-up at 500 MB/s | 100 to 390 MB/s; 176 MB/s on one machine | Missed; see [purge cost](standby-purge-cost.md). |
 | half the CPU | 11.8 cores against 11.2, with about 20% more full data per second; 13.2 in the large run | Missed. At 10 MB/s the cost did halve, from 3.95 to 2.08 cores, so the cost per byte dominates here; see [metadata calls](cost-metadata-calls.md). |

@@ -71,7 +71,11 @@ public final class TableSampler {
           .filter(name -> SelectionSettings.isIncluded(settings, name))
           .forEach(name -> sizes.put(name, TenantUsage.TableSizes.EMPTY));
       TableName[] tables = admin.listTableNames();
-      int sampleBytes = Ints.constrainToRange(TOTAL_SAMPLE_BYTES / Math.max(1, tables.length), MIN_TABLE_SAMPLE_BYTES, MAX_TABLE_SAMPLE_BYTES);
+      int sampleBytes =
+          Ints.constrainToRange(
+              TOTAL_SAMPLE_BYTES / Math.max(1, tables.length),
+              MIN_TABLE_SAMPLE_BYTES,
+              MAX_TABLE_SAMPLE_BYTES);
       for (TableName table : tables) {
         if (sizes.containsKey(table.getNamespaceAsString())) {
           calls.add(
@@ -106,7 +110,8 @@ public final class TableSampler {
         memStoreBytes = exhausted ? 0 : measureMemStores(admin, table);
       }
     } catch (IOException e) {
-      LOG.warn("table {} cannot be sampled, so its files stand for its size: {}", table, e.toString());
+      LOG.warn(
+          "table {} cannot be sampled, so its files stand for its size: {}", table, e.toString());
       exhausted = false;
     }
     long fileBytes = sumLengths(storeFiles);

@@ -152,7 +152,8 @@ public final class CatchUpCommand implements Callable<Integer> {
           "tallow: %s exited with code %d; see %s".formatted(name, output.exitCode(), log));
       return Optional.empty();
     }
-    CatchUpResult result = CatchUpResult.of(traffic, system, new ObjectMapper().readTree(output.stdout()));
+    CatchUpResult result =
+        CatchUpResult.of(traffic, system, new ObjectMapper().readTree(output.stdout()));
     System.err.println(result.formatRow().strip());
     return Optional.of(result);
   }
