@@ -1,11 +1,17 @@
 package dev.tallow.cli.install;
 
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.Durability;
+import java.util.Optional;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 
 /** The HDFS settings that weaken one of Tallow's guarantees. */
 final class HdfsAdvice {
   private static final String REPLACEMENT = "dfs.client.block.write.replace-datanode-on-failure.";
+  private static final String HSYNC_KEY = "hbase.wal.hsync";
+  private static final String UNSYNCED_WAL =
+      "a power loss of the site can lose acknowledged writes, also from the last cuts, and costs a re-baseline";
   private static final String SILENT_HOST =
       "a DataNode that dies silently delays recovery points for 10 min instead of 30 s";
   private static final String SHORT_PIPELINE =
@@ -50,6 +56,27 @@ final class HdfsAdvice {
               "every HDFS user can read and delete Tallow's files"));
 
   private HdfsAdvice() {}
+
+  /** Applies only to the source, because every write to a standby requests an hsync. */
+  static Optional<String> findHsyncWarning(Configuration configuration, List<TableDescriptor> tables) {
+    boolean hsyncByDefault = configuration.getBoolean(HSYNC_KEY, false);
+    List<TableDescriptor> unsynced =
+        tables.stream()
+            .filter(table -> table.getDurability() != Durability.FSYNC_WAL)
+            .filter(table -> table.getDurability() != Durability.USE_DEFAULT || !hsyncByDefault)
+            .toList();
+    if (!hsyncByDefault && (tables.isEmpty() || !unsynced.isEmpty())) {
+      return Optional.of(
+          "%s is false on this host, so %s; set it to true, which slows writes"
+              .formatted(HSYNC_KEY, UNSYNCED_WAL));
+    }
+    return unsynced.stream()
+        .findFirst()
+        .map(
+            example ->
+                "%d tables, such as %s, override %s with their DURABILITY, so %s; set it to USE_DEFAULT"
+                    .formatted(unsynced.size(), example.getTableName(), HSYNC_KEY, UNSYNCED_WAL));
+  }
 
   static List<String> listWarnings(Configuration configuration) {
     return RULES.stream()

@@ -81,6 +81,7 @@ public final class SourceCheck extends SiteCheck {
         });
     runTest("cleaner", output -> describeCleaner(output, configuration));
     runTest("durability", output -> checkDurability(output, site));
+    runTest("durability", output -> checkHsync(output, site));
     runTest("codecs", output -> checkCodecs(output, site));
     runTest("namespaces", output -> describeSelection(output, site));
     runTest(
@@ -107,14 +108,10 @@ public final class SourceCheck extends SiteCheck {
 
   private void checkDurability(Findings output, HBaseSite site) throws IOException {
     List<String> upgraded = new ArrayList<>();
-    try (Admin admin = site.getConnection().getAdmin()) {
-      for (TableDescriptor table : admin.listTableDescriptors()) {
-        Durability durability = table.getDurability();
-        if ((durability == Durability.SKIP_WAL || durability == Durability.ASYNC_WAL)
-            && SelectionSettings.isIncluded(
-                settings, table.getTableName().getNamespaceAsString())) {
-          upgraded.add(table.getTableName() + " (" + durability + ")");
-        }
+    for (TableDescriptor table : listIncludedTables(site)) {
+      Durability durability = table.getDurability();
+      if (durability == Durability.SKIP_WAL || durability == Durability.ASYNC_WAL) {
+        upgraded.add(table.getTableName() + " (" + durability + ")");
       }
     }
     if (upgraded.isEmpty()) {
@@ -124,6 +121,19 @@ public final class SourceCheck extends SiteCheck {
           Finding.Result.WARNING,
           "the plugin upgrades these tables to SYNC_WAL, which slows their writes: "
               + String.join(", ", upgraded));
+    }
+  }
+
+  private void checkHsync(Findings output, HBaseSite site) throws IOException {
+    HdfsAdvice.findHsyncWarning(site.getConfiguration(), listIncludedTables(site))
+        .ifPresent(warning -> output.add(Finding.Result.WARNING, warning));
+  }
+
+  private List<TableDescriptor> listIncludedTables(HBaseSite site) throws IOException {
+    try (Admin admin = site.getConnection().getAdmin()) {
+      return admin.listTableDescriptors().stream()
+          .filter(table -> SelectionSettings.isIncluded(settings, table.getTableName().getNamespaceAsString()))
+          .toList();
     }
   }
 

@@ -1,5 +1,11 @@
 package dev.tallow.cli.install;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.Durability;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.config.Settings;
@@ -53,6 +59,24 @@ class SiteCheckTest {
         .checkOverrides((result, message) -> messages.add(message), List.of("acme", "globex"));
 
     assertThat(messages).singleElement().asString().contains("Acme").doesNotContain("globex");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, USE_DEFAULT, hbase.wal.hsync is false",
+    "false, FSYNC_WAL, no warning",
+    "true, USE_DEFAULT, no warning",
+    "true, SYNC_WAL, 'such as a:t, override hbase.wal.hsync'",
+    "true, SKIP_WAL, 'such as a:t, override hbase.wal.hsync'"
+  })
+  void warnsOfTablesWhoseWalIsNotSyncedToDisk(String hsync, Durability durability, String expected) {
+    Configuration configuration = new Configuration(false);
+    configuration.set("hbase.wal.hsync", hsync);
+    TableDescriptor table =
+        TableDescriptorBuilder.newBuilder(TableName.valueOf("a:t")).setDurability(durability).build();
+
+    assertThat(HdfsAdvice.findHsyncWarning(configuration, List.of(table)).orElse("no warning"))
+        .contains(expected);
   }
 
   @Test
