@@ -17,3 +17,11 @@ Every hook also catches `Throwable`. A dynamic proxy would do that in one place,
 ## Excluded namespaces
 
 The plugin learns the selection by polling, so an agent can include a namespace and take its snapshot while a RegionServer still skips the WAL. Holding the tenant's resolved time would stall the discarding of an excluded tenant's log. Each sample therefore reports the excluded namespaces, each pass records a loss for them, and the end of an exclusion is one more loss.
+
+## The standby must fail closed
+
+An inactive standby plugin left its tables writable, and an applier with a session went on reporting them in sync.
+Refusing every write would also stop promoted tenants and the site's other users. A region now gets a
+small observer that needs only the namespace's descriptor. It refuses a standby's writes, the applier's
+included, and defers its compactions, which would drop tombstones. If that observer fails too, the write is
+refused. The master's hooks already refused DDL on any error, so they stay on.

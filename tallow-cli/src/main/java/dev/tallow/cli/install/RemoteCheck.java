@@ -1,5 +1,10 @@
 package dev.tallow.cli.install;
 
+import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.TableName;
+import dev.tallow.plugin.standby.Fence;
 import dev.tallow.common.config.ApiSettings;
 import dev.tallow.common.config.RepositorySettings;
 import dev.tallow.common.config.Setting;
@@ -50,9 +55,22 @@ public final class RemoteCheck extends SiteCheck {
 
   @Override
   void runSiteTests(HBaseSite site) {
-    runTest("plugin", output -> checkPlugin(output, readClusterMetrics(site)));
+    runTest(
+        "plugin",
+        output -> {
+          requireLinkedPlugin(site);
+          checkPlugin(output, readClusterMetrics(site));
+        });
     runTest("repository", output -> checkRepository(output, site));
     runTest("keys", output -> checkKeys(output, site));
+  }
+
+  /** A plugin that does not link with HBase answers this request with its fault. */
+  private static void requireLinkedPlugin(HBaseSite site) throws IOException {
+    byte[] row = Bytes.toBytes("tallow,,1");
+    try (Table meta = site.getConnection().getTable(TableName.META_TABLE_NAME)) {
+      meta.get(new Get(row).setAttribute(Fence.RELOAD_ATTRIBUTE, row));
+    }
   }
 
   private static void checkPlugin(Findings output, ClusterMetrics metrics) {

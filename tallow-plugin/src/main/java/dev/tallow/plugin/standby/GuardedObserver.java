@@ -17,17 +17,11 @@ import org.slf4j.LoggerFactory;
  * failure would abort the server too, as in a flush; HBase then proceeds without the hook.
  */
 record GuardedObserver(RegionObserver observer, Runnable onFailure) implements InvocationHandler {
-  /** Returns empty if {@code observer} does not link with this version of HBase. */
-  static Optional<RegionObserver> wrapObserver(RegionObserver observer, Runnable onFailure) {
+  static RegionObserver wrapObserver(RegionObserver observer, Runnable onFailure) {
     Class<RegionObserver> type = RegionObserver.class;
-    return PluginLinkage.findFault(observer.getClass()).isPresent()
-        ? Optional.empty()
-        : Optional.of(
-            type.cast(
-                Proxy.newProxyInstance(
-                    type.getClassLoader(),
-                    new Class<?>[] {type},
-                    new GuardedObserver(observer, onFailure))));
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(), new Class<?>[] {type}, new GuardedObserver(observer, onFailure)));
   }
 
   @Override

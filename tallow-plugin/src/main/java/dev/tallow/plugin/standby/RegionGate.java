@@ -34,6 +34,14 @@ final class RegionGate {
     return fence;
   }
 
+  /** Returns a fence that was read within the last few seconds. */
+  @Nullable Fence getRecentFence(RegionCoprocessorEnvironment region) throws IOException {
+    synchronized (loadLock) {
+      loaded = loaded && System.nanoTime() - loadTime <= MAX_FENCE_AGE_NANOS;
+      return getFence(region);
+    }
+  }
+
   /** Loads are serialized, so an older fence never replaces a newer one. */
   private void loadFence(RegionCoprocessorEnvironment region) throws IOException {
     synchronized (loadLock) {

@@ -63,9 +63,10 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
     master = ((HasMasterServices) environment).getMasterServices();
   }
 
+  /** The hooks also run after a linkage fault. One that meets the fault refuses its DDL. */
   @Override
   public Optional<MasterObserver> getMasterObserver() {
-    return PluginLinkage.findFault(getClass()).isPresent() ? Optional.empty() : Optional.of(this);
+    return Optional.of(this);
   }
 
   @Override

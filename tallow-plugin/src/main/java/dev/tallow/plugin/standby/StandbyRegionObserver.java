@@ -1,5 +1,6 @@
 package dev.tallow.plugin.standby;
 
+import dev.tallow.plugin.PluginLinkage;
 import dev.tallow.plugin.CompactionOptions;
 import dev.tallow.plugin.FlushProbe;
 import dev.tallow.plugin.VersionLimitObserver;
@@ -41,7 +42,12 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
   private final RegionGate gate = new RegionGate();
   private final CutPin cut = new CutPin();
   private final Optional<RegionObserver> observer =
-      GuardedObserver.wrapObserver(this, cut::releaseAnyCut);
+      Optional.of(
+          GuardedObserver.wrapObserver(
+              PluginLinkage.findFault(getClass())
+                  .<RegionObserver>map(UnlinkedRegionObserver::new)
+                  .orElse(this),
+              cut::releaseAnyCut));
 
   @Override
   public Optional<RegionObserver> getRegionObserver() {

@@ -38,8 +38,7 @@ class GuardedObserverTest {
   void uncheckedExceptionFailsARequestAndSparesAFlush() throws IOException {
     AtomicInteger failureCount = new AtomicInteger();
     RegionObserver observer =
-        GuardedObserver.wrapObserver(new FailingObserver(), failureCount::incrementAndGet)
-            .orElseThrow();
+        GuardedObserver.wrapObserver(new FailingObserver(), failureCount::incrementAndGet);
     InternalScanner scanner = new PurgingScanner(null);
 
     assertThatThrownBy(() -> observer.preGetOp(null, null, null))
@@ -56,15 +55,8 @@ class GuardedObserverTest {
                 new FailingObserver(),
                 () -> {
                   throw new NoSuchFieldError("missing");
-                })
-            .orElseThrow();
+                });
 
     assertThatThrownBy(() -> observer.preGetOp(null, null, null)).isInstanceOf(IOException.class);
-  }
-
-  @Test
-  void standbyCoprocessorsLinkWithThisVersionOfHBase() {
-    assertThat(new StandbyRegionObserver().getRegionObserver()).isPresent();
-    assertThat(new StandbyMasterObserver().getMasterObserver()).isPresent();
   }
 }
