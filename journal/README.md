@@ -22,6 +22,7 @@ the [manual](../README.md#documentation) describes the present.
 - [A slow stream must still advance](capture-slow-reads.md)
 - [Capture fell behind under a small cap](capture-small-cap.md)
 - [Barriers behind a stream that never catches up](capture-trailing-streams.md)
+- [WALs that stay open, and WALs that are truncated](capture-wal-lengths.md)
 
 ## Plugin and table changes
 

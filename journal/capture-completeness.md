@@ -51,7 +51,7 @@ Calling it damage at once was the first idea, and is wrong. FSHLog samples its l
 
 A crashed server's last file has no recorded length. The reader uses the last length that it sampled; past that length, an incomplete entry is either a partial write or a damaged length.
 
-HBase's splitter stops at both, but the source still has the later entries that were flushed before the crash. A gap for every incomplete entry would re-baseline a server's tenants after an ordinary crash. The reader therefore searches the rest of the file for another entry's key. A flush syncs a marker before it writes a file, so a flushed entry always has a key after it, and that is a gap. Without one, the source has dropped the entry too. A partial value that itself contains a WAL key causes a needless gap. A file that is truncated after HBase has split it is not detected.
+HBase's splitter stops at both, but the source still has the later entries that were flushed before the crash. A gap for every incomplete entry would re-baseline a server's tenants after an ordinary crash. The reader therefore searches the rest of the file for another entry's key. A flush syncs a marker before it writes a file, so a flushed entry always has a key after it, and that is a gap. Without one, the source has dropped the entry too. A partial value that itself contains a WAL key causes a needless gap. [Recorded lengths](capture-wal-lengths.md) detect a truncated file.
 
 ## Failed rolls
 

@@ -39,8 +39,8 @@ hook, which is a reported gap. Two tenants were re-baselined. The hook now throw
 does at the same point for its own lock, and the client retries. A longer timeout was rejected, because it
 only moves the limit. The fix has a cluster test, and has not run on separate machines.
 
-**Capture waits for HDFS's lease recovery. Open.** Three live RegionServers had their WAL on the silent DataNode. They
+**Capture waits for HDFS's lease recovery.** Three live RegionServers had their WAL on the silent DataNode. They
 rolled after 60 s and accepted writes again, but block recovery of the old files did not finish until the address answered
 again, seven minutes after the loss. HBase's split of the dead server's WAL waited just as long. Capture needs a rolled file's final
-length, so it stalled the tenants of all four servers. For the live three it could instead read up to the
-synced length in the plugin's link record; that is not built.
+length, so it stalled the tenants of all four servers. The live three [no longer wait](capture-wal-lengths.md); that
+has a cluster test, and has not run on separate machines.

@@ -1,5 +1,6 @@
 package dev.tallow.hbase.wal;
 
+import java.io.Closeable;
 import com.google.common.io.Closer;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
@@ -24,13 +25,18 @@ import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Reads bulk-loaded files from their store or, once compacted, from the archive. */
-final class BulkLoadFiles {
+final class BulkLoadFiles implements Closeable {
   private final Configuration configuration;
   private final FileSystem fileSystem;
 
   BulkLoadFiles(Configuration configuration) throws IOException {
     this.configuration = configuration;
-    this.fileSystem = CommonFSUtils.getRootDirFileSystem(configuration);
+    this.fileSystem = ReplicaOrderingFileSystem.createClient(CommonFSUtils.getRootDir(configuration).toUri(), configuration);
+  }
+
+  @Override
+  public void close() throws IOException {
+    fileSystem.close();
   }
 
   /** Returns the name of a file of the load that exists nowhere. */

@@ -278,6 +278,7 @@ public final class HBaseWalSource implements WalSource, Closeable {
     readers.invalidateAll();
     client.close();
     cluster.wals().close();
+    cluster.loads().close();
   }
 
   private ServerCache getCache(String server) {

@@ -1,5 +1,7 @@
 package dev.tallow.hbase.wal;
 
+import dev.tallow.plugin.source.WalLinks.LengthKind;
+import dev.tallow.plugin.source.WalLeaseRecovery;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TableSchema;
@@ -40,9 +42,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one WAL stream of a RegionServer, file after file. Calls are serialized. */
 final class StreamReader implements Closeable {
-  /** Each request restarts a running lease recovery, so requests are this far apart. */
-  private static final Duration LEASE_RECOVERY_INTERVAL = Duration.ofSeconds(64);
-
   private final SourceCluster cluster;
   private final String server;
   private final RegionEpochs epochs;
@@ -150,8 +149,11 @@ final class StreamReader implements Closeable {
 
   private long findSyncedLength(Batch batch, WalOffset end) throws IOException {
     WalFileName file = batch.position.file();
+    WalChain chain = getChain(batch, end);
     return Math.max(
-        getChain(batch, end).findSyncedLength(file).orElse(0),
+        Math.max(
+            chain.findSyncedLength(file).orElse(0),
+            chain.findRecordedLength(file, LengthKind.SYNCED).orElse(0)),
         sampledEnd != null && sampledEnd.file().equals(file) ? sampledEnd.offset() : 0);
   }
 
@@ -173,27 +175,12 @@ final class StreamReader implements Closeable {
       return true;
     }
     try {
-      boolean lengthKnown = closedLength.isPresent() && isReaderAt(batch.position);
-      long limit =
-          open ? end.offset() : lengthKnown ? closedLength.getAsLong() : awaitClosedLength(file);
-      if (!open && limit < batch.position.offset()) {
-        throw new WalFileReader.DamagedWalException(
-            "WAL %s has %d bytes, but %d were captured"
-                .formatted(file, limit, batch.position.offset()),
-            null);
+      if (open) {
+        return readOpenFile(batch, end.offset());
       }
-      WalFileReader current = positionReader(batch);
-      if (!readEntries(batch, current, limit)) {
-        closedLength = open ? OptionalLong.empty() : OptionalLong.of(limit);
+      if (!readRolledFile(batch, end)) {
         return false;
       }
-      if (open) {
-        if (!current.hasParsed(limit)) {
-          incompleteEntry.checkDeadline(batch.position, limit);
-        }
-        return current.hasParsed(limit);
-      }
-      current.requireParsed(limit, findSyncedLength(batch, end));
     } catch (FileNotFoundException e) {
       batch.addLoss(
           cluster.describeMissingFile(
@@ -209,6 +196,66 @@ final class StreamReader implements Closeable {
     batch.position = new WalOffset(file, HBaseWalSource.END_OF_FILE);
     close();
     return true;
+  }
+
+  private boolean readOpenFile(Batch batch, long syncedLength) throws IOException {
+    WalFileReader current = positionReader(batch);
+    if (!readEntries(batch, current, syncedLength)) {
+      return false;
+    }
+    if (!current.hasParsed(syncedLength)) {
+      incompleteEntry.checkDeadline(batch.position, syncedLength);
+    }
+    return current.hasParsed(syncedLength);
+  }
+
+  /** Reads a file that gets no more entries, because it was rolled or its server is dead. */
+  private boolean readRolledFile(Batch batch, WalOffset end) throws IOException {
+    WalFileName file = batch.position.file();
+    WalFileReader current = positionReader(batch);
+    if (closedLength.isEmpty()) {
+      OptionalLong completeLength = findCompleteLength(batch, end);
+      if (completeLength.isPresent()) {
+        boolean exhausted = readEntries(batch, current, completeLength.getAsLong());
+        // Only the closed file tells a sync that ended inside an entry from damage.
+        if (!exhausted || current.hasParsed(completeLength.getAsLong())) {
+          return exhausted;
+        }
+      }
+      closedLength = OptionalLong.of(awaitClosedLength(file));
+    }
+    long length = closedLength.getAsLong();
+    requireLength(file, length, batch.position.offset(), "captured");
+    if (!readEntries(batch, current, length)) {
+      return false;
+    }
+    current.requireParsed(length, findSyncedLength(batch, end));
+    long recoveredLength =
+        getChain(batch, end).findRecordedLength(file, LengthKind.RECOVERED).orElse(0);
+    requireLength(file, length, recoveredLength, "recovered by HBase");
+    return true;
+  }
+
+  /**
+   * The length also applies once the file is closed: a read must not return more entries than the
+   * scan of its backlog has counted. It is empty for a truncated file.
+   */
+  private OptionalLong findCompleteLength(Batch batch, WalOffset end) throws IOException {
+    WalFileName file = batch.position.file();
+    OptionalLong length = getChain(batch, end).findRecordedLength(file, LengthKind.COMPLETE);
+    return length.isPresent()
+            && cluster.wals().findClosedLength(file).orElse(Long.MAX_VALUE)
+                < Math.max(length.getAsLong(), batch.position.offset())
+        ? OptionalLong.empty()
+        : length;
+  }
+
+  private static void requireLength(WalFileName file, long length, long minLength, String evidence)
+      throws WalFileReader.DamagedWalException {
+    if (length < minLength) {
+      throw new WalFileReader.DamagedWalException(
+          "WAL %s has %d bytes, but %d were %s".formatted(file, length, minLength, evidence), null);
+    }
   }
 
   private Loss createDamageLoss(Batch batch, WalOffset end, boolean open, IOException cause)
@@ -234,7 +281,7 @@ final class StreamReader implements Closeable {
     }
     if (System.nanoTime() - nextLeaseRecoveryNanos >= 0) {
       cluster.wals().recoverAbandonedFile(file);
-      nextLeaseRecoveryNanos = System.nanoTime() + LEASE_RECOVERY_INTERVAL.toNanos();
+      nextLeaseRecoveryNanos = System.nanoTime() + WalLeaseRecovery.RETRY_INTERVAL.toNanos();
     }
     throw new IOException("WAL " + file + " was rolled, but HBase has not closed it yet");
   }

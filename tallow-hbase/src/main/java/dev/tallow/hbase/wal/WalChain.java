@@ -21,12 +21,15 @@ import java.util.stream.Stream;
 final class WalChain {
   private final ControlDirectory control;
   private final List<WalLinks.Link> links;
+  private final List<WalLinks.Length> lengths;
   private final NavigableSet<WalFileName> files = new TreeSet<>();
 
   WalChain(ControlDirectory control, ClusterFlags flags, WalFileName last) throws IOException {
     this.control = control;
+    WalLinks.Listing listing = flags.getWalLinks(last.server()).listMarkers();
+    this.lengths = listing.lengths();
     this.links =
-        flags.getWalLinks(last.server()).listLinks().stream()
+        listing.links().stream()
             .filter(link -> link.file().stream().equals(last.stream()))
             .toList();
     files.add(last);
@@ -73,6 +76,13 @@ final class WalChain {
         .flatMap(link -> Stream.ofNullable(link.predecessor()))
         .filter(end -> end.file().equals(file))
         .mapToLong(WalOffset::offset)
+        .max();
+  }
+
+  OptionalLong findRecordedLength(WalFileName file, WalLinks.LengthKind kind) {
+    return lengths.stream()
+        .filter(length -> length.kind() == kind && length.end().file().equals(file))
+        .mapToLong(length -> length.end().offset())
         .max();
   }
 

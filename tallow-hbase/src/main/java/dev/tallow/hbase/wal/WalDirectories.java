@@ -134,8 +134,7 @@ final class WalDirectories implements Closeable {
   private synchronized FileSystem getReadClient() throws IOException {
     if (readClient == null) {
       readClient =
-          FileSystem.newInstance(
-              fileSystem.getUri(), HdfsClients.deriveWalConfiguration(configuration));
+ReplicaOrderingFileSystem.createClient(fileSystem.getUri(), configuration);
     }
     return readClient;
   }

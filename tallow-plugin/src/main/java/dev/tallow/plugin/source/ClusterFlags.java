@@ -147,6 +147,10 @@ public final class ClusterFlags {
     return new WalLinks(records, server);
   }
 
+  Set<String> listServersWithWalLinks() throws IOException {
+    return records.listNames(WalLinks.DIRECTORY);
+  }
+
   WriteCounter getCounter(String process) {
     return new WriteCounter(records, process);
   }

@@ -1,5 +1,6 @@
 package dev.tallow.plugin.source;
 
+import java.io.IOException;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,6 +14,19 @@ interface Hook {
     try {
       hook.run();
     } catch (Throwable failure) {
+      recordFailure(failure, lossRecorder);
+    }
+  }
+
+  /** Like the above, but throws a {@code retryable} exception, which HBase returns to the client. */
+  static <E extends IOException> void runGuarded(
+      Hook hook, Class<E> retryable, Consumer<String> lossRecorder) throws E {
+    try {
+      hook.run();
+    } catch (Throwable failure) {
+      if (retryable.isInstance(failure)) {
+        throw retryable.cast(failure);
+      }
       recordFailure(failure, lossRecorder);
     }
   }

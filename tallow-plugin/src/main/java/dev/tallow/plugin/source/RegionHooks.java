@@ -1,5 +1,6 @@
 package dev.tallow.plugin.source;
 
+import org.apache.hadoop.hbase.regionserver.FlushLifeCycleTracker;
 import dev.tallow.plugin.CompactionOptions;
 import dev.tallow.plugin.FlushProbe;
 import dev.tallow.plugin.VersionLimitObserver;
@@ -160,25 +161,18 @@ final class RegionHooks extends VersionLimitObserver {
       throws DoNotRetryIOException, RegionTooBusyException {
     checkFence();
     fileChanges.completeRecovery();
-    AtomicBoolean timedOut = new AtomicBoolean();
-    runIfEnabled(
-        () -> {
-          try {
-            // The shared lock keeps a concurrent delete from changing the decision.
-            acquireLock(batchLock.readLock());
-            if (needsResets(batch)) {
-              batchLock.readLock().unlock();
-              acquireLock(batchLock.writeLock());
-              UncoveredVersions.addRewrites(batch, region);
-            }
-          } catch (TimeoutException e) {
-            timedOut.set(true);
-          }
-        });
-    if (timedOut.get()) {
-      throw new RegionTooBusyException(
-          "Tallow's lock of region %s was busy for %d s"
-              .formatted(region.getRegionInfo().getEncodedName(), LOCK_TIMEOUT_SECONDS));
+    if (isEnabled()) {
+      Hook.runGuarded(() -> lockBatch(batch), RegionTooBusyException.class, this::recordLoss);
+    }
+  }
+
+  private void lockBatch(MiniBatchOperationInProgress<Mutation> batch) throws Exception {
+    // The shared lock keeps a concurrent delete from changing the decision.
+    acquireLock(batchLock.readLock());
+    if (needsResets(batch)) {
+      batchLock.readLock().unlock();
+      acquireLock(batchLock.writeLock());
+      UncoveredVersions.addRewrites(batch, region);
     }
   }
 
@@ -190,29 +184,22 @@ final class RegionHooks extends VersionLimitObserver {
   public void preWALAppend(
       ObserverContext<RegionCoprocessorEnvironment> context, WALKey key, WALEdit edit)
       throws NotServingRegionException {
-    AtomicReference<@Nullable NotServingRegionException> refusal = new AtomicReference<>();
-    runIfEnabled(
-        () -> {
-          try {
-
-            if (batchLock.isWriteLockedByCurrentThread()) {
-              ColumnReset.Attribute resets = new ColumnReset.Attribute();
-              ColumnReset.addResets(edit, region, resets);
-              orderedColumns.addResets(edit, resets);
-              resets.attachTo(key);
-            }
-
-            fileChanges.trackEdit(edit);
-          } catch (NotServingRegionException e) {
-            refusal.set(e);
-          }
-        });
-    NotServingRegionException exception = refusal.get();
-    if (exception != null) {
-      throw exception;
+    if (isEnabled()) {
+      Hook.runGuarded(
+          () -> prepareEdit(key, edit), NotServingRegionException.class, this::recordLoss);
     }
     // Also with the hooks off, because the resets after their return depend on these writes.
     Hook.runGuarded(() -> orderedColumns.trackEdit(edit), this::recordLoss);
+  }
+
+  private void prepareEdit(WALKey key, WALEdit edit) throws Exception {
+    if (batchLock.isWriteLockedByCurrentThread()) {
+      ColumnReset.Attribute resets = new ColumnReset.Attribute();
+      ColumnReset.addResets(edit, region, resets);
+      orderedColumns.addResets(edit, resets);
+      resets.attachTo(key);
+    }
+    fileChanges.trackEdit(edit);
   }
 
   /** Runs after HBase has chosen what to log, and before the batch is visible or acknowledged. */
@@ -249,6 +236,21 @@ final class RegionHooks extends VersionLimitObserver {
   private boolean isEnabled() {
     ServerRecorder current = recorder;
     return current == null || !current.isDisabled(namespace);
+  }
+
+  /** Runs after HBase has synced the flushed entries, and before it writes their file. */
+  @Override
+  public void preFlushScannerOpen(
+      ObserverContext<RegionCoprocessorEnvironment> context,
+      Store store,
+      ScanOptions options,
+      FlushLifeCycleTracker tracker) {
+    // A flush of recovered edits precedes the opening, and its entries are in no WAL of this server.
+    ServerRecorder current = recorder;
+    if (current != null) {
+      runIfEnabled(current::recordSyncedLengths);
+    }
+    super.preFlushScannerOpen(context, store, options, tracker);
   }
 
   @Override
@@ -430,9 +432,11 @@ final class RegionHooks extends VersionLimitObserver {
     return false;
   }
 
-  private static void acquireLock(Lock lock) throws InterruptedException, TimeoutException {
+  private void acquireLock(Lock lock) throws InterruptedException, RegionTooBusyException {
     if (!lock.tryLock(LOCK_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-      throw new TimeoutException("a region lock was busy for " + LOCK_TIMEOUT_SECONDS + " s");
+      throw new RegionTooBusyException(
+          "Tallow's lock of region %s was busy for %d s"
+              .formatted(region.getRegionInfo().getEncodedName(), LOCK_TIMEOUT_SECONDS));
     }
   }
 

@@ -37,6 +37,7 @@ final class ServerRecorder {
   private final String server;
   private final RecordWriter writer;
   private final WalLinks links;
+  private final RecoveredWals recoveredWals;
   private final NamespaceExclusions exclusions;
   private final Map<WAL, WalTracker> trackedWals = new ConcurrentHashMap<>();
   private final Set<LoadIntent> loadIntents = ConcurrentHashMap.newKeySet();
@@ -65,6 +66,7 @@ final class ServerRecorder {
               this::rewriteRecords);
       ClusterFlags flags = new ClusterFlags(services.getConfiguration());
       this.links = flags.getWalLinks(server);
+      this.recoveredWals = new RecoveredWals(services.getConfiguration(), flags);
       this.exclusions = new NamespaceExclusions(flags, writer, server, this::recordInclusion);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -111,6 +113,9 @@ final class ServerRecorder {
       }
       throw e;
     }
+    if (!writer.isDisabled()) {
+      recoveredWals.recordLengths();
+    }
     Configuration configuration = services.getConfiguration();
     long openSequenceId =
         WALSplitUtil.getMaxRegionSequenceId(
@@ -145,6 +150,14 @@ final class ServerRecorder {
         .filter(result -> !result.pending().isEmpty() || !result.raises().isEmpty());
   }
 
+  /**
+   * Must precede each step that makes a logged change independent of the WAL: a flush, or the
+   * deletion of the record from which an opening would log it again.
+   */
+  void recordSyncedLengths() {
+    trackedWals.values().forEach(WalTracker::recordSyncedLength);
+  }
+
   void applySelection(String namespace) throws IOException {
     exclusions.addNamespace(namespace);
   }
@@ -154,6 +167,7 @@ final class ServerRecorder {
   }
 
   void removeRaise(RegionInfo region, PendingRaises.Raise raise) {
+    recordSyncedLengths();
     writer.write(control -> control.getPendingRaises(region.getTable()).removeRaise(raise));
   }
 
@@ -168,6 +182,7 @@ final class ServerRecorder {
   }
 
   void clearPendingChanges(RegionInfo region) {
+    recordSyncedLengths();
     writer.write(control -> control.getPendingChanges(region.getEncodedName()).clear());
   }
 
@@ -187,6 +202,7 @@ final class ServerRecorder {
   }
 
   void endLoad(List<LoadIntent> intents) {
+    recordSyncedLengths();
     writer.write(
         control -> {
           for (LoadIntent intent : intents) {
@@ -201,6 +217,7 @@ final class ServerRecorder {
   }
 
   void endPurge(RegionInfo region, PurgeIntent intent) {
+    recordSyncedLengths();
     writer.write(control -> control.getPendingChanges(region.getEncodedName()).removePurge(intent));
   }
 

@@ -1,5 +1,6 @@
 package dev.tallow.plugin.source;
 
+import java.time.Duration;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -24,8 +25,11 @@ public final class WalLeaseRecovery implements WALActionsListener {
   /** A second request restarts a block's recovery, which takes a DataNode heartbeat of 3 s. */
   private static final long FIRST_DELAY_SECONDS = 4;
 
-  private static final long MAX_DELAY_SECONDS = 64;
-  private static final ScheduledExecutorService EXECUTOR =
+  /** The interval of repeated requests, in which a recovery can time out on one DataNode. */
+  public static final Duration RETRY_INTERVAL = Duration.ofSeconds(64);
+
+  /** Runs the tasks that follow a roll. */
+  static final ScheduledExecutorService EXECUTOR =
       RecordWriter.createExecutor("tallow-wal-leases");
 
   private final WAL wal;
@@ -47,7 +51,7 @@ public final class WalLeaseRecovery implements WALActionsListener {
     EXECUTOR.schedule(
         () -> {
           if (!tryClose(file)) {
-            scheduleAttempt(file, Math.min(MAX_DELAY_SECONDS, 2 * delaySeconds));
+            scheduleAttempt(file, Math.min(RETRY_INTERVAL.toSeconds(), 2 * delaySeconds));
           }
         },
         delaySeconds,

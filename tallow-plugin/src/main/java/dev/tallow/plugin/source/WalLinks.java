@@ -1,5 +1,6 @@
 package dev.tallow.plugin.source;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * They are markers under HBase's root directory, so they do not share the spool's fate.
  */
 public final class WalLinks {
+  static final String DIRECTORY = "wals";
+
   private final RecordDirectory records;
   private final String directory;
 
@@ -37,14 +40,62 @@ public final class WalLinks {
     }
   }
 
-  WalLinks(RecordDirectory records, String server) {
-    this.records = records;
-    this.directory = "wals/" + server + "/";
+  /** What a recorded length says about its file. */
+  public enum LengthKind {
+    /** The writer has synced this many bytes. */
+    SYNCED,
+    /** Every entry that ends after this length is also synced in a later file. */
+    COMPLETE,
+    /** The file had this length after HBase's recovery. It may end with a partial entry. */
+    RECOVERED
   }
 
-  /** Lists the links of the files that capture has not released; none for an older plugin. */
+  /** A length of the file of {@code end}. */
+  public record Length(LengthKind kind, WalOffset end) {
+    private static final String SEPARATOR = "=";
+
+    private String formatName() {
+      return kind.name() + SEPARATOR + end.file() + SEPARATOR + end.offset();
+    }
+
+    private static Length parse(String name) {
+      String[] fields = name.split(SEPARATOR, -1);
+      return new Length(
+          LengthKind.valueOf(fields[0]),
+          new WalOffset(WalFileName.parse(fields[1]), Long.parseLong(fields[2])));
+    }
+  }
+
+  /** The markers of the files that capture has not released; none for an older plugin. */
+  public record Listing(List<Link> links, List<Length> lengths) {}
+
+  WalLinks(RecordDirectory records, String server) {
+    this.records = records;
+    this.directory = DIRECTORY + "/" + server + "/";
+  }
+
+  public Listing listMarkers() throws IOException {
+    Listing listing = new Listing(new ArrayList<>(), new ArrayList<>());
+    for (String name : records.listNames(directory)) {
+      if (name.contains(Length.SEPARATOR)) {
+        listing.lengths().add(Length.parse(name));
+      } else {
+        listing.links().add(Link.parse(name));
+      }
+    }
+    return listing;
+  }
+
   public List<Link> listLinks() throws IOException {
-    return records.listNames(directory).stream().map(Link::parse).toList();
+    return listMarkers().links();
+  }
+
+  /** Adds {@code length}, in place of {@code previous} unless capture has removed that. */
+  void addLength(Length length, @Nullable Length previous) throws IOException {
+    String name = directory + length.formatName();
+    if (previous == null || !records.renameMarker(directory + previous.formatName(), name)) {
+      records.createMarker(name);
+    }
   }
 
   void addLink(Link link) throws IOException {
@@ -55,11 +106,16 @@ public final class WalLinks {
     records.renameMarker(directory + previous.formatName(), directory + link.formatName());
   }
 
+  /** Removes the matching links and the lengths of their files. */
   public void removeLinks(Predicate<Link> filter) throws IOException {
-    for (Link link : listLinks()) {
-      if (filter.test(link)) {
-        records.delete(directory + link.formatName());
+    Listing listing = listMarkers();
+    for (Link link : listing.links().stream().filter(filter).toList()) {
+      for (Length length : listing.lengths()) {
+        if (length.end().file().equals(link.file())) {
+          records.delete(directory + length.formatName());
+        }
       }
+      records.delete(directory + link.formatName());
     }
   }
 

@@ -1,5 +1,9 @@
 package dev.tallow.plugin.source;
 
+import org.apache.hadoop.hbase.regionserver.wal.AsyncFSWAL;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -13,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Records the files of one WAL stream as it rolls, before a sample can name them. */
 final class WalTracker implements WALActionsListener {
+  private static final Logger LOG = LoggerFactory.getLogger(WalTracker.class);
+
+  /** HBase normally closes a rolled file within this time. */
+  private static final long CLOSE_DELAY_SECONDS = 1;
+
   private final AbstractFSWAL<?> wal;
   private final WalLinks links;
   private final RecordWriter writer;
@@ -25,6 +34,9 @@ final class WalTracker implements WALActionsListener {
   private final AtomicReference<@Nullable WalFileName> activeFile = new AtomicReference<>();
 
   private volatile boolean closed;
+
+  /** Guarded by this tracker. */
+  private WalLinks.@Nullable Length recordedLength;
 
   static final class ClosedWalException extends IOException {
     private static final long serialVersionUID = 1L;
@@ -79,8 +91,49 @@ final class WalTracker implements WALActionsListener {
             var updated = new WalLinks.Link(link.file(), new WalOffset(previous.file(), length));
             writer.write(control -> links.replaceLink(link, updated));
           }
+          if (wal instanceof AsyncFSWAL) {
+            WalLeaseRecovery.EXECUTOR.schedule(
+                () -> recordCompleteLength(oldPath), CLOSE_DELAY_SECONDS, TimeUnit.SECONDS);
+          }
         },
         lossRecorder);
+  }
+
+  /**
+   * Lets capture pass a rolled file that HBase is still closing, which a silent DataNode can delay
+   * for minutes. A crash would replay entries beyond the file's synced length. AsyncFSWAL appends
+   * those to the next file again, so capture can skip them once a later sync has succeeded.
+   */
+  private void recordCompleteLength(Path rolledPath) {
+    try {
+      OptionalLong length = wal.getLogFileSizeIfBeingWritten(rolledPath);
+      if (length.isPresent() && !closed) {
+        wal.sync();
+        var end = new WalOffset(WalFileName.parse(rolledPath.getName()), length.getAsLong());
+        var complete = new WalLinks.Length(WalLinks.LengthKind.COMPLETE, end);
+        writer.write(control -> links.addLength(complete, null));
+      }
+    } catch (IOException e) {
+      LOG.warn("Tallow's capture waits until {} is closed: {}", rolledPath, e.toString());
+    }
+  }
+
+  /**
+   * Records the synced length, so that capture detects a later truncation below it. A failure loses
+   * only that evidence.
+   */
+  synchronized void recordSyncedLength() {
+    try {
+      var length = new WalLinks.Length(WalLinks.LengthKind.SYNCED, getSyncedOffset());
+      WalLinks.Length previous = recordedLength;
+      if (!length.equals(previous)) {
+        boolean sameFile = previous != null && previous.end().file().equals(length.end().file());
+        links.addLength(length, sameFile ? previous : null);
+        recordedLength = length;
+      }
+    } catch (IOException e) {
+      LOG.warn("Tallow cannot record the synced length of {}: {}", wal, e.toString());
+    }
   }
 
   /** After a failed roll, HBase closes the WAL seconds before it aborts the server. */

@@ -1,5 +1,9 @@
 package dev.tallow.tests.plugin;
 
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.Get;
+import com.google.common.collect.Iterables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -47,6 +51,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** The plugin through crashes, a full spool and a breach of its budget, with no agent running. */
 class PluginFaultIT {
   private static final String REGION_SERVER = "source-regionserver-1";
+  private static final String MASTER = "source-master-1";
 
   @RegisterExtension
   static final ClusterFixture FIXTURE =
@@ -138,6 +143,43 @@ class PluginFaultIT {
   }
 
   @Test
+  void h10ReportsALastWalThatLostFlushedEntriesInTheCrash() throws Exception {
+    TableName table = rig.createTenant("flushed", 1);
+    String server = rig.findServer(table).getServerName();
+    WalPosition end = captureToEnd(server);
+    rig.putValue(table, "value");
+    rig.admin.flush(table);
+
+    Path wal = resolveWalPath("WALs/" + server + "/" + end.file());
+    FIXTURE.getCluster().pauseNode(MASTER);
+    try {
+      FIXTURE.getCluster().killNode(REGION_SERVER);
+      truncateFile(wal, end.offset());
+    } finally {
+      FIXTURE.getCluster().resumeNode(MASTER);
+      FIXTURE.getCluster().startNode(REGION_SERVER);
+    }
+
+    assertThat(hasRow(table)).isTrue();
+    rig.probe.catchUp();
+    assertThat(rig.probe.listGaps("flushed")).singleElement().asString().contains("were synced");
+  }
+
+  @Test
+  void h10ReportsALastWalThatIsTruncatedAfterItsRecovery() throws Exception {
+    TableName table = rig.createTenant("replayed", 1);
+    WalPosition end = captureToEnd(rig.findServer(table).getServerName());
+    rig.putValue(table, "value");
+    restartNode(REGION_SERVER);
+    assertThat(hasRow(table)).isTrue();
+
+    truncateFile(resolveWalPath("oldWALs/" + end.file()), end.offset());
+
+    rig.probe.catchUp();
+    assertThat(rig.probe.listGaps("replayed")).singleElement().asString().contains("were recovered");
+  }
+
+  @Test
   void linksRevealTheFilesThatAnOutdatedCursorSkips() throws IOException {
     TableName table = rig.createTenant("linked", 1);
     String server = rig.findServer(table).getServerName();
@@ -172,28 +214,16 @@ class PluginFaultIT {
         rig.source.sample(server).ends().entrySet().iterator().next();
     rig.putValue(table, "value");
     WalPosition end = rig.source.sample(server).ends().get(start.getKey());
-    int port = getFileSystem().getDataNodeStats()[0].getIpcPort();
 
-    FIXTURE.getCluster().pauseNode("source-datanode-1");
-    try (Closer sockets = Closer.create()) {
-      // Once its backlog is full, the kernel drops connection requests, as a dead host does.
-      assertThatThrownBy(
-              () -> {
-                while (true) {
-                  sockets
-                      .register(new Socket())
-                      .connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 500);
-                }
-              })
-          .isInstanceOf(SocketTimeoutException.class);
-      FutureTask<WalSource.Read> read =
-          new FutureTask<>(
-              () -> rig.source.read(server, start.getKey(), start.getValue(), end, Long.MAX_VALUE));
-      new Thread(read).start();
-      assertThatThrownBy(() -> read.get(1, TimeUnit.MINUTES)).hasCauseInstanceOf(IOException.class);
-    } finally {
-      FIXTURE.getCluster().resumeNode("source-datanode-1");
-    }
+    rig.runWithSilentDataNode(
+        0,
+        node -> {
+          FutureTask<WalSource.Read> read =
+              new FutureTask<>(
+                  () -> rig.source.read(server, start.getKey(), start.getValue(), end, Long.MAX_VALUE));
+          new Thread(read).start();
+          assertThatThrownBy(() -> read.get(1, TimeUnit.MINUTES)).hasCauseInstanceOf(IOException.class);
+        });
     rig.probe.catchUp();
     assertThat(rig.listValues("silent")).containsExactly("value");
     assertThat(rig.probe.listGaps("silent")).isEmpty();
@@ -319,9 +349,9 @@ class PluginFaultIT {
   void continuesTheJournalAfterAMasterCrash() throws Exception {
     TableName table = rig.createTenant("failover", 1);
     rig.probe.catchUp();
-    FIXTURE.getCluster().killNode("source-master-1");
+    FIXTURE.getCluster().killNode(MASTER);
     FIXTURE.waitUntilMasterSessionExpires(Site.SOURCE);
-    FIXTURE.getCluster().startNode("source-master-1");
+    FIXTURE.getCluster().startNode(MASTER);
     rig.probe.catchUp();
     rig.admin.disableTable(table);
     rig.probe.catchUp();
@@ -388,6 +418,32 @@ class PluginFaultIT {
         throw new IOException("an injected failure of " + file);
       }
       return super.open(file, bufferSize);
+    }
+  }
+
+  private static WalPosition captureToEnd(String server) throws IOException {
+    rig.probe.catchUp();
+    return Iterables.getOnlyElement(rig.source.sample(server).ends().values());
+  }
+
+  private static boolean hasRow(TableName table) throws IOException {
+    try (Table client = rig.openTable(table)) {
+      return client.exists(new Get(Bytes.toBytes("row")));
+    }
+  }
+
+  private static Path resolveWalPath(String name) throws IOException {
+    return new Path(CommonFSUtils.getWALRootDir(rig.site.getConfiguration()), name);
+  }
+
+  /** Unlike HDFS's truncation, this needs neither the file's lease nor a block recovery. */
+  private static void truncateFile(Path file, long length) throws IOException {
+    byte[] prefix = new byte[Math.toIntExact(length)];
+    try (FSDataInputStream input = getFileSystem().open(file)) {
+      input.readFully(prefix);
+    }
+    try (FSDataOutputStream output = getFileSystem().create(file)) {
+      output.write(prefix);
     }
   }
 

@@ -1,5 +1,19 @@
 package dev.tallow.tests.plugin;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowingConsumer;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import java.net.SocketTimeoutException;
+import java.net.InetSocketAddress;
+import java.net.InetAddress;
+import java.net.Socket;
+import com.google.common.io.Closer;
+import dev.tallow.devcluster.Node;
+import dev.tallow.devcluster.Site;
+import dev.tallow.devcluster.Role;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SettingsFile;
 import dev.tallow.common.config.SiteSettings;
@@ -35,8 +49,10 @@ final class SourceRig implements Closeable {
   final PluginMonitor monitor;
   final CaptureProbe probe;
   final Admin admin;
+  private final DevCluster cluster;
 
   SourceRig(DevCluster cluster) throws IOException {
+    this.cluster = cluster;
     Settings settings = new SettingsFile(cluster.getConfigFile(), Map.of()).get();
     site = HBaseSite.load(settings, SiteSettings.SOURCE_HBASE_CONFIG);
     source = new HBaseWalSource(site, cluster.getSpoolUri());
@@ -84,6 +100,32 @@ final class SourceRig implements Closeable {
     try (org.apache.hadoop.hbase.client.RegionLocator locator =
         site.getConnection().getRegionLocator(table)) {
       return locator.getRegionLocation(Cell.EMPTY, true).getServerName();
+    }
+  }
+
+  /** Runs {@code action} while a DataNode answers nothing and accepts no RPC connection. */
+  void runWithSilentDataNode(int index, ThrowingConsumer<DatanodeInfo> action) throws Exception {
+    Node node = cluster.getSpec().listNodes(Site.SOURCE, Role.DATANODE).get(index);
+    var hdfs = (DistributedFileSystem) CommonFSUtils.getRootDirFileSystem(site.getConfiguration());
+    DatanodeInfo info =
+        Stream.of(hdfs.getDataNodeStats())
+            .filter(candidate -> candidate.getXferPort() == node.port())
+            .findAny()
+            .orElseThrow();
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), info.getIpcPort());
+    cluster.pauseNode(node.getName());
+    try (Closer sockets = Closer.create()) {
+      // Once its backlog is full, the kernel drops connection requests, as a dead host does.
+      assertThatThrownBy(
+              () -> {
+                while (true) {
+                  sockets.register(new Socket()).connect(address, 500);
+                }
+              })
+          .isInstanceOf(SocketTimeoutException.class);
+      action.accept(info);
+    } finally {
+      cluster.resumeNode(node.getName());
     }
   }
 

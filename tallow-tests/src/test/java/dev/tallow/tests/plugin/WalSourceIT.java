@@ -1,5 +1,20 @@
 package dev.tallow.tests.plugin;
 
+import java.util.Collections;
+import org.apache.hadoop.hbase.ServerName;
+import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.tallow.source.capture.WalPosition;
+import java.util.Map;
+import com.google.common.io.Closer;
+import dev.tallow.hbase.wal.ReplicaOrderingFileSystem;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileSystem;
+import java.io.Closeable;
+import dev.tallow.devcluster.Role;
 import static dev.tallow.tests.plugin.SourceRig.FAMILY;
 import static dev.tallow.tests.plugin.SourceRig.QUALIFIER;
 import static dev.tallow.tests.plugin.SourceRig.createPut;
@@ -66,6 +81,8 @@ class WalSourceIT {
           new ClusterSpec()
               .withAgents(0)
               .withServers(0)
+              .withNodes(Site.SOURCE, Role.DATANODE, 2)
+              .withSiteProperty(Site.SOURCE, "dfs.client.socket-timeout", "6000")
               .withSiteProperty(Site.SOURCE, "hbase.regionserver.wal.enablecompression", "true")
               .withSiteProperty(Site.SOURCE, "hbase.wal.provider", "multiwal"));
 
@@ -175,6 +192,84 @@ class WalSourceIT {
           .atMost(Duration.ofMinutes(3))
           .until(() -> hdfs.exists(archived) && hdfs.isFileClosed(archived));
       assertThat(hdfs.getFileStatus(archived).getLen()).isPositive();
+    }
+  }
+
+  @Test
+  void capturePassesARolledWalWhoseRecoveryWaitsForASilentDataNode() throws Exception {
+    TableName table = rig.createTenant("unrecovered", 1);
+    rig.probe.catchUp();
+    String server = rig.findServer(table).getServerName();
+    var hdfs = (DistributedFileSystem) CommonFSUtils.getWALFileSystem(rig.site.getConfiguration());
+    await().atMost(CaptureProbe.TIMEOUT).until(() -> tryReplicateWals(hdfs, server));
+    rig.putValue(table, "before");
+    List<Path> rolledWals = listOpenWals(server);
+
+    rig.runWithSilentDataNode(
+        1,
+        node -> {
+          rig.putValue(table, "during");
+          rig.probe.catchUp();
+
+          rolledWals.removeAll(listOpenWals(server));
+          assertThat(rolledWals).anySatisfy(wal -> assertThat(hdfs.exists(wal) && !hdfs.isFileClosed(wal)).isTrue());
+        });
+
+    assertThat(rig.listValues("unrecovered")).containsOnly("before", "during");
+    assertThat(rig.probe.listGaps("unrecovered")).isEmpty();
+  }
+
+  /** Returns false, and rolls the WALs, if one was created while a DataNode was unavailable. */
+  private static boolean tryReplicateWals(DistributedFileSystem hdfs, String server) throws IOException {
+    List<Path> wals = listOpenWals(server);
+    for (Path wal : wals) {
+      LocatedBlocks blocks = hdfs.getClient().getLocatedBlocks(wal.toUri().getPath(), 0);
+      if (blocks.getLastLocatedBlock().getLocations().length < 2) {
+        rig.admin.rollWALWriter(ServerName.valueOf(server));
+        await().atMost(CaptureProbe.TIMEOUT).until(() -> Collections.disjoint(wals, listOpenWals(server)));
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static List<Path> listOpenWals(String server) throws IOException {
+    Path directory = new Path(CommonFSUtils.getWALRootDir(rig.site.getConfiguration()), "WALs/" + server);
+    List<Path> wals = new ArrayList<>();
+    rig.source.sample(server).ends().values().forEach(end -> wals.add(new Path(directory, end.file())));
+    return wals;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"open", "closed"})
+  void laterReadsTryASilentDataNodeLast(String fileState) throws Exception {
+    Configuration configuration = rig.site.getConfiguration();
+    Path root = CommonFSUtils.getRootDir(configuration);
+    try (Closer resources = Closer.create()) {
+      FileSystem client =
+          resources.register(ReplicaOrderingFileSystem.createClient(root.toUri(), configuration));
+      Path file = new Path(root, "/replicas-" + fileState);
+      FSDataOutputStream output = resources.register(root.getFileSystem(configuration).create(file));
+      output.write(7);
+      output.hflush();
+      if (fileState.equals("closed")) {
+        output.close();
+      }
+
+      rig.runWithSilentDataNode(
+          1,
+          node -> {
+            // The NameNode shuffles the replicas for each stream.
+            List<DatanodeInfo> firstReplicas = new ArrayList<>();
+            for (int attempt = 0; attempt < 30; attempt++) {
+              try (var input = (HdfsDataInputStream) client.open(file)) {
+                firstReplicas.add(input.getAllBlocks().get(0).getLocations()[0]);
+                assertThat(input.read()).isEqualTo(7);
+              }
+            }
+            // Once, and once more whenever the other DataNode times out on a busy host.
+            assertThat(firstReplicas).filteredOn(node::equals).hasSizeLessThanOrEqualTo(4);
+          });
     }
   }
 

@@ -1,0 +1,119 @@
+package dev.tallow.hbase.wal;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.tallow.hbase.store.HdfsClients;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FilterFileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.DFSInputStream;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+
+/**
+ * HDFS with short read timeouts, whose streams try a DataNode last if it has recently failed.
+ * Hadoop's client remembers a failure only within one stream, so every file would time out again.
+ */
+public final class ReplicaOrderingFileSystem extends FilterFileSystem {
+  /** By default, the NameNode declares a silent DataNode dead after this time. */
+  private static final Duration FAILURE_RETENTION = Duration.ofSeconds(630);
+
+  private final OrderingClient client;
+
+  private ReplicaOrderingFileSystem(FileSystem hdfs) throws IOException {
+    super(hdfs);
+    this.client = new OrderingClient(hdfs.getUri(), hdfs.getConf());
+  }
+
+  /** Returns a new client, which the caller must close. Only plain HDFS gets the ordering. */
+  public static FileSystem createClient(URI uri, Configuration siteConfiguration)
+      throws IOException {
+    FileSystem fileSystem =
+        FileSystem.newInstance(uri, HdfsClients.deriveWalConfiguration(siteConfiguration));
+    return fileSystem.getClass() == DistributedFileSystem.class
+        ? new ReplicaOrderingFileSystem(fileSystem)
+        : fileSystem;
+  }
+
+  @Override
+  public FSDataInputStream open(Path path, int bufferSize) throws IOException {
+    return client.openStream(makeQualified(path).toUri().getPath(), bufferSize);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (client) {
+      super.close();
+    }
+  }
+
+  private static final class OrderingClient extends DFSClient {
+    private final Cache<String, Long> failureTimes =
+        CacheBuilder.newBuilder().expireAfterWrite(FAILURE_RETENTION).build();
+
+    OrderingClient(URI uri, Configuration configuration) throws IOException {
+      super(uri, configuration);
+    }
+
+    /** The client asks the replicas of an open block for its length, and reports no failure. */
+    HdfsDataInputStream openStream(String path, int bufferSize) throws IOException {
+      long startNanos = System.nanoTime();
+      HdfsDataInputStream stream = createWrappedInputStream(open(path, bufferSize, true));
+      if (Duration.ofNanos(System.nanoTime() - startNanos).toMillis()
+          >= getConf().getSocketTimeout()) {
+        List<LocatedBlock> blocks = stream.getAllBlocks();
+        if (!blocks.isEmpty()) {
+          Arrays.stream(blocks.get(blocks.size() - 1).getLocations())
+              .findFirst()
+              .ifPresent(this::recordFailure);
+        }
+      }
+      return stream;
+    }
+
+    @Override
+    public LocatedBlocks getLocatedBlocks(String path, long start, long length) throws IOException {
+      LocatedBlocks blocks = super.getLocatedBlocks(path, start, length);
+      if (blocks != null) {
+        blocks.getLocatedBlocks().forEach(this::sortReplicas);
+        if (blocks.getLastLocatedBlock() != null) {
+          sortReplicas(blocks.getLastLocatedBlock());
+        }
+      }
+      return blocks;
+    }
+
+    /** A stream calls this for every replica that fails, also with the detector turned off. */
+    @Override
+    public void addNodeToDeadNodeDetector(DFSInputStream stream, DatanodeInfo node) {
+      recordFailure(node);
+      super.addNodeToDeadNodeDetector(stream, node);
+    }
+
+    private void recordFailure(DatanodeInfo node) {
+      failureTimes.put(node.getXferAddr(), System.currentTimeMillis());
+    }
+
+    /** The locations of an erasure-coded block are not replicas, and their order matters. */
+    private void sortReplicas(LocatedBlock block) {
+      if (!block.isStriped()) {
+        Arrays.sort(
+            block.getLocations(),
+            Comparator.comparingLong(node -> failureTimes.asMap().getOrDefault(node.getXferAddr(), 0L)));
+        block.updateCachedStorageInfo();
+      }
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package dev.tallow.plugin.source;
+
+import java.util.stream.Stream;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.apache.hadoop.hbase.wal.AbstractFSWALProvider;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records the lengths of dead servers' last WAL files before a region serves the entries that HBase
+ * recovered from them, so that capture detects a later truncation. Thread-safe.
+ */
+final class RecoveredWals {
+  /** A server that dies during a roll has linked a file that it has not begun to use. */
+  private static final int LAST_FILE_COUNT = 2;
+
+  private final Configuration configuration;
+  private final ClusterFlags flags;
+  private final Set<String> recordedServers = ConcurrentHashMap.newKeySet();
+
+  RecoveredWals(Configuration configuration, ClusterFlags flags) {
+    this.configuration = configuration;
+    this.flags = flags;
+  }
+
+  /** A failure loses only the evidence, and the next call tries again. */
+  void recordLengths() {
+    try {
+      Set<String> servers = new HashSet<>(flags.listServersWithWalLinks());
+      Set<String> directories = listWalDirectories();
+      recordedServers.retainAll(servers);
+      servers.removeAll(recordedServers);
+      servers.removeAll(directories);
+      for (String server : servers) {
+        // After the split, a file that is not in the archive was deleted.
+        if (recordServer(server)
+            || !directories.contains(server + AbstractFSWALProvider.SPLITTING_EXT)) {
+          recordedServers.add(server);
+        }
+      }
+    } catch (IOException e) {
+      LoggerFactory.getLogger(RecoveredWals.class)
+          .warn("Tallow cannot record the lengths of dead servers' WALs: {}", e.toString());
+    }
+  }
+
+  private Set<String> listWalDirectories() throws IOException {
+    return Stream.of(getFileSystem().listStatus(resolve(HConstants.HREGION_LOGDIR_NAME)))
+        .map(status -> status.getPath().getName())
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns whether the archive has each of the server's last files. */
+  private boolean recordServer(String server) throws IOException {
+    WalLinks links = flags.getWalLinks(server);
+    boolean complete = true;
+    for (WalFileName file : selectLastFiles(links.listLinks())) {
+      complete &=
+          recordFile(links, file, HConstants.HREGION_OLDLOGDIR_NAME)
+              || recordFile(
+                  links,
+                  file,
+                  AbstractFSWALProvider.getWALArchiveDirectoryName(configuration, server));
+    }
+    // A length that is recorded after the server's retirement creates its directory again.
+    if (links.listLinks().isEmpty()) {
+      links.delete();
+    }
+    return complete;
+  }
+
+  private static List<WalFileName> selectLastFiles(List<WalLinks.Link> links) {
+    return links.stream()
+        .map(WalLinks.Link::file)
+        .sorted(Comparator.reverseOrder())
+        .collect(Collectors.groupingBy(WalFileName::stream))
+        .values()
+        .stream()
+        .flatMap(files -> files.stream().limit(LAST_FILE_COUNT))
+        .toList();
+  }
+
+  /** Returns whether {@code directory} has the file. */
+  private boolean recordFile(WalLinks links, WalFileName file, String directory)
+      throws IOException {
+    try {
+      long length = getFileSystem().getFileStatus(resolve(directory + "/" + file)).getLen();
+      links.addLength(
+          new WalLinks.Length(WalLinks.LengthKind.RECOVERED, new WalOffset(file, length)), null);
+      return true;
+    } catch (FileNotFoundException e) {
+      return false;
+    }
+  }
+
+  private FileSystem getFileSystem() throws IOException {
+    return CommonFSUtils.getWALFileSystem(configuration);
+  }
+
+  private Path resolve(String name) throws IOException {
+    return new Path(CommonFSUtils.getWALRootDir(configuration), name);
+  }
+}
