@@ -134,6 +134,7 @@ the [manual](../README.md#documentation) describes the present.
 - [The duration of the test suite, and two cores](tests-duration.md)
 - [Failures in 2,000 seeds of the store-swap scenario](simulation-swap-failures.md)
 - [Tests that failed without a fault in the product](tests-races.md)
+- [The tests of the faults that users of 0.2.0 found](findings-tests.md)
 - [A restart of ZooKeeper that stopped HBase's master](tests-zookeeper-restart.md)
 
 ## Audits and reviews

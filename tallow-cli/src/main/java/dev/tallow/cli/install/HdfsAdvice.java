@@ -1,10 +1,10 @@
 package dev.tallow.cli.install;
 
-import org.apache.hadoop.hbase.client.TableDescriptor;
-import org.apache.hadoop.hbase.client.Durability;
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.client.Durability;
+import org.apache.hadoop.hbase.client.TableDescriptor;
 
 /** The HDFS settings that weaken one of Tallow's guarantees. */
 final class HdfsAdvice {
@@ -58,7 +58,8 @@ final class HdfsAdvice {
   private HdfsAdvice() {}
 
   /** Applies only to the source, because every write to a standby requests an hsync. */
-  static Optional<String> findHsyncWarning(Configuration configuration, List<TableDescriptor> tables) {
+  static Optional<String> findHsyncWarning(
+      Configuration configuration, List<TableDescriptor> tables) {
     boolean hsyncByDefault = configuration.getBoolean(HSYNC_KEY, false);
     List<TableDescriptor> unsynced =
         tables.stream()

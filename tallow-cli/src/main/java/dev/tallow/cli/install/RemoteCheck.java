@@ -1,10 +1,5 @@
 package dev.tallow.cli.install;
 
-import org.apache.hadoop.hbase.util.Bytes;
-import org.apache.hadoop.hbase.client.Table;
-import org.apache.hadoop.hbase.client.Get;
-import org.apache.hadoop.hbase.TableName;
-import dev.tallow.plugin.standby.Fence;
 import dev.tallow.common.config.ApiSettings;
 import dev.tallow.common.config.RepositorySettings;
 import dev.tallow.common.config.Setting;
@@ -16,6 +11,7 @@ import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.store.RepositoryStore;
+import dev.tallow.plugin.standby.Fence;
 import dev.tallow.plugin.standby.StandbyMasterObserver;
 import dev.tallow.plugin.standby.StandbyPluginSettings;
 import dev.tallow.plugin.standby.StandbyRegionObserver;
@@ -30,6 +26,10 @@ import java.util.Map;
 import java.util.Optional;
 import org.apache.hadoop.hbase.ClusterMetrics;
 import org.apache.hadoop.hbase.ServerMetrics;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.util.Bytes;
 
 /** Tests the remote site with nothing from the source. It needs no server. */
 public final class RemoteCheck extends SiteCheck {

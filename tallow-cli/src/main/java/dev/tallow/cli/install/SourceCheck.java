@@ -132,7 +132,10 @@ public final class SourceCheck extends SiteCheck {
   private List<TableDescriptor> listIncludedTables(HBaseSite site) throws IOException {
     try (Admin admin = site.getConnection().getAdmin()) {
       return admin.listTableDescriptors().stream()
-          .filter(table -> SelectionSettings.isIncluded(settings, table.getTableName().getNamespaceAsString()))
+          .filter(
+              table ->
+                  SelectionSettings.isIncluded(
+                      settings, table.getTableName().getNamespaceAsString()))
           .toList();
     }
   }

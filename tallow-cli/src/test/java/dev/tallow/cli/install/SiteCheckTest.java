@@ -1,11 +1,5 @@
 package dev.tallow.cli.install;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.hadoop.hbase.TableName;
-import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
-import org.apache.hadoop.hbase.client.TableDescriptor;
-import org.apache.hadoop.hbase.client.Durability;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.config.Settings;
@@ -15,7 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Durability;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SiteCheckTest {
   @Test
@@ -69,11 +69,14 @@ class SiteCheckTest {
     "true, SYNC_WAL, 'such as a:t, override hbase.wal.hsync'",
     "true, SKIP_WAL, 'such as a:t, override hbase.wal.hsync'"
   })
-  void warnsOfTablesWhoseWalIsNotSyncedToDisk(String hsync, Durability durability, String expected) {
+  void warnsOfTablesWhoseWalIsNotSyncedToDisk(
+      String hsync, Durability durability, String expected) {
     Configuration configuration = new Configuration(false);
     configuration.set("hbase.wal.hsync", hsync);
     TableDescriptor table =
-        TableDescriptorBuilder.newBuilder(TableName.valueOf("a:t")).setDurability(durability).build();
+        TableDescriptorBuilder.newBuilder(TableName.valueOf("a:t"))
+            .setDurability(durability)
+            .build();
 
     assertThat(HdfsAdvice.findHsyncWarning(configuration, List.of(table)).orElse("no warning"))
         .contains(expected);

@@ -1,11 +1,11 @@
 package dev.tallow.hbase.wal;
 
-import java.io.Closeable;
 import com.google.common.io.Closer;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellCursors;
 import dev.tallow.hbase.CellConverter;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +31,9 @@ final class BulkLoadFiles implements Closeable {
 
   BulkLoadFiles(Configuration configuration) throws IOException {
     this.configuration = configuration;
-    this.fileSystem = ReplicaOrderingFileSystem.createClient(CommonFSUtils.getRootDir(configuration).toUri(), configuration);
+    this.fileSystem =
+        ReplicaOrderingFileSystem.createClient(
+            CommonFSUtils.getRootDir(configuration).toUri(), configuration);
   }
 
   @Override

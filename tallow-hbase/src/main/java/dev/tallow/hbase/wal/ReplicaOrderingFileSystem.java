@@ -111,7 +111,8 @@ public final class ReplicaOrderingFileSystem extends FilterFileSystem {
       if (!block.isStriped()) {
         Arrays.sort(
             block.getLocations(),
-            Comparator.comparingLong(node -> failureTimes.asMap().getOrDefault(node.getXferAddr(), 0L)));
+            Comparator.comparingLong(
+                node -> failureTimes.asMap().getOrDefault(node.getXferAddr(), 0L)));
         block.updateCachedStorageInfo();
       }
     }

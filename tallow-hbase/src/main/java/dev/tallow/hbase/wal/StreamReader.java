@@ -1,7 +1,5 @@
 package dev.tallow.hbase.wal;
 
-import dev.tallow.plugin.source.WalLinks.LengthKind;
-import dev.tallow.plugin.source.WalLeaseRecovery;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TableSchema;
@@ -9,6 +7,8 @@ import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.plugin.source.PurgeMarker;
 import dev.tallow.plugin.source.StoreMarker;
 import dev.tallow.plugin.source.WalFileName;
+import dev.tallow.plugin.source.WalLeaseRecovery;
+import dev.tallow.plugin.source.WalLinks.LengthKind;
 import dev.tallow.plugin.source.WalOffset;
 import dev.tallow.source.capture.RegionEpoch;
 import dev.tallow.source.capture.WalEntry;

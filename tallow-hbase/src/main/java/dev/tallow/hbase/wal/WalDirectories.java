@@ -1,6 +1,5 @@
 package dev.tallow.hbase.wal;
 
-import dev.tallow.hbase.store.HdfsClients;
 import dev.tallow.plugin.source.WalFileName;
 import java.io.Closeable;
 import java.io.FileNotFoundException;
@@ -133,8 +132,7 @@ final class WalDirectories implements Closeable {
 
   private synchronized FileSystem getReadClient() throws IOException {
     if (readClient == null) {
-      readClient =
-ReplicaOrderingFileSystem.createClient(fileSystem.getUri(), configuration);
+      readClient = ReplicaOrderingFileSystem.createClient(fileSystem.getUri(), configuration);
     }
     return readClient;
   }

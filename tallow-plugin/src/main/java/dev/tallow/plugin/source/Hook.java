@@ -18,7 +18,9 @@ interface Hook {
     }
   }
 
-  /** Like the above, but throws a {@code retryable} exception, which HBase returns to the client. */
+  /**
+   * Like the above, but throws a {@code retryable} exception, which HBase returns to the client.
+   */
   static <E extends IOException> void runGuarded(
       Hook hook, Class<E> retryable, Consumer<String> lossRecorder) throws E {
     try {

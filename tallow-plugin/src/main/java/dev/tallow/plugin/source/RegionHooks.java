@@ -1,6 +1,5 @@
 package dev.tallow.plugin.source;
 
-import org.apache.hadoop.hbase.regionserver.FlushLifeCycleTracker;
 import dev.tallow.plugin.CompactionOptions;
 import dev.tallow.plugin.FlushProbe;
 import dev.tallow.plugin.VersionLimitObserver;
@@ -12,8 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -37,6 +34,7 @@ import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.coprocessor.ObserverContext;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
+import org.apache.hadoop.hbase.regionserver.FlushLifeCycleTracker;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.InternalScanner;
@@ -245,7 +243,8 @@ final class RegionHooks extends VersionLimitObserver {
       Store store,
       ScanOptions options,
       FlushLifeCycleTracker tracker) {
-    // A flush of recovered edits precedes the opening, and its entries are in no WAL of this server.
+    // A flush of recovered edits precedes the opening, and its entries are in no WAL of this
+    // server.
     ServerRecorder current = recorder;
     if (current != null) {
       runIfEnabled(current::recordSyncedLengths);

@@ -1,8 +1,8 @@
 package dev.tallow.plugin.source;
 
-import java.time.Duration;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.conf.Configuration;
@@ -29,8 +29,7 @@ public final class WalLeaseRecovery implements WALActionsListener {
   public static final Duration RETRY_INTERVAL = Duration.ofSeconds(64);
 
   /** Runs the tasks that follow a roll. */
-  static final ScheduledExecutorService EXECUTOR =
-      RecordWriter.createExecutor("tallow-wal-leases");
+  static final ScheduledExecutorService EXECUTOR = RecordWriter.createExecutor("tallow-wal-leases");
 
   private final WAL wal;
   private final Configuration configuration;

@@ -1,12 +1,10 @@
 package dev.tallow.plugin.standby;
 
-import dev.tallow.plugin.PluginLinkage;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.hadoop.hbase.coprocessor.RegionObserver;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +19,9 @@ record GuardedObserver(RegionObserver observer, Runnable onFailure) implements I
     Class<RegionObserver> type = RegionObserver.class;
     return type.cast(
         Proxy.newProxyInstance(
-            type.getClassLoader(), new Class<?>[] {type}, new GuardedObserver(observer, onFailure)));
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            new GuardedObserver(observer, onFailure)));
   }
 
   @Override

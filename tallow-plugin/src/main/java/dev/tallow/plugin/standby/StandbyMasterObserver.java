@@ -1,7 +1,6 @@
 package dev.tallow.plugin.standby;
 
 import com.google.protobuf.Service;
-import dev.tallow.plugin.PluginLinkage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package dev.tallow.plugin.standby;
 
-import dev.tallow.plugin.PluginLinkage;
 import dev.tallow.plugin.CompactionOptions;
 import dev.tallow.plugin.FlushProbe;
+import dev.tallow.plugin.PluginLinkage;
 import dev.tallow.plugin.VersionLimitObserver;
 import java.io.IOException;
 import java.util.List;

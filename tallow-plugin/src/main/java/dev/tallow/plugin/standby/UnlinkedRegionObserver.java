@@ -70,7 +70,8 @@ final class UnlinkedRegionObserver implements RegionObserver {
   private void requireWritable(RegionCoprocessorEnvironment region) throws IOException {
     if (isStandby(region)) {
       throw new DoNotRetryIOException(
-          "standby table %s takes no writes: %s".formatted(region.getRegionInfo().getTable(), fault));
+          "standby table %s takes no writes: %s"
+              .formatted(region.getRegionInfo().getTable(), fault));
     }
   }
 

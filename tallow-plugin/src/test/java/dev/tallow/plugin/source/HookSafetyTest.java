@@ -1,22 +1,18 @@
 package dev.tallow.plugin.source;
 
-import dev.tallow.plugin.RenamingClassLoader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tallow.plugin.ForwardingScanner;
 import dev.tallow.plugin.PluginLinkage;
+import dev.tallow.plugin.RenamingClassLoader;
 import dev.tallow.plugin.standby.StandbyMasterObserver;
 import dev.tallow.plugin.standby.StandbyRegionObserver;
-import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -191,5 +187,4 @@ class HookSafetyTest {
   }
 
   private interface MasterEnvironment extends MasterCoprocessorEnvironment, HasMasterServices {}
-
 }

@@ -52,10 +52,10 @@ class GuardedObserverTest {
   void errorInTheFailureHandlerFailsOnlyTheRequest() {
     RegionObserver observer =
         GuardedObserver.wrapObserver(
-                new FailingObserver(),
-                () -> {
-                  throw new NoSuchFieldError("missing");
-                });
+            new FailingObserver(),
+            () -> {
+              throw new NoSuchFieldError("missing");
+            });
 
     assertThatThrownBy(() -> observer.preGetOp(null, null, null)).isInstanceOf(IOException.class);
   }

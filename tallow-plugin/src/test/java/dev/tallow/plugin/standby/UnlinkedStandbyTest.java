@@ -74,7 +74,8 @@ class UnlinkedStandbyTest {
   @Test
   void masterRefusesDdl() throws Exception {
     var master =
-        (MasterCoprocessor) loadCoprocessor(StandbyMasterObserver.class, "updateZKNamespaceManager");
+        (MasterCoprocessor)
+            loadCoprocessor(StandbyMasterObserver.class, "updateZKNamespaceManager");
     master.start(createStub(MasterEnvironment.class));
 
     assertThatThrownBy(() -> master.getMasterObserver().orElseThrow().preDeleteTable(null, TABLE))
@@ -84,16 +85,21 @@ class UnlinkedStandbyTest {
   private interface MasterEnvironment extends MasterCoprocessorEnvironment, HasMasterServices {}
 
   private static RegionObserver loadRegionObserver(String missingSymbol) throws Exception {
-    var coprocessor = (RegionCoprocessor) loadCoprocessor(StandbyRegionObserver.class, missingSymbol);
+    var coprocessor =
+        (RegionCoprocessor) loadCoprocessor(StandbyRegionObserver.class, missingSymbol);
     return coprocessor.getRegionObserver().orElseThrow();
   }
 
   private static Object loadCoprocessor(Class<?> type, String missingSymbol) throws Exception {
-    return new RenamingClassLoader(missingSymbol).loadClass(type.getName()).getConstructor().newInstance();
+    return new RenamingClassLoader(missingSymbol)
+        .loadClass(type.getName())
+        .getConstructor()
+        .newInstance();
   }
 
   private ObserverContext<RegionCoprocessorEnvironment> createContext() {
-    var context = new ObserverContextImpl<RegionCoprocessorEnvironment>(null, /* bypassable= */ true);
+    var context =
+        new ObserverContextImpl<RegionCoprocessorEnvironment>(null, /* bypassable= */ true);
     context.prepare(createStub(RegionCoprocessorEnvironment.class));
     return context;
   }

@@ -1,14 +1,10 @@
 package dev.tallow.tests.plugin;
 
-import org.apache.hadoop.fs.FSDataOutputStream;
-import org.apache.hadoop.hbase.client.Table;
-import org.apache.hadoop.hbase.client.Get;
-import com.google.common.collect.Iterables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.io.Closer;
+import com.google.common.collect.Iterables;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.Operation;
 import dev.tallow.devcluster.ClusterSpec;
@@ -23,10 +19,6 @@ import dev.tallow.source.capture.WalSource;
 import dev.tallow.source.spool.CapBudget;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.util.Comparator;
 import java.util.List;
@@ -37,9 +29,12 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
@@ -176,7 +171,10 @@ class PluginFaultIT {
     truncateFile(resolveWalPath("oldWALs/" + end.file()), end.offset());
 
     rig.probe.catchUp();
-    assertThat(rig.probe.listGaps("replayed")).singleElement().asString().contains("were recovered");
+    assertThat(rig.probe.listGaps("replayed"))
+        .singleElement()
+        .asString()
+        .contains("were recovered");
   }
 
   @Test
@@ -220,9 +218,12 @@ class PluginFaultIT {
         node -> {
           FutureTask<WalSource.Read> read =
               new FutureTask<>(
-                  () -> rig.source.read(server, start.getKey(), start.getValue(), end, Long.MAX_VALUE));
+                  () ->
+                      rig.source.read(
+                          server, start.getKey(), start.getValue(), end, Long.MAX_VALUE));
           new Thread(read).start();
-          assertThatThrownBy(() -> read.get(1, TimeUnit.MINUTES)).hasCauseInstanceOf(IOException.class);
+          assertThatThrownBy(() -> read.get(1, TimeUnit.MINUTES))
+              .hasCauseInstanceOf(IOException.class);
         });
     rig.probe.catchUp();
     assertThat(rig.listValues("silent")).containsExactly("value");

@@ -1,33 +1,30 @@
 package dev.tallow.tests.plugin;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.stream.Stream;
-import org.assertj.core.api.ThrowingConsumer;
-import org.apache.hadoop.hbase.util.CommonFSUtils;
-import org.apache.hadoop.hdfs.DistributedFileSystem;
-import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
-import java.net.SocketTimeoutException;
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
-import java.net.Socket;
+
 import com.google.common.io.Closer;
-import dev.tallow.devcluster.Node;
-import dev.tallow.devcluster.Site;
-import dev.tallow.devcluster.Role;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SettingsFile;
 import dev.tallow.common.config.SiteSettings;
 import dev.tallow.common.model.Cell;
 import dev.tallow.devcluster.DevCluster;
+import dev.tallow.devcluster.Node;
+import dev.tallow.devcluster.Role;
+import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.wal.HBaseWalSource;
 import dev.tallow.hbase.wal.PluginMonitor;
 import dev.tallow.source.spool.CapBudget;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
@@ -37,6 +34,10 @@ import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.assertj.core.api.ThrowingConsumer;
 
 /** A source cluster without agents, its {@link HBaseWalSource} and a client. */
 final class SourceRig implements Closeable {

@@ -1,20 +1,5 @@
 package dev.tallow.tests.plugin;
 
-import java.util.Collections;
-import org.apache.hadoop.hbase.ServerName;
-import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.tallow.source.capture.WalPosition;
-import java.util.Map;
-import com.google.common.io.Closer;
-import dev.tallow.hbase.wal.ReplicaOrderingFileSystem;
-import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
-import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
-import org.apache.hadoop.fs.FSDataOutputStream;
-import org.apache.hadoop.fs.FileSystem;
-import java.io.Closeable;
-import dev.tallow.devcluster.Role;
 import static dev.tallow.tests.plugin.SourceRig.FAMILY;
 import static dev.tallow.tests.plugin.SourceRig.QUALIFIER;
 import static dev.tallow.tests.plugin.SourceRig.createPut;
@@ -22,14 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Closer;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.Operation;
 import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.devcluster.Role;
 import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.CellConverter;
 import dev.tallow.hbase.restore.TableLoader;
+import dev.tallow.hbase.wal.ReplicaOrderingFileSystem;
 import dev.tallow.plugin.source.WalLeaseRecovery;
 import dev.tallow.source.capture.RegionEpoch;
 import dev.tallow.source.capture.WalEntry;
@@ -38,6 +26,7 @@ import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -48,8 +37,11 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableExistsException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Append;
@@ -65,9 +57,14 @@ import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.wal.FSHLogProvider;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the plugin logs for each kind of change, with compressed WALs and multiwal. */
 class WalSourceIT {
@@ -212,7 +209,8 @@ class WalSourceIT {
           rig.probe.catchUp();
 
           rolledWals.removeAll(listOpenWals(server));
-          assertThat(rolledWals).anySatisfy(wal -> assertThat(hdfs.exists(wal) && !hdfs.isFileClosed(wal)).isTrue());
+          assertThat(rolledWals)
+              .anySatisfy(wal -> assertThat(hdfs.exists(wal) && !hdfs.isFileClosed(wal)).isTrue());
         });
 
     assertThat(rig.listValues("unrecovered")).containsOnly("before", "during");
@@ -220,13 +218,16 @@ class WalSourceIT {
   }
 
   /** Returns false, and rolls the WALs, if one was created while a DataNode was unavailable. */
-  private static boolean tryReplicateWals(DistributedFileSystem hdfs, String server) throws IOException {
+  private static boolean tryReplicateWals(DistributedFileSystem hdfs, String server)
+      throws IOException {
     List<Path> wals = listOpenWals(server);
     for (Path wal : wals) {
       LocatedBlocks blocks = hdfs.getClient().getLocatedBlocks(wal.toUri().getPath(), 0);
       if (blocks.getLastLocatedBlock().getLocations().length < 2) {
         rig.admin.rollWALWriter(ServerName.valueOf(server));
-        await().atMost(CaptureProbe.TIMEOUT).until(() -> Collections.disjoint(wals, listOpenWals(server)));
+        await()
+            .atMost(CaptureProbe.TIMEOUT)
+            .until(() -> Collections.disjoint(wals, listOpenWals(server)));
         return false;
       }
     }
@@ -234,9 +235,14 @@ class WalSourceIT {
   }
 
   private static List<Path> listOpenWals(String server) throws IOException {
-    Path directory = new Path(CommonFSUtils.getWALRootDir(rig.site.getConfiguration()), "WALs/" + server);
+    Path directory =
+        new Path(CommonFSUtils.getWALRootDir(rig.site.getConfiguration()), "WALs/" + server);
     List<Path> wals = new ArrayList<>();
-    rig.source.sample(server).ends().values().forEach(end -> wals.add(new Path(directory, end.file())));
+    rig.source
+        .sample(server)
+        .ends()
+        .values()
+        .forEach(end -> wals.add(new Path(directory, end.file())));
     return wals;
   }
 
@@ -249,7 +255,8 @@ class WalSourceIT {
       FileSystem client =
           resources.register(ReplicaOrderingFileSystem.createClient(root.toUri(), configuration));
       Path file = new Path(root, "/replicas-" + fileState);
-      FSDataOutputStream output = resources.register(root.getFileSystem(configuration).create(file));
+      FSDataOutputStream output =
+          resources.register(root.getFileSystem(configuration).create(file));
       output.write(7);
       output.hflush();
       if (fileState.equals("closed")) {

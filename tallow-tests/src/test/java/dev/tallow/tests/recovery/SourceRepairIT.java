@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.HashCode;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Site;
@@ -55,6 +56,7 @@ class SourceRepairIT {
   @BeforeAll
   static void createTenants() throws Exception {
     new SourceBoundTenant(FIXTURE).createTables();
+    new SplittingTenant(FIXTURE).createTable();
     reverts = new RevertCases(FIXTURE);
     sourceContent = readTables(Site.SOURCE, TENANT);
     tunedTable = getAdmin(Site.SOURCE).getDescriptor(TableName.valueOf(TENANT, "tuned"));
@@ -131,6 +133,7 @@ class SourceRepairIT {
         .doesNotContainKey("hbase.rsgroup.name");
 
     DevCluster cluster = FIXTURE.getCluster();
+    waitUntilCurrent(SplittingTenant.NAME);
     cluster.destroySite(Site.SOURCE);
     cluster.killNode("remote-regionserver-1");
     cluster.startNode("remote-regionserver-1");
@@ -178,7 +181,18 @@ class SourceRepairIT {
 
   @Test
   @Order(9)
+  void eventsFailsWithoutTheSourcesEvents() throws Exception {
+    CommandResult events = FIXTURE.runCommand("events");
+
+    assertThat(events.exitCode()).isEqualTo(1);
+    assertThat(events.stderr()).contains("events are missing");
+    assertThat(events.stdout()).contains("drill_passed");
+  }
+
+  @Test
+  @Order(10)
   void failbackRebuildsAnEmptySource() throws Exception {
+    FIXTURE.runJson("standby", "promote", SplittingTenant.NAME);
     RevertCases.putRows(
         FIXTURE.getConnection(Site.REMOTE).getTable(tunedTable.getTableName()), 10, 40, "promoted");
     var expected = readTables(Site.REMOTE, TENANT);
@@ -186,10 +200,7 @@ class SourceRepairIT {
     cluster.startStoppedNodes();
     FIXTURE.resetConnection(Site.SOURCE);
 
-    FutureTask<JsonNode> newcomer =
-        new FutureTask<>(
-            () -> FIXTURE.runJson("standby", "failback", "newcomer", "--timeout", "4m"));
-    new Thread(newcomer).start();
+    FutureTask<JsonNode> newcomer = startFailback("newcomer");
 
     CommandResult failback = FIXTURE.runCommand("standby", "failback", TENANT, "--timeout", "4m");
 
@@ -216,6 +227,30 @@ class SourceRepairIT {
     assertThat(listRemoteQuotas()).isEmpty();
     assertThat(FIXTURE.runCommand("status").parseJson().path("tenants").findValuesAsText("name"))
         .doesNotContain("copy", "newcomer_copy");
+  }
+
+  @Test
+  @Order(11)
+  void failbackOverASlowLinkEndsAlthoughItsTableSplits() throws Exception {
+    SplittingTenant tenant = new SplittingTenant(FIXTURE);
+    tenant.fillPromotedCopy();
+    HashCode expected = tenant.computeDigest(Site.REMOTE);
+    FIXTURE.getCluster().setLinkMbps(40);
+    FutureTask<JsonNode> failback = startFailback(SplittingTenant.NAME);
+
+    tenant.splitSourceTable(TIMEOUT);
+
+    failback.get();
+    assertThat(tenant.computeDigest(Site.SOURCE)).isEqualTo(expected);
+    waitUntilCurrent(SplittingTenant.NAME);
+    assertThat(tenant.computeDigest(Site.REMOTE)).isEqualTo(expected);
+  }
+
+  private static FutureTask<JsonNode> startFailback(String tenant) {
+    FutureTask<JsonNode> failback =
+        new FutureTask<>(() -> FIXTURE.runJson("standby", "failback", tenant, "--timeout", "4m"));
+    new Thread(failback).start();
+    return failback;
   }
 
   private static List<QuotaSettings> listRemoteQuotas() throws IOException {
