@@ -26,11 +26,12 @@ record RepositoryEstimate(double maxBytes, double minBytes, double fileCount) {
     String name = tenant.name();
     double retention = CapacityPlan.toSeconds(settings.get(PolicySettings.RETENTION, name));
     double interval = CapacityPlan.toSeconds(settings.get(PolicySettings.FULL_INTERVAL, name));
-    // The start of the window needs the full before it, and the log since that full.
+    // The start of the window needs the full before it, and the log since that full. The
+    // newest full is stored before the oldest expires.
     double logSeconds = retention + interval;
     List<Map.Entry<Double, Double>> fullCountsByInterval =
         List.of(
-            Map.entry(interval, Math.ceil(retention / interval)),
+            Map.entry(interval, Math.floor(retention / interval) + 1),
             describeKeep(7, settings.get(PolicySettings.KEEP_WEEKLY, name)),
             describeKeep(30, settings.get(PolicySettings.KEEP_MONTHLY, name)),
             describeKeep(365, settings.get(PolicySettings.KEEP_YEARLY, name)));

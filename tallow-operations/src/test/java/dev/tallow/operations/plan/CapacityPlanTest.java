@@ -65,6 +65,8 @@ class CapacityPlanTest {
   void spaceFollowsEachTenantsPolicyAndIdleFullsShareTheirChunks() {
     assertThat(computePlan(Map.of(), null).repositoryBytes())
         .isEqualTo(6 * 4 * TB + 2 * TB + LOG_BYTES);
+    assertThat(computePlan(Map.of("policy.retention", "7d"), null).repositoryBytes())
+        .isEqualTo(3 * 4 * TB + 2 * TB + LOG_BYTES / 37 * 14);
     CapacityPlan plan =
         computePlan(
             Map.of(
