@@ -57,19 +57,61 @@ is kept while no report names its tenant. The test then reaches 1.2. On a cluste
 and 6 tenants at 12 MB/s, three moves took place under load. Fulls afterwards sent under 6 kB each, so the
 chains matched the source.
 
+## One object for the standby steps
+
+Each segment still cost the repository a part and two commits, and the reference load 2,099 calls a second.
+A server now stores its tenants' completed steps in one object a second, and a tenant's next commit repeats
+its step. Losing that object costs a replay. A step begins only from a watermark in the tenant's own log:
+otherwise a successor that had not read the object would take an interrupted step for a new one.
+
+Two single runs of 60 s: 4 agents, 4 servers, 400 Zipf tenants at 0.6 MB/s, default intervals, two replicas.
+The host was overloaded, more so in the first, where steps fell behind and covered several segments, and
+segments went through the spool. Its totals therefore do not isolate the gain. No restore was checked.
+
+| per second | commit 2d54825c | with the changes |
+| --- | --- | --- |
+| parts stored | 30.3 | 28.8 |
+| catalog commits | 44.0; two per part if the standby keeps up | 30.3 |
+| objects of completed steps | | 2.3 |
+| remote calls | 744 | 614 |
+| source calls | 409 | 220 |
+| creates and listings in the repository, which S3 would bill | 232 | 178 |
+
+| change | gain alone |
+| --- | --- |
+| Completed steps in one object | About 11 calls and 3 S3 requests per segment, less 12 calls per object (computed). |
+| A server stores its link presence every 3 s instead of 1 s | 4 files a second with six servers, or 26 calls. |
+| Agents list snapshots in HDFS | The master's listing makes three calls for every snapshot of the cluster. With 160 snapshots and six agents, their directory took about 900 calls a second. A listing is now one call; not measured again at that size. |
+| Concurrent refreshes of the watermarks share a listing | They took 60 to 90 listings a second while segments went through the spool. Not measured again in that state. |
+
 ## What remains
 
-The target is 800 calls a second at both sites together, and 100 S3 PUT and LIST requests. The last run
-had 993 calls. Its creates and listings in the repository would be about 250 S3 requests, against 1,770
-for the first run. More daemons, RegionServers and log add to both.
+Both targets, 800 calls and 100 S3 requests a second, are missed: the run above had 834 and 178. By class,
+with `addBlock`, `complete` and the DataNodes' reports assigned in proportion to the files:
 
-Each segment still costs the repository a part and two commits, about 25 calls or 7 S3 requests.
+| class | calls/s |
+| --- | --- |
+| catalog commits: a file, two listings and a delete each, and a read because creates took over 250 ms | 310 |
+| parts | 160 |
+| status reports at both sites | 125 |
+| capture shards | 100 |
+| the standby's check of each tenant's tables, tenants' keys, polls of queues | 26 each |
+| other | 60 |
 
-| option | bound per segment (computed) | why not |
+The reference load has about 39 segments a second, and each RegionServer with its DataNode adds 1.8 calls.
+
+**The roofline.** A synced file with two replicas costs at least five calls and a delete, and a conditional one a
+rename and a listing more. With a part and a commit per segment, 39 segments cost 546 calls and 117 S3
+requests a second before anything else, and 120 RegionServers add 220 calls. An age of 20 s forbids much fewer
+segments. So the bottleneck is one commit per tenant and segment, and no tuning of it reaches the targets.
+
+| option | gain per segment (computed) | why not |
 | --- | --- | --- |
-| No listing before a commit | 23 calls, 5 requests | After a rollback of the store, every active tenant would write a stray commit. |
-| The standby's watermark in the next segment's commit | 16 calls, 4 requests | The sync point would be 12 s older. |
-| One commit for many tenants, at two a second per server | 6 calls and 1 request, plus 20 calls a second per server | It reaches both targets. A damaged commit would affect many tenants, and each tenant's key and erasure would need a place in it. Not built. |
+| No listing before a commit | 1 call, 1 request | After a rollback of the store, every active tenant would write a stray commit. |
+| A checkpoint every 64 commits instead of 14 | 0.6 calls | A successor would read four times as many commits. |
+| Keys cached for 5 minutes | 0.6 calls | A server would use a lost key ten times as long. |
+| Parts inside their commit | 8 calls, 1 request | At the reference load the smallest part has 165 kB, and a commit is trimmed before compaction takes its part. |
+| One object with the parts and commits of many tenants, at two a second per server | nearly all | It reaches both targets. Every writer of a tenant would need the shard's log, and each tenant's key, erasure and damage a place in it. Not built. |
 
 ## Ten times the size
 
