@@ -68,5 +68,5 @@ the connection can still take effect later; `status` shows it.
 ## Restore attempts
 
 In seed 201, 77 restore attempts failed, about half of them because the campaign had filled the repository. One
-check needed seven of its eight attempts, so a long run would fail by chance. An attempt that an injected quota
+check failed six of its eight attempts, so a long run would fail by chance. An attempt that an injected quota
 refuses no longer counts.
