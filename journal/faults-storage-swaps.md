@@ -40,7 +40,9 @@ None found a wrong result.
 | 7ee470c5, 192 | 269 | All tenants stalled, and then breached the cap. A RegionServer aborted while it created its first WAL, and archived the file without closing it. HBase had nothing to split, so only HDFS's hard lease limit would have closed it. The agent now starts lease recovery for an archived WAL of a dead server. |
 | 7ee470c5, 72 | 1,125, stopped before its last checks | Every tenant got `standby_data_loss` and a reload, 0.4 s after a remote master had initialized. The cause is not proven (see below). |
 | 2d54825c, 201 | 564 | All tenants stalled, and then breached the cap. After two master failovers, HBase's crash procedure for a RegionServer failed with a `NullPointerException`, so its WAL was never split, and capture waited for that. Capture now waits 30 s. With the new agents, the stalled cluster recovered within 30 s. |
-| before b15046cc, 202 | 253, stopped | No finding. Stopped to free the machine. |
+| 2d54825c with 28c498e2, 202 | 253, stopped | No finding. Stopped to free the machine. |
+| fdc740d7 with the fixes for seeds 72, 73 and 201, 203 | 1,151, complete | No finding in 48 min. Of 355 backups, 251 were restored and checked, and 104 refused after a reported loss. The longest recovery took 172 s. Quota refusals still counted as restore attempts. |
+| 5d2f4996, 204 | 1,044, complete | No finding in 46 min. It ran beside seed 203, at a load average of 110 to 340 on 32 cores. Neither reached the emptied spool of round 5. |
 
 ## A master's listing proves no absence
 
@@ -58,8 +60,8 @@ also explain the run, so a loss of the standby now needs two reads, and its even
 
 ## A hold after its release
 
-A repository rollback brings back the holds of its copy, and a hold is active for a third of each round. The
-campaign now repeats its releases, as the runbook tells operators to. Separately, a `release` without a hold
+A repository rollback brings back the holds of its copy, and a hold is active for a third of each round. That
+happened in seed 203. The campaign now repeats its releases, as the runbook tells operators to. Separately, a `release` without a hold
 committed nothing, so the commit of a `hold` that had failed with an unknown outcome could still follow it.
 Both commands now always commit, which takes that version. Ordering requests by time was rejected, because one
 wrong clock would then block a hold. A request that a live server is still processing after its client has lost
