@@ -60,8 +60,9 @@ A source that does not know a pending backfill reported `repository_loss`, also 
 accepted that cause only after a repository swap, 9 of about 450 seeds failed. The remote site now decides: the repository went back only if
 it also lacks log that it had confirmed.
 
-One gap keeps the wrong cause, in about 1 of 1,000 seeds. If the spool's copy precedes the drop and re-creation of a namespace, the source
-releases the new tenant's first log as the old tenant's, and the remote site takes that for log that it had confirmed. The range is right.
+A second wrong cause appeared in about 1 of 1,000 seeds. If the spool's copy precedes the re-creation of a namespace, the source
+releases the new tenant's first log as the old tenant's. The server that receives the repeated drop now records that range as the new tenant's gap.
+If the new tenant has no catalog yet, the gap before its first baseline still says `repository_loss`; the checker accepts that.
 
 ## A drop that the master did not repeat
 
@@ -70,3 +71,9 @@ whose catalog accepts nothing. The master repeats a lost drop only if it knows t
 `postCreateNamespace` after validation, possibly before that directory exists, and the id was then recorded as unknown. This cause is inferred
 from HBase's source; the logs show only the missing drop. The hook now waits for the directory. Independently, an agent ends
 a queue's id if the namespace has a later recorded one.
+
+## Checks
+
+In a third of the swap seeds, the swap now directly precedes the create of a commit or checkpoint, often with a copy from the start of that step,
+and the writer dies in half of them. The checker accepts a missing standby copy only if the replaced catalog had the drop, and
+`corruption` only for a part that an older spool lacks. About 3,500 seeds, spread over five commits, found only the wrong causes above.

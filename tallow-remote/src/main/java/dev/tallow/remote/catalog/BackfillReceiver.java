@@ -122,7 +122,7 @@ public final class BackfillReceiver {
         tenants.stream()
             .noneMatch(other -> other.name().equals(tenant.name()) && other.compareTo(tenant) > 0);
     boolean lacksConfirmedLog =
-        (isNewestId && watermark.time() > state.logEnd())
+        (isNewestId && !state.dropped() && watermark.time() > state.logEnd())
             || state.listSegments(segment.to(), state.logEnd()).stream()
                 .map(Segment::gap)
                 .anyMatch(gap -> gap != null && gap.cause() == Gap.Cause.REPOSITORY_LOSS);

@@ -4,6 +4,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
 import dev.tallow.common.link.RateMeter;
 import dev.tallow.common.link.Shipment;
+import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
@@ -47,6 +48,11 @@ public final class LogReceiver {
   private static final Duration MIN_CHECKED_IDLE_RANGE = Duration.ofSeconds(15);
 
   private static final Duration LOG_CHECK_INTERVAL = Duration.ofMinutes(10);
+
+  private static final Gap REPEATED_DROP =
+      new Gap(
+          Gap.Cause.CAPTURE_LOSS,
+          "the spool was replaced by a copy from before the namespace was created again");
 
   private final Map<TenantId, Long> logCheckTimes = new ConcurrentHashMap<>();
   private final Map<String, RateMeter> receiveRates = new HashMap<>();
@@ -112,6 +118,11 @@ public final class LogReceiver {
     long logEnd = tenant.appendSegments(segments, shipment.releasedTo());
     if (tenant.getState().dropped()) {
       // An older copy of the spool ends the tenant a second time: with a gap and a later drop.
+      for (Segment segment : segments) {
+        if (segment.dropsNamespace() && segment.to() > logEnd) {
+          appendToSuccessors(shipment.tenant(), Segment.ofGap(logEnd, segment.to(), REPEATED_DROP));
+        }
+      }
       logEnd =
           segments.stream()
               .takeWhile(segment -> segment.gap() != null || segment.dropsNamespace())
@@ -119,6 +130,17 @@ public final class LogReceiver {
               .reduce(logEnd, Math::max);
     }
     return new Shipment.Receipt(logEnd, partsMissing);
+  }
+
+  /** Appends {@code gap} to the logs of the namespace's ids after {@code tenant}. */
+  private void appendToSuccessors(TenantId tenant, Segment gap) throws IOException {
+    for (TenantId other : catalog.listTenants()) {
+      if (other.name().equals(tenant.name())
+          && other.compareTo(tenant) > 0
+          && catalog.open(other).getState().controls().failover() == null) {
+        catalog.open(other).appendSegments(List.of(gap), 0);
+      }
+    }
   }
 
   /** Returns the raw bytes per second that this process has recently received, by namespace. */

@@ -50,7 +50,9 @@ final class BoundedRetention extends Invariant {
             switch (gap.cause()) {
               case CAP_BREACH -> scheduler.scenario.tightCap();
               case CAPTURE_LOSS -> scheduler.scenario.losesWals() || simulation.spoolSwap.isDone();
-              case REPOSITORY_LOSS -> simulation.repositorySwap.isDone() || followsLostDrop(tenant);
+              case REPOSITORY_LOSS ->
+                  simulation.repositorySwap.isDone()
+                      || (segment.from() == 0 && followsRepeatedDrop(tenant));
               // An older spool may list a part that was released since.
               case CORRUPTION ->
                   simulation.spoolSwap.isDone()
@@ -71,9 +73,9 @@ final class BoundedRetention extends Invariant {
     }
   }
 
-  /** An older spool releases the tenant's first log as its predecessor's, whose drop it lacks. */
-  private boolean followsLostDrop(TenantId tenant) throws IOException {
-    return simulation.cluster.lostDrops.contains(tenant.name())
+  /** An older spool can release the first log of a tenant as its predecessor's. */
+  private boolean followsRepeatedDrop(TenantId tenant) throws IOException {
+    return simulation.spoolSwap.isDone()
         && simulation.repository.listTenants().stream()
             .anyMatch(other -> other.name().equals(tenant.name()) && other.compareTo(tenant) < 0);
   }

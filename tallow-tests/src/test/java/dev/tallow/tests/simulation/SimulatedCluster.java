@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,9 +34,6 @@ final class SimulatedCluster {
   final Map<Long, Long> incarnations = new HashMap<>();
 
   final Map<TenantId, SpoolState.Mode> modes = new HashMap<>();
-
-  /** The namespaces whose drop an older spool lacks. */
-  final Set<String> lostDrops = new LinkedHashSet<>();
 
   boolean repeatsDrops = true;
 
@@ -138,10 +134,9 @@ final class SimulatedCluster {
                 copyTime > 0
                     && entry.payload().equals(new WalEntry.Change(new Operation.DropNamespace())))
         .map(WalEntry::tenant)
-        .forEach(lostDrops::add);
-    if (repeatsDrops) {
-      lostDrops.forEach(tenant -> journal(tenant, null, new Operation.DropNamespace()));
-    }
+        .distinct()
+        .filter(tenant -> repeatsDrops)
+        .forEach(tenant -> journal(tenant, null, new Operation.DropNamespace()));
     tables.forEach(
         (name, table) ->
             journal(name, null, new Operation.DefineNamespace(table.history().getSettings())));
