@@ -90,6 +90,7 @@ class CatalogBenchmark {
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     command.addAll(
         List.of(
+            "-Dbenchmark.processes=" + PROCESS_COUNT,
             "-cp",
             System.getProperty("java.class.path"),
             CatalogBenchmark.class.getName(),
