@@ -34,7 +34,10 @@ writers fell behind and their backlogs were smaller, and a fifth in the second r
 | append-only | 57.7, 77.5, 82.5 | 61.4, 75.2, 78.4 | 43.7, 70.7, 91.2 | 55.8, 87.1, 89.2 |
 | append-only, division off | 49.8, 78.1, 80.8 | 55.9, 75.2, 77.4 | | |
 
-The failed run exited with code 1, and its log was not kept. The three empty cells shared one command, which had not ended after 400 s and printed only at its end.
+The failed run exited with code 1, and its log was not kept, so the cause is unknown. Seven more runs with counters on a shared machine had no failure: 6.2 to 9.8 s after outages of 50 or 80 s, and no wrong row in 57 restores.
+
+The three empty cells shared one command, which had not ended after 400 s and printed only at its end. Run once each on the shared machine, replication took 92.4 s for the queue and 85.3 s for hot keys.
+So it probably did not catch up with counters at 1 Mbps; that was not run again.
 
 The bound encodes the last mutation of each row of newly generated traffic. Taking it from the agents' queues would have counted what they fail to divide as net changes.
 
@@ -44,7 +47,7 @@ The bound encodes the last mutation of each row of newly generated traffic. Taki
 | 5 times sooner on queues | 23 and 25; 3.7 on the starved host | |
 | 5 times sooner on counters | Missed: 2.6 | The whole backlog is 16 s of link time. Five tenants have under a second each and are not divided: 22% of the bytes, or 4.5 s (computed). |
 | 1.1 times the bound | Met for half superseded and append-only. Missed for hot keys (1.13 and 1.25), and by 2 and 7 s for queues and counters. | Each queue's head is not divided, nor its tail until that is a quarter of the net changes. Reconnection and the proof add about a second each. |
-| median 20 times and 90% 5 times sooner than replication | Missed: 8 to 9, and 2.3 to 4.3 | With ten Zipf tenants, the smaller five hold 22% of the bytes and the smaller nine 66%, which bounds any order. |
+| median 20 times and 90% 5 times sooner than replication | Met for the queue. Otherwise missed: 8 to 9, and 2.3 to 4.3 | With ten Zipf tenants, the smaller five hold 22% of the bytes and the smaller nine 66%, which bounds any order. |
 | under 3% for append-only tenants | Met: time +0% and +1.3%, bytes within 0.1%, agent CPU +1.6% and +2.1% | |
 
 Dividing backlogs under a second of link time would help the counters. It was not built: such a tenant gains under a second itself, and its
