@@ -48,6 +48,12 @@ of one segment, 508 commits/s of four segments, and 749 bare objects/s. So a com
 with four changes as with one, but the run cannot show whether processes and DataNodes add up. Three runs
 on disk at higher loads did not finish in the 3 to 5 minutes that they were given.
 
+Those runs were wrong: the committers did not receive the process count, so each took all tenants. One corrected
+run with three processes and three DataNodes, at a load average of 120, gave 252, 444 and 461 commits/s of one
+segment, 491 commits/s of four (1,964 changes/s), and 1,451 bare objects/s. The target of 2,000 changes a second
+is missed, and was not measured on an idle machine. A commit now also checks its parts, and reads itself back
+if its create took over 250 ms.
+
 ## Thousands of tenants
 
 A profile of the server during the creation of 1,500 tenants had 29% of its samples in listings.
