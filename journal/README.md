@@ -56,6 +56,7 @@ the [manual](../README.md#documentation) describes the present.
 - [Comparing a full on all servers](fulls-parallel-comparison.md)
 - [A first full that outlives its snapshot, and seeds](fulls-renewed-snapshots.md)
 - [Sharing chunks between fulls](fulls-shared-chunks.md)
+- [Streaming fulls, and the waits of a restore](fulls-streaming.md)
 - [Scrubbing and repairing shared chunks](fulls-scrub-repair.md)
 - [DDL and breaks while a full runs](fulls-snapshot-window.md)
 
