@@ -51,6 +51,32 @@ of one batch are far apart in time, and every segment in that span read the tena
 
 The two changes were not measured apart, nor was the remaining excess attributed. Small tenants then read whole blocks of 1 MiB.
 
+## Result
+
+`AgentScalingBenchmark` captures and seals a backlog of 1.2 GB per agent: 400 tenants on 120 synthetic servers, into a
+file store in memory, without HDFS or a link. Each agent is a process on two vCPUs. The four counts ran side by side on an
+otherwise idle machine of 32 vCPUs, and the commits alternated. Each cell is the median of three runs in MB/s, with their range.
+
+| tenants | commit | 1 | 2 | 4 | 8 | efficiency at 8, by run |
+| --- | --- | --- | --- | --- | --- | --- |
+| one has half | 2d54825c | 91 (73–98) | 148 (146–148) | 206 (197–216) | 227 (211–232) | 36, 31, 30% |
+| one has half | 0106f0a1 | 101 (89–109) | 209 (186–232) | 411 (324–423) | 789 (622–806) | 87, 100, 90% |
+| Zipf | 2d54825c | 105 (98–118) | 191 (153–231) | 261 (214–315) | 467 (392–548) | 50, 56, 58% |
+| Zipf | 0106f0a1 | 96 (85–103) | 186 (166–192) | 323 (278–348) | 570 (495–624) | 73, 74, 76% |
+
+The large tenant meets 80% here. Its eight agents were 77 to 84% busy, against 25% before and 94% for one agent, so part
+of the efficiency is a lower cost per byte, probably because each agent has fewer small tenants. That tenant now has 480 regions in the
+benchmark of both commits; it had 20. The later commit also has other changes to capture and encoding.
+
+Zipf tenants miss 80%, with agents 66 to 73% busy. The runs are too short for placement by load, and they come first, with
+more compilation. One agent was 9 to 13% slower than before in each pair of Zipf runs; the cause was not isolated.
+
+Not measured: the whole path to the repository with 1 to 8 agents and servers, and separate machines.
+
+The next limit is the order of capture. A backlog's busiest stream gets no more bytes than the others, so a tenant on all servers
+had 22% of its time resolved when 88% of the log was captured. Favouring delayed streams would let sealing and shipping
+start sooner, but a slow stream would then take time from the other streams of its shard. It was not tried.
+
 ## Compaction
 
 One thread of a tenant's server merged one group every 30 s. Groups chosen by each server from the whole log would
