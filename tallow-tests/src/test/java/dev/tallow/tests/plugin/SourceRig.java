@@ -1,6 +1,7 @@
 package dev.tallow.tests.plugin;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
 import dev.tallow.common.config.Settings;
@@ -21,6 +22,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -97,10 +99,19 @@ final class SourceRig implements Closeable {
     return probe.listCells(tenant).stream().map(cell -> Bytes.toString(cell.value())).toList();
   }
 
+  /** A reopened region serves writes before {@code hbase:meta} stops naming its dead server. */
   ServerName findServer(TableName table) throws IOException {
     try (org.apache.hadoop.hbase.client.RegionLocator locator =
         site.getConnection().getRegionLocator(table)) {
-      return locator.getRegionLocation(Cell.EMPTY, true).getServerName();
+      await()
+          .pollDelay(Duration.ZERO)
+          .atMost(CaptureProbe.TIMEOUT)
+          .until(
+              () ->
+                  admin
+                      .getRegionServers()
+                      .contains(locator.getRegionLocation(Cell.EMPTY, true).getServerName()));
+      return locator.getRegionLocation(Cell.EMPTY).getServerName();
     }
   }
 
