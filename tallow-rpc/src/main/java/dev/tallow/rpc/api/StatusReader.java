@@ -38,6 +38,12 @@ public record StatusReader(
   /** Once one site has answered, the wait for the other, whose storage may hang. */
   private static final Duration SECOND_SITE_TIMEOUT = Duration.ofSeconds(12);
 
+  /**
+   * Longer, because a list without one site's events is a failure, and a direct read starts an HDFS
+   * client.
+   */
+  private static final Duration SECOND_SITE_EVENTS_TIMEOUT = Duration.ofSeconds(40);
+
   private record Results<S, R>(@Nullable S source, @Nullable R remote, List<String> problems) {}
 
   /** Events, oldest first, with the reason if one site's are missing. */
@@ -120,7 +126,8 @@ public record StatusReader(
   private Status readStatusWithDeparted(@Nullable String tenant)
       throws IOException, InterruptedException {
     Results<SourceReport, RemoteReport> reports =
-        readBoth(() -> source.readReport(tenant), () -> remote.readReport(tenant));
+        readBoth(
+            () -> source.readReport(tenant), () -> remote.readReport(tenant), SECOND_SITE_TIMEOUT);
     Status status =
         StatusMerger.mergeReports(
             reports.source(),
@@ -142,7 +149,10 @@ public record StatusReader(
   public EventList readEvents(@Nullable String tenant, int limit)
       throws IOException, InterruptedException {
     Results<List<Event>, List<Event>> events =
-        readBoth(() -> source.readEvents(tenant, limit), () -> remote.readEvents(tenant, limit));
+        readBoth(
+            () -> source.readEvents(tenant, limit),
+            () -> remote.readEvents(tenant, limit),
+            SECOND_SITE_EVENTS_TIMEOUT);
     List<Event> sourceEvents = Objects.requireNonNullElse(events.source(), List.of());
     List<Event> remoteEvents = Objects.requireNonNullElse(events.remote(), List.of());
     // A list that limit truncated may lack the start of a gap.
@@ -160,14 +170,15 @@ public record StatusReader(
       return sourceEvents;
     }
     Future<RemoteReport> pending = ApiClient.getThreads().submit(() -> remote.readReport(tenant));
-    RemoteReport report = waitForResult("remote", pending, new ArrayList<>());
+    RemoteReport report = waitForResult("remote", pending, SECOND_SITE_TIMEOUT, new ArrayList<>());
     List<RemoteTenant> tenants = report == null ? List.of() : report.tenants();
     return sourceEvents.stream()
         .map(event -> EventMerger.trimEviction(event, remoteEvents, tenants))
         .toList();
   }
 
-  private static <S, R> Results<S, R> readBoth(Callable<S> readSource, Callable<R> readRemote)
+  private static <S, R> Results<S, R> readBoth(
+      Callable<S> readSource, Callable<R> readRemote, Duration secondSiteTimeout)
       throws IOException, InterruptedException {
     CountDownLatch answered = new CountDownLatch(1);
     Future<S> sourceResult = submit(readSource, answered);
@@ -179,8 +190,8 @@ public record StatusReader(
       }
     }
     List<String> problems = new ArrayList<>();
-    S source = waitForResult("source", sourceResult, problems);
-    R remote = waitForResult("remote", remoteResult, problems);
+    S source = waitForResult("source", sourceResult, secondSiteTimeout, problems);
+    R remote = waitForResult("remote", remoteResult, secondSiteTimeout, problems);
     if (source == null && remote == null) {
       throw new IOException(String.join("; ", problems));
     }
@@ -197,10 +208,11 @@ public record StatusReader(
             });
   }
 
-  private static <T> @Nullable T waitForResult(String site, Future<T> result, List<String> problems)
+  private static <T> @Nullable T waitForResult(
+      String site, Future<T> result, Duration timeout, List<String> problems)
       throws InterruptedException {
     try {
-      return result.get(SECOND_SITE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      return result.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException e) {
       problems.add(
           "the "
