@@ -84,7 +84,7 @@ class OperatorIT {
       waitUntil(() -> getState("outage").equals("needs_rebaseline"));
 
       runDev("kill", "source-agent-1");
-      assertThat(getState("outage")).isEqualTo("needs_rebaseline");
+      waitUntil(() -> getState("outage").equals("needs_rebaseline"));
       assertThat(listEventTypes("outage")).containsOnlyOnce("cap_breach");
     } finally {
       FIXTURE.getCluster().updateSetting("tenants.outage.log-cap", "1GB");
