@@ -92,6 +92,8 @@ final class HdfsObjectStore extends StagedObjectStore {
   @Override
   public void replaceDurably(String name, byte[] content) throws IOException {
     publish(stage(content, getSyncFlags()), resolve(name), Options.Rename.OVERWRITE);
+    // DataNodes serve the replaced blocks for some seconds more.
+    openFiles.invalidate(name);
   }
 
   private Path stage(byte[] content, EnumSet<CreateFlag> flags) throws IOException {

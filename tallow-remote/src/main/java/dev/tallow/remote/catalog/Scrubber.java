@@ -92,10 +92,12 @@ public final class Scrubber {
     RepairInput input =
         new RepairInput(
             Damage.listRepairableFulls(state).stream().map(Backup::id).toList(), newestIntact.id());
-    if (!input.damagedIds().isEmpty() && !input.equals(repairInputs.get(catalog.getTenant()))) {
-      new VerificationPass(catalog, Verifier.Depth.CHECKSUM, null).repairQuarantine(state);
+    List<String> damagedIds = new ArrayList<>(input.damagedIds());
+    if (!damagedIds.isEmpty() && !input.equals(repairInputs.get(catalog.getTenant()))) {
+      damagedIds.removeAll(
+          new VerificationPass(catalog, Verifier.Depth.CHECKSUM, null).repairQuarantine(state));
     }
-    repairInputs.put(catalog.getTenant(), input);
+    repairInputs.put(catalog.getTenant(), new RepairInput(damagedIds, newestIntact.id()));
   }
 
   private long checkNextEntries(TenantRepository catalog, List<Backup> fulls, Position position)

@@ -222,6 +222,31 @@ class ChunkSharingTest extends FullSimulationTestBase {
   }
 
   @Test
+  void damageThatRecursBeforeTheNextScrubStepIsRepairedAgain() throws Exception {
+    start(1, SETTINGS);
+    putRows(table, 3_000, 1, 200);
+    Backup first = simulation.runFull(catalog);
+    Path pack = getFirstObject(first);
+    Files.write(pack, new byte[10], StandardOpenOption.WRITE);
+    verifyTenant();
+    simulation.runFull(catalog);
+    Scrubber scrubber =
+        new Scrubber(
+            simulation.repository,
+            () -> new Settings(Map.of()),
+            () -> Instant.ofEpochMilli(simulation.now));
+    scrubber.runOnce(catalog.getTenant());
+    assertThat(listStates(first)).containsExactly(Backup.State.COMPLETE);
+    Files.write(pack, new byte[10], StandardOpenOption.WRITE);
+    verifyTenant();
+    assertThat(listStates(first)).containsExactly(Backup.State.FAILED);
+
+    scrubber.runOnce(catalog.getTenant());
+
+    assertThat(listStates(first)).containsExactly(Backup.State.COMPLETE);
+  }
+
+  @Test
   void runIsNotRepairedFromRowsThatHaveChanged() throws Exception {
     start(1, SETTINGS);
     putRows(table, 3_000, 1, 200);

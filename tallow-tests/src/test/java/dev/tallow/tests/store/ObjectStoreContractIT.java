@@ -134,6 +134,18 @@ class ObjectStoreContractIT {
 
   @ParameterizedTest
   @EnumSource
+  void rangeOfARepairedObjectHasTheNewContent(StoreType type) throws IOException {
+    ObjectStore store = openStore(type);
+    store.create("pack", new byte[] {1, 0, 3});
+    assertThat(store.read("pack", 1, 1)).containsExactly(0);
+
+    store.replaceDurably("pack", new byte[] {1, 2, 3});
+
+    assertThat(store.read("pack", 1, 1)).containsExactly(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void listsReplacesAndDeletesTrees(StoreType type) throws IOException {
     ObjectStore store = openStore(type);
     for (String name : List.of("d/b", "d/a/x", "d/a/y/z", "d/ab")) {
