@@ -1,5 +1,6 @@
 package dev.tallow.agent.failover;
 
+import dev.tallow.common.work.Failures;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.full.FailbackRemote;
@@ -88,7 +89,7 @@ final class FailbackSteps {
         default -> false;
       };
     } catch (IOException | RefusedException e) {
-      String error = e.toString().lines().findFirst().orElse("");
+      String error = Failures.describeFailureWithClass(e);
       sendReport(new FailoverMethods.Report(branch, step, null, 0, error));
       throw e;
     }

@@ -5,7 +5,6 @@ import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
@@ -50,11 +49,7 @@ public final class Stalls {
 
   /** Records a failed pass. A minute of them without {@link #clear} is a stall. */
   public void recordFailure(String job, @Nullable String tenant, Throwable failure) {
-    String cause =
-        Objects.requireNonNullElse(failure.getMessage(), "")
-            .lines()
-            .findFirst()
-            .orElse(failure.toString());
+    String cause = Failures.describeFailure(failure);
     putEntry(
         new Stall(
             job, tenant, clock.millis(), cause, "remove the cause; the job retries by itself"),

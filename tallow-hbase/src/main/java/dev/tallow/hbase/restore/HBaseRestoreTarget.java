@@ -1,5 +1,6 @@
 package dev.tallow.hbase.restore;
 
+import dev.tallow.common.work.Failures;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.SelectionSettings;
 import dev.tallow.common.link.ReturnBudget;
@@ -390,7 +391,7 @@ public final class HBaseRestoreTarget implements RestoreTarget {
                     "HBase refuses table %s: %s"
                         .formatted(
                             getTargetName(spec, index),
-                            String.valueOf(e.getMessage()).lines().findFirst().orElse("")));
+                            Failures.describeFailure(e)));
               }
               throw e;
             }

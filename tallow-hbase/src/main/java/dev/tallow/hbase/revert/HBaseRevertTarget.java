@@ -1,5 +1,6 @@
 package dev.tallow.hbase.revert;
 
+import dev.tallow.common.work.Failures;
 import dev.tallow.common.link.ReturnBudget;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.NamespaceSettings;
@@ -11,7 +12,6 @@ import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.adapt.TableAdapter;
 import dev.tallow.hbase.restore.TableLoader;
-import dev.tallow.remote.restore.JobDeadlines;
 import dev.tallow.remote.revert.RevertSpec;
 import dev.tallow.remote.revert.RevertTarget;
 import dev.tallow.remote.revert.RowHistory;
@@ -132,7 +132,7 @@ public final class HBaseRevertTarget implements RevertTarget {
       }
     } catch (QuotaExceededException | AccessDeniedException e) {
       throw new RefusedException(
-          "HBase refuses table %s: %s".formatted(name, JobDeadlines.describeFailure(e)));
+          "HBase refuses table %s: %s".formatted(name, Failures.describeFailure(e)));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.tallow.hbase.wal;
 
 import com.google.common.collect.Sets;
+import dev.tallow.common.work.Failures;
 import dev.tallow.common.model.Event;
 import dev.tallow.operations.status.Coverage;
 import dev.tallow.plugin.PluginSettings;
@@ -96,7 +97,7 @@ public final class PluginMonitor {
     } catch (Exception e) {
       coverage
           .silentProcesses()
-          .put(server, String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
+          .put(server, Failures.describeFailure(e));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tallow.remote.restore;
 
+import dev.tallow.common.work.Failures;
 import dev.tallow.common.work.Stall;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -42,7 +43,7 @@ public final class JobDeadlines {
     progressByJob.computeIfPresent(
         id,
         (key, progress) ->
-            new Progress(progress.step(), progress.time(), describeFailure(failure)));
+            new Progress(progress.step(), progress.time(), Failures.describeFailure(failure)));
   }
 
   /** Forgets the jobs other than {@code ids}. */
@@ -75,13 +76,5 @@ public final class JobDeadlines {
           }
         });
     return stalls;
-  }
-
-  /** Returns the first line of the failure's message. */
-  public static String describeFailure(Exception failure) {
-    return Objects.requireNonNullElse(failure.getMessage(), "")
-        .lines()
-        .findFirst()
-        .orElseGet(failure::toString);
   }
 }

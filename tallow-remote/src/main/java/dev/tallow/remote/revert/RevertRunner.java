@@ -1,5 +1,6 @@
 package dev.tallow.remote.revert;
 
+import dev.tallow.common.work.Failures;
 import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.RestoreSettings;
@@ -150,7 +151,7 @@ public final class RevertRunner {
         spec,
         current -> current.continues(job),
         current ->
-            current.withState(RevertJob.State.FAILED, now, JobDeadlines.describeFailure(failure)));
+            current.withState(RevertJob.State.FAILED, now, Failures.describeFailure(failure)));
     return true;
   }
 

@@ -1,5 +1,6 @@
 package dev.tallow.remote.standby;
 
+import dev.tallow.common.work.Failures;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.StandbyState;
 import java.io.IOException;
@@ -88,7 +89,7 @@ public final class JobWorker {
                 .job()
                 .findShare(claim.index())
                 .orElseThrow()
-                .withFailure(status, String.valueOf(e.getMessage())));
+                .withFailure(status, Failures.describeFailure(e)));
       } catch (IOException storeFailure) {
         e.addSuppressed(storeFailure);
       }

@@ -1,5 +1,6 @@
 package dev.tallow.remote.standby;
 
+import dev.tallow.common.work.Failures;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
@@ -88,7 +89,7 @@ public final class StandbyApplier implements Closeable {
       retryTime = context.clock().millis() + BACKOFF.getDelay(++failureCount).toMillis();
       verifier.requestCheck();
       close();
-      String error = String.valueOf(e.getMessage()).lines().findFirst().orElse(e.toString());
+      String error = Failures.describeFailure(e);
       // A single failure is routine when a region or the tenant moves.
       if (failureCount > 1) {
         catalog.updateStandby(

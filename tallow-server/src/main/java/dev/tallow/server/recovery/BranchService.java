@@ -1,5 +1,6 @@
 package dev.tallow.server.recovery;
 
+import dev.tallow.common.work.Failures;
 import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.full.FailbackRemote;
 import dev.tallow.common.full.FullRemote;
@@ -128,7 +129,7 @@ public final class BranchService {
           standby.unfreezeCopy(tenant.name());
         }
       } catch (IOException | RefusedException e) {
-        branches.recordError(tenant, failover, e.toString().lines().findFirst().orElse(""));
+        branches.recordError(tenant, failover, Failures.describeFailureWithClass(e));
         throw e;
       }
       branches.completeStep(tenant, failover, 0);
