@@ -8,6 +8,7 @@ the [manual](../README.md#documentation) describes the present.
 - [Segments are contiguous by time, not by index](architecture-time-contiguity.md)
 - [Held WALs borrow the segments' unused share](cap-held-file-loan.md)
 - [The cap: fixed shares, and a quota ledger for segments](cap-quota-ledger.md)
+- [Large tenants recovered slowly after a restart of all agents](capture-agent-restart.md)
 - [A backlog that filled the shards did not drain](capture-backlog.md)
 - [Commit times across servers](capture-commit-times.md)
 - [Capture took missing evidence for no change](capture-completeness.md)
