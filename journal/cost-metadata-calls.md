@@ -131,3 +131,6 @@ encoding 22%, zstd for batches 15%, the collector 10%, the compiler 10%, batch I
 One agent still seals a tenant, and one server receives it. Other agents could encode its parts, but the
 owner would read them back and send them, which leaves it about 40% of the work (estimated). Scaling
 further needs parts that any agent uploads to any server. Neither was built.
+
+`status` with 4,000 tenants is not measured on this release. `CommandBenchmark` ran on build 9dd1cd3d, with HDFS in memory
+and five shared cores at a load average of 140 to 300. It was stopped after six minutes, when about 240 tenants had a standby.

@@ -1,6 +1,5 @@
 package dev.tallow.agent.failover;
 
-import dev.tallow.common.work.Failures;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.full.FailbackRemote;
@@ -14,6 +13,7 @@ import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.work.Failures;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.restore.SourceReplacer;
 import dev.tallow.hbase.snapshot.HBaseSnapshotSource;

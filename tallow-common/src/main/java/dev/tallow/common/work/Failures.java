@@ -8,7 +8,10 @@ import java.util.Optional;
 public final class Failures {
   private Failures() {}
 
-  /** Returns the first line of the message of {@code failure}, and its root cause if that line omits it. */
+  /**
+   * Returns the first line of the message of {@code failure}, and its root cause if that line omits
+   * it.
+   */
   public static String describeFailure(Throwable failure) {
     return appendRootCause(getMessageOrClass(failure), failure);
   }
@@ -23,9 +26,7 @@ public final class Failures {
     if (summary.contains(getMessageOrClass(rootCause))) {
       return summary;
     }
-    return summary
-        + (summary.endsWith(":") ? " " : ": ")
-        + formatClassAndMessage(rootCause);
+    return summary + (summary.endsWith(":") ? " " : ": ") + formatClassAndMessage(rootCause);
   }
 
   private static String getMessageOrClass(Throwable failure) {
@@ -33,7 +34,8 @@ public final class Failures {
   }
 
   private static String formatClassAndMessage(Throwable failure) {
-    return failure.getClass().getName() + findFirstLine(failure).map(line -> ": " + line).orElse("");
+    return failure.getClass().getName()
+        + findFirstLine(failure).map(line -> ": " + line).orElse("");
   }
 
   /** The later lines of a remote exception's message are the server's stack trace. */

@@ -14,15 +14,19 @@ class FailuresTest {
   @Test
   void rootCauseFollowsAFirstLineThatOmitsIt() {
     IOException failure =
-        new IOException("Failed after attempts=1, exceptions:\n" + rootCause, new IOException("call failed", rootCause));
+        new IOException(
+            "Failed after attempts=1, exceptions:\n" + rootCause,
+            new IOException("call failed", rootCause));
     assertThat(describeFailure(failure))
-        .isEqualTo("Failed after attempts=1, exceptions: java.net.ConnectException: Connection refused");
+        .isEqualTo(
+            "Failed after attempts=1, exceptions: java.net.ConnectException: Connection refused");
   }
 
   @Test
   void describeFailureWithClassNamesBothClasses() {
     assertThat(Failures.describeFailureWithClass(new IOException("call failed", rootCause)))
-        .isEqualTo("java.io.IOException: call failed: java.net.ConnectException: Connection refused");
+        .isEqualTo(
+            "java.io.IOException: call failed: java.net.ConnectException: Connection refused");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.tallow.hbase.restore;
 
-import dev.tallow.common.work.Failures;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.SelectionSettings;
 import dev.tallow.common.link.ReturnBudget;
@@ -8,6 +7,7 @@ import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.store.IoFutures;
+import dev.tallow.common.work.Failures;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.Procedures;
@@ -389,9 +389,7 @@ public final class HBaseRestoreTarget implements RestoreTarget {
               if (isPermanent(e)) {
                 throw new RefusedException(
                     "HBase refuses table %s: %s"
-                        .formatted(
-                            getTargetName(spec, index),
-                            Failures.describeFailure(e)));
+                        .formatted(getTargetName(spec, index), Failures.describeFailure(e)));
               }
               throw e;
             }

@@ -1,11 +1,11 @@
 package dev.tallow.hbase.revert;
 
-import dev.tallow.common.work.Failures;
 import dev.tallow.common.link.ReturnBudget;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TableSchema;
+import dev.tallow.common.work.Failures;
 import dev.tallow.hbase.CellConverter;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;

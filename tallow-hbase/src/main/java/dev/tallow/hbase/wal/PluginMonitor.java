@@ -1,8 +1,8 @@
 package dev.tallow.hbase.wal;
 
 import com.google.common.collect.Sets;
-import dev.tallow.common.work.Failures;
 import dev.tallow.common.model.Event;
+import dev.tallow.common.work.Failures;
 import dev.tallow.operations.status.Coverage;
 import dev.tallow.plugin.PluginSettings;
 import dev.tallow.plugin.source.LossRecord;
@@ -95,9 +95,7 @@ public final class PluginMonitor {
     try {
       sampler.call().faults().forEach(fault -> coverage.faults().add(server + ": " + fault));
     } catch (Exception e) {
-      coverage
-          .silentProcesses()
-          .put(server, Failures.describeFailure(e));
+      coverage.silentProcesses().put(server, Failures.describeFailure(e));
     }
   }
 

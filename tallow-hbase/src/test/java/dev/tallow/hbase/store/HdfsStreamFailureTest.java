@@ -24,7 +24,10 @@ class HdfsStreamFailureTest {
   private static final String REPLACED_ERROR = "Blocklist for /repository/report has changed!";
   private static final byte[] CONTENT = {1, 2, 3};
 
-  /** Calls no NameNode. Every write fails, and each of {@link #READ_ERRORS_KEY} fails one input stream. */
+  /**
+   * Calls no NameNode. Every write fails, and each of {@link #READ_ERRORS_KEY} fails one input
+   * stream.
+   */
   static final class FailingFileSystem extends DistributedFileSystem {
     private int openCount;
 
@@ -97,9 +100,15 @@ class HdfsStreamFailureTest {
   @Test
   void writeFailureIsReportedWhenCloseThrowsTheSameException() throws IOException {
     HdfsObjectStore store = openStore();
-    assertThatIOException().isThrownBy(() -> store.create("commit", CONTENT)).withMessage(NO_SPACE_ERROR);
-    assertThatIOException().isThrownBy(() -> store.createUnique("part", CONTENT)).withMessage(NO_SPACE_ERROR);
-    assertThatIOException().isThrownBy(() -> store.replace("report", CONTENT)).withMessage(NO_SPACE_ERROR);
+    assertThatIOException()
+        .isThrownBy(() -> store.create("commit", CONTENT))
+        .withMessage(NO_SPACE_ERROR);
+    assertThatIOException()
+        .isThrownBy(() -> store.createUnique("part", CONTENT))
+        .withMessage(NO_SPACE_ERROR);
+    assertThatIOException()
+        .isThrownBy(() -> store.replace("report", CONTENT))
+        .withMessage(NO_SPACE_ERROR);
   }
 
   @Test
@@ -116,6 +125,8 @@ class HdfsStreamFailureTest {
   @Test
   void otherReadFailureIsNotRetried() throws IOException {
     HdfsObjectStore store = openStore("Could not obtain block");
-    assertThatIOException().isThrownBy(() -> store.read("report")).withMessage("Could not obtain block");
+    assertThatIOException()
+        .isThrownBy(() -> store.read("report"))
+        .withMessage("Could not obtain block");
   }
 }

@@ -1,12 +1,12 @@
 package dev.tallow.remote.revert;
 
-import dev.tallow.common.work.Failures;
 import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.RestoreSettings;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.work.Failures;
 import dev.tallow.common.work.Stall;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.PinLease;

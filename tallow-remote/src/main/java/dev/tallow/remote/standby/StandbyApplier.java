@@ -1,11 +1,11 @@
 package dev.tallow.remote.standby;
 
-import dev.tallow.common.work.Failures;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.work.Backoff;
+import dev.tallow.common.work.Failures;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.NetSegments;

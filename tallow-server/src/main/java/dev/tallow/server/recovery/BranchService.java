@@ -1,6 +1,5 @@
 package dev.tallow.server.recovery;
 
-import dev.tallow.common.work.Failures;
 import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.full.FailbackRemote;
 import dev.tallow.common.full.FullRemote;
@@ -10,6 +9,7 @@ import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.Failover.Phase;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.work.Failures;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.snapshot.HBaseCutSource;
