@@ -147,5 +147,6 @@ the [manual](../README.md#documentation) describes the present.
 - [Audit of the interface](audit-interface.md)
 - [Audit of the promises](audit-promises.md)
 - [Audit of the second release](audit-second-release.md)
+- [Audit of shared sealing, scrubs and late commits](audit-shared-work.md)
 - [Audit of the assumptions about HDFS, ZooKeeper and S3](audit-storage-assumptions.md)
 - [Review of structure and vocabulary](style-review.md)
