@@ -45,9 +45,21 @@ A paused pass could commit onto a copy that ends at its base. Another agent may 
 commit times, and the pass's samples lack the loss that would cover the difference. A pass that is over 5 s old now samples again
 after its commit has read the shard, and is discarded if there is a new loss.
 
-This leaves a pause between that read and the create. It matters only if two agents run a pass of one shard at once, and the copy
-is taken after the paused one stored its batch and before the other commits; otherwise the batch is missing, which is a gap.
-No seed has reached it. Closing it needs each pass to wait for the next, which adds an interval to every recovery point.
+That left a pause between the read and the create, if two agents run a pass from one base. No seed reached it, but a script in
+`SpoolSwapScenarioTest` does. An entry that becomes durable between the two samples gets its write time from the later pass, and a time
+after the first sample otherwise. If the earlier pass is shipped and the later one commits onto the copy, the log lacks that entry.
+
+| option | result |
+| --- | --- |
+| Each pass waits for the next | Adds an interval to every recovery point. |
+| A pass names the spool's generation, and readers compare it | A call before each seal. The plugin's counters do not reveal a copy that follows the last sample. |
+| **An agent first commits a fence, an empty pass, unless the shard's last pass is its own** | Chosen. One commit for each change of owner or failed commit, and no new stored form. |
+
+A late pass read the shard before the other agent's fence, so its samples precede those of every lost pass, which therefore read
+all its entries. An agent whose pass was fenced waits up to 10 s for the other's pass, or the two could fence each other for ever.
+
+Both passes give an entry the same time unless the second clamps its write time. By reasoning, not reproduced, an entry can still be
+sealed twice if the clocks of the late agent and of the RegionServer both lead the other agent's by more than the time between the two samples.
 
 ## Pauses and removals
 
@@ -63,6 +75,8 @@ it also lacks log that it had confirmed.
 A second wrong cause appeared in about 1 of 1,000 seeds. If the spool's copy precedes the re-creation of a namespace, the source
 releases the new tenant's first log as the old tenant's. The server that receives the repeated drop now records that range as the new tenant's gap.
 If the new tenant has no catalog yet, the gap before its first baseline still says `repository_loss`; the checker accepts that.
+By the code, the new namespace also gets a second id in two cases: its first was not recorded yet, or the copy has the predecessor's log but not its id.
+The predecessor then gets an id from the clock, and ids only increase. Backups of the first id stay in their own catalog, which gets no drop.
 
 ## A drop that the master did not repeat
 

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.BooleanSupplier;
 
@@ -22,6 +23,9 @@ public final class Shard {
 
   /** The cells of one slice, as consecutive pieces that decompress to {@code rawLength} bytes. */
   public record Content(List<byte[]> pieces, long rawLength) {}
+
+  /** The newest state after a conditional commit, and whether the change is part of it. */
+  record CommitResult(ShardState state, boolean applied) {}
 
   Shard(int index, Storage storage) {
     String directory = Shards.DIRECTORY + "/shard-" + index;
@@ -56,18 +60,22 @@ public final class Shard {
 
   /** Commits {@code change} unless another followed {@code base}; returns the newest state. */
   public ShardState commit(ShardState base, ShardChange change) throws IOException {
-    return commitIf(base, change, () -> true);
+    return commitIf(base, change, () -> true).state();
   }
 
   /** As {@link #commit}, if {@code condition} holds after the current state has been read. */
-  ShardState commitIf(ShardState base, ShardChange change, BooleanSupplier condition)
+  CommitResult commitIf(ShardState base, ShardChange change, BooleanSupplier condition)
       throws IOException {
-    return log.commit(
-            state ->
-                state.isSameRevision(base) && condition.getAsBoolean()
-                    ? List.of(change)
-                    : List.of())
-        .state();
+    // The last run of the decision determines the outcome.
+    AtomicBoolean applied = new AtomicBoolean();
+    ShardState newest =
+        log.commit(
+                state -> {
+                  applied.set(state.isSameRevision(base) && condition.getAsBoolean());
+                  return applied.get() ? List.of(change) : List.of();
+                })
+            .state();
+    return new CommitResult(newest, applied.get());
   }
 
   /**

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -29,6 +30,7 @@ public final class ShardCapture {
 
   private final Shards shards;
   private final Shard shard;
+  private final ShardWriter writer;
   private final WalSource source;
   private final Ownership ownership;
   private final InstantSource clock;
@@ -63,6 +65,7 @@ public final class ShardCapture {
       Executor executor) {
     this.shards = shards;
     this.shard = shard;
+    this.writer = new ShardWriter(shard, clock);
     this.source = source;
     this.ownership = ownership;
     this.clock = clock;
@@ -79,10 +82,16 @@ public final class ShardCapture {
     }
     lastPass = base.pass();
     long usedBytes = shard.deleteUnusedBatches(base);
+    boolean rolledBack = base.sampleTime() < shard.getMaxSampleTime();
+    Optional<ShardState> acquired = writer.acquireBase(base);
+    if (acquired.isEmpty()) {
+      return Outcome.WAITING;
+    }
+    base = acquired.get();
     // Following the newest shard keeps the shards together when one agent's clock is wrong.
     long sampleTime =
         Math.max(Math.max(clock.millis(), base.sampleTime() + 1), shards.getView().getSampleTime());
-    if (base.sampleTime() < shard.getMaxSampleTime()) {
+    if (rolledBack) {
       // The spool has gone back, but snapshots and watermarks of its lost times may still exist.
       long unusedTime =
           1 + shards.listShards().stream().mapToLong(Shard::getMaxSampleTime).max().orElseThrow();
@@ -108,8 +117,8 @@ public final class ShardCapture {
       }
       change = pass.finish(servers, pendingSamples);
     }
-    ShardState committed = shard.commitIf(base, change, () -> admitPass(pass, startTime));
-    if (committed.sampleTime() == sampleTime && committed.servers().equals(change.servers())) {
+    Shard.CommitResult result = writer.commitPass(base, change, () -> admitPass(pass, startTime));
+    if (result.applied()) {
       pendingSamples.recordCommit(base.pass() + 1);
     }
     released.keySet().retainAll(servers);
@@ -117,13 +126,13 @@ public final class ShardCapture {
         "release",
         servers,
         RELEASE_TIMEOUT,
-        server -> release(server, committed.getServer(server)));
+        server -> release(server, result.state().getServer(server)));
     if (pass.isOutOfSpace()) {
       return Outcome.OUT_OF_SPACE;
     }
     // In a nearly full shard, each further pass would cost a commit and store half as much.
     boolean hasSpace = budget.computePassLimit(usedBytes) >= budget.batchBytes() / 4;
-    return change.walBytes() > 0 && committed.isBacklogged() && hasSpace
+    return change.walBytes() > 0 && result.state().isBacklogged() && hasSpace
         ? Outcome.BACKLOGGED
         : Outcome.WAITING;
   }

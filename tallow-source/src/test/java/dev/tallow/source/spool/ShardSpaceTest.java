@@ -17,11 +17,14 @@ import dev.tallow.source.capture.CaptureView;
 import dev.tallow.source.capture.RegionEpoch;
 import dev.tallow.source.capture.Shard;
 import dev.tallow.source.capture.ShardCapture;
+import dev.tallow.source.capture.ShardChange;
+import dev.tallow.source.capture.ShardState;
 import dev.tallow.source.capture.Shards;
 import dev.tallow.source.capture.Slice;
 import dev.tallow.source.capture.WalEntry;
 import dev.tallow.source.capture.WalPosition;
 import dev.tallow.source.capture.WalSource;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -151,6 +154,45 @@ class ShardSpaceTest {
         .satisfies(cursor -> assertThat(cursor.lossIds()).contains(losses.get(0).id()));
   }
 
+  @Test
+  void fencedProcessWaitsForTheOtherPassUntilATimeout() throws Exception {
+    Settings settings = new Settings(Map.of("log.cap", "40MB"));
+    Shards shards = Shards.open(Storages.open(new FileObjectStore(directory)), () -> settings);
+    Shard shard = shards.listShards().get(0);
+    AtomicLong time = new AtomicLong(ENTRY_COUNT);
+    InstantSource clock = () -> Instant.ofEpochMilli(time.get());
+    // During the first pass, another process commits its fence and crashes.
+    WalSource source =
+        new Backlog() {
+          @Override
+          public Set<String> listServers() throws IOException {
+            ShardState state = shard.getState();
+            if (state.pass() == 1) {
+              shard.commit(
+                  state,
+                  new ShardChange.Capture(
+                      2, state.progress(), Map.of(), Map.of(), Map.of(), List.of(), 0));
+            }
+            return super.listServers();
+          }
+        };
+    ShardCapture capture =
+        new ShardCapture(
+            shards, shard, source, new SingleMember(), clock, new Stalls(clock), Runnable::run);
+
+    capture.runOnce();
+    capture.runOnce();
+    assertThat(shard.getState().pass()).isEqualTo(2);
+    assertThat(shard.getState().getProgress("tenant").time()).isZero();
+
+    time.addAndGet(10_000);
+    capture.runOnce();
+    assertThat(shard.getState().getProgress("tenant").time()).isPositive();
+
+    capture.runOnce();
+    assertThat(shard.getState().pass()).as("3 fences and 2 passes").isEqualTo(5);
+  }
+
   private static Shard findServerShard(Shards shards) throws Exception {
     for (Shard shard : shards.listShards()) {
       createCapture(shards, shard).runOnce();
@@ -175,7 +217,7 @@ class ShardSpaceTest {
   /** One server with more unread entries than a shard holds. */
   private static class Backlog implements WalSource {
     @Override
-    public Set<String> listServers() {
+    public Set<String> listServers() throws IOException {
       return Set.of("server");
     }
 

@@ -8,6 +8,7 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.source.capture.RegionEpoch;
 import dev.tallow.source.capture.WalEntry;
 import dev.tallow.source.spool.SpoolState;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,6 +37,7 @@ final class SimulatedCluster {
   final Map<TenantId, SpoolState.Mode> modes = new HashMap<>();
 
   boolean repeatsDrops = true;
+  ListingHook listingHook = () -> {};
 
   private final Map<SimulatedRegionServer, Long> retirementTimes = new LinkedHashMap<>();
   private final Scheduler scheduler;
@@ -43,6 +45,11 @@ final class SimulatedCluster {
   private final List<SimulatedRegionServer> liveServers = new ArrayList<>();
   private final Map<String, Table> tables = new TreeMap<>();
   private long nextId;
+
+  /** Runs when a capture pass lists the servers, and may fail the pass. */
+  interface ListingHook {
+    void run() throws IOException;
+  }
 
   private record Table(NamespaceHistory history, List<Region> regions) {}
 
@@ -226,7 +233,7 @@ final class SimulatedCluster {
     return liveServers.contains(region.server) && !region.unassigned;
   }
 
-  private void write() {
+  void write() {
     Table table = drawTable();
     int row =
         Math.min(

@@ -24,6 +24,7 @@ record SimulatedWalSource(SimulatedCluster cluster, SimulatedProcess process, Pl
   @Override
   public Set<String> listServers() throws IOException {
     process.injectFault();
+    cluster.listingHook.run();
     return new TreeSet<>(cluster.unretiredServers.keySet());
   }
 

@@ -3,6 +3,7 @@ package dev.tallow.tests.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.storage.Storages;
+import dev.tallow.common.work.TaskRunner;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.source.sequence.ModeRecord;
 import dev.tallow.source.spool.CappedSpool;
@@ -70,6 +71,72 @@ class SpoolSwapScenarioTest {
             });
 
     assertThat(counts).containsKeys("namespace drop", "old spool");
+  }
+
+  @Test
+  void lateCommitOfTheLaterOfTwoConcurrentPassesLosesNoWrite() {
+    runWithCaptureSuspended(
+        simulation -> {
+          DelayedCapture earlier = runPassesDuringWrites(simulation);
+          DelayedCapture later = runPassesDuringWrites(simulation);
+          simulation.spoolSwap.takeCopy();
+          commitAroundSwap(simulation, earlier, later);
+        });
+  }
+
+  @Test
+  void lateCommitOfTheEarlierOfTwoConcurrentPassesLosesNoWrite() {
+    runWithCaptureSuspended(
+        simulation -> {
+          DelayedCapture earlier = runPassesDuringWrites(simulation);
+          simulation.spoolSwap.takeCopy();
+          DelayedCapture later = runPassesDuringWrites(simulation);
+          commitAroundSwap(simulation, later, earlier);
+        });
+  }
+
+  /** Runs {@code script} while the simulation's agents seal and ship, but do not capture. */
+  private static void runWithCaptureSuspended(TaskRunner.KeyedTask<Simulation> script) {
+    Map<String, Long> counts =
+        Simulation.run(
+            SCENARIO,
+            simulation -> {
+              Scheduler scheduler = simulation.scheduler;
+              SimulatedCluster.ListingHook failure =
+                  () -> {
+                    throw new IOException("capture is suspended");
+                  };
+              scheduler.schedule(14_000, () -> simulation.cluster.listingHook = failure);
+              scheduler.schedule(
+                  20_000,
+                  () -> {
+                    script.run(simulation);
+                    simulation.cluster.listingHook = () -> {};
+                  });
+            });
+
+    assertThat(counts).containsKeys("old spool", "synced write");
+  }
+
+  /** The writes have earlier write times than the samples, but become durable after them. */
+  private static DelayedCapture runPassesDuringWrites(Simulation simulation) throws IOException {
+    Scheduler scheduler = simulation.scheduler;
+    for (int i = 0; i < 10; i++) {
+      simulation.cluster.write();
+    }
+    DelayedCapture capture = DelayedCapture.runPasses(simulation);
+    scheduler.runUntil(scheduler.getTime() + 2_000);
+    return capture;
+  }
+
+  private static void commitAroundSwap(
+      Simulation simulation, DelayedCapture beforeSwap, DelayedCapture afterSwap) {
+    Scheduler scheduler = simulation.scheduler;
+    beforeSwap.createCommits();
+    scheduler.runUntil(scheduler.getTime() + 6_000);
+    simulation.spoolSwap.swapStore(simulation.cluster::restoreServerRecords);
+    afterSwap.createCommits();
+    scheduler.runUntil(scheduler.getTime() + 6_000);
   }
 
   private static void assertMode(Simulation simulation, Mode expectedMode) throws IOException {

@@ -1,0 +1,75 @@
+package dev.tallow.source.capture;
+
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Commits one process's passes of a shard, each directly after its own pass or fence. A fence is an
+ * empty pass, which makes every other running pass fail. Not thread-safe.
+ *
+ * <p>A pass whose commit takes effect after a rollback of the spool thus has earlier samples than
+ * every lost pass. With later ones, it could put an entry in a range that was shipped without it.
+ */
+final class ShardWriter {
+  /** Lets another process finish its pass, so that two processes never only fence each other. */
+  private static final long FENCE_DELAY_MILLIS = 2 * PassReader.MAX_READ_TIME.toMillis();
+
+  private final Shard shard;
+  private final InstantSource clock;
+  private Optional<PassId> ownPass = Optional.empty();
+  private Optional<Conflict> lastConflict = Optional.empty();
+
+  /** An older copy of the spool reuses pass numbers, with later sample times. */
+  private record PassId(long pass, long sampleTime) {}
+
+  private record Conflict(long pass, long time) {}
+
+  ShardWriter(Shard shard, InstantSource clock) {
+    this.shard = shard;
+    this.clock = clock;
+  }
+
+  /** Returns the base of the pass after {@code state}; empty if another process runs that pass. */
+  Optional<ShardState> acquireBase(ShardState state) throws IOException {
+    if (ownPass.equals(Optional.of(new PassId(state.pass(), state.sampleTime())))) {
+      return Optional.of(state);
+    }
+    if (lastConflict.filter(conflict -> delaysFence(conflict, state)).isPresent()) {
+      return Optional.empty();
+    }
+    ShardChange.Capture fence =
+        new ShardChange.Capture(
+            state.sampleTime() + 1,
+            state.progress(),
+            state.delays(),
+            state.servers(),
+            Map.of(),
+            List.of(),
+            0);
+    Shard.CommitResult result = commitPass(state, fence, () -> true);
+    return result.applied() ? Optional.of(result.state()) : Optional.empty();
+  }
+
+  private boolean delaysFence(Conflict conflict, ShardState state) {
+    return conflict.pass() == state.pass()
+        && Math.abs(clock.millis() - conflict.time()) < FENCE_DELAY_MILLIS;
+  }
+
+  Shard.CommitResult commitPass(
+      ShardState base, ShardChange.Capture change, BooleanSupplier condition) throws IOException {
+    // A commit that throws may still take effect, so the next pass needs a fence.
+    ownPass = Optional.empty();
+    Shard.CommitResult result = shard.commitIf(base, change, condition);
+    if (result.applied()) {
+      ownPass = Optional.of(new PassId(base.pass() + 1, change.sampleTime()));
+      lastConflict = Optional.empty();
+    } else {
+      lastConflict = Optional.of(new Conflict(base.pass() + 1, clock.millis()));
+    }
+    return result;
+  }
+}
