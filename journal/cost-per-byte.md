@@ -75,3 +75,44 @@ Not built:
 - **Higher compilation thresholds** would improve a short benchmark, and nothing in a process that runs for weeks.
 - **One compaction tier instead of two** saves about 0.7 cores (computed). A tenant with 0.8 MB/s would then have 3,000 segments a week for a restore to merge.
 - **A plugin endpoint that takes encoded blocks** would remove HBase's client, about 6% of the profile, but needs a fallback for older plugins.
+
+## Against release 0.2.0
+
+Commits 6d87944 and fcc961c4 ran alternately; [performance](../docs/performance.md#cost) has the method. The figures include all other changes between them.
+Creating 400 tenants took too long for alternating runs, so there were 120. No check found a violation.
+
+| during fulls | 0.2.0 | fcc961c4 |
+| --- | --- | --- |
+| WAL, MB/s | 76.9, 82.9, 80.4 | 80.3, 82.8, 83.6 |
+| link, % | 51, 55, 58 | 65, 67, 65 |
+| cores | 8.05, 7.44, 7.60 | 6.14, 6.78, 6.15 |
+| of which agents | 4.04, 3.98, 4.10 | 3.50, 3.78, 3.52 |
+| busiest process over the mean | 1.71, 1.39, 1.67 | 1.21, 1.30, 1.39 |
+| NameNode calls/s, source | 1,292, 1,365, 1,342 | 497, 500, 492 |
+| NameNode calls/s, remote | 1,126, 1,179, 1,165 | 444, 479, 453 |
+| worst age, s | 21.1, 17.0, 17.5 | 15.2, 15.3, 15.3 |
+| worst lag, s | 24.9, 19.0, 22.5 | 17.1, 18.3, 17.3 |
+| first full, s | 38.4, 36.3, 34.2 | 33.3, 30.3, 32.3 |
+
+| log alone, 15 s | 0.2.0 | fcc961c4 |
+| --- | --- | --- |
+| WAL, MB/s | 54.6, 75.4, 72.5 | 79.1, 81.6, 82.1 |
+| cores | 5.53, 6.24, 6.75 | 5.30, 5.59, 5.91 |
+| NameNode calls/s, both sites | 2,031, 2,192, 2,263 | 696, 734, 744 |
+| link bytes per WAL byte | 0.445, 0.454, 0.450 | 0.448, 0.475, 0.484 |
+
+The median CPU time is 0.81 of the release's, so the target of half is missed. **The link bytes rose in two runs, and the cause is unknown.** The encoding
+is smaller, which suggests data that was sent twice; no counter recorded that.
+
+## 4,000 tenants
+
+`CaptureBenchmark` on fcc961c4 with a heap of 24 GB, its files in memory, and
+`-Dbenchmark.{tenants=4000,regionservers=1000,agents=12,backlog-seconds=0,cap=10TB,megabytes-per-second=833,seconds=90}`. Rates cover the last 60 s.
+
+| captured, MB/s | sealed, MB/s | cores | read, MB/s | worst age at the end |
+| --- | --- | --- | --- | --- |
+| 701, 713, 713 | 572, 571, 581 | 19.6 in each | 1,855, 1,886, 1,869 | 77 s in each, rising |
+
+The rate is not sustained, but CPU time is no longer the limit: earlier runs used 27 of the 32 cores. The agents read six times the batch bytes that they sealed, at the
+model's 50 MB/s and 9 ms per call. The probable cause is that a backlog exceeds the block cache, whose size fell from 192 to 96 MiB with the smaller blocks. Each small
+slice then costs a whole block. Sealing tenants in the order of their slices in a batch would avoid that, and is not built.
