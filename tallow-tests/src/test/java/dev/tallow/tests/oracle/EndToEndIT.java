@@ -76,6 +76,8 @@ class EndToEndIT {
               .withRegionServers(3)
               .withAgents(2)
               .withServers(2)
+              // On two cores, concurrent restores can starve the RegionServer for over 8 s.
+              .withSiteProperty(Site.REMOTE, "zookeeper.session.timeout", "90000")
               .withSetting("policy.incremental-interval", "40s"));
 
   private static final List<Long> EVENT_TIMES = new ArrayList<>();
