@@ -37,7 +37,7 @@ writers fell behind and their backlogs were smaller, and a fifth in the second r
 The failed run exited with code 1, and its log was not kept, so the cause is unknown. Seven more runs with counters on a shared machine had no failure: 6.2 to 9.8 s after outages of 50 or 80 s, and no wrong row in 57 restores.
 
 The three empty cells shared one command, which had not ended after 400 s and printed only at its end. Run once each on the shared machine, replication took 92.4 s for the queue and 85.3 s for hot keys.
-So it probably did not catch up with counters at 1 Mbps; that was not run again.
+With counters, its live log alone [exceeds the link](#six-runs-with-a-shorter-outage).
 
 The bound encodes the last mutation of each row of newly generated traffic. Taking it from the agents' queues would have counted what they fail to divide as net changes.
 
@@ -52,6 +52,25 @@ The bound encodes the last mutation of each row of newly generated traffic. Taki
 
 Dividing backlogs under a second of link time would help the counters. It was not built: such a tenant gains under a second itself, and its
 times inside the outage would stay pending until all other log has crossed. Dividing again after less growth than a quarter multiplies the encoding work.
+
+## Six runs with a shorter outage
+
+Commits c8f31d25 (odd runs) and ca2f2c10 (even runs) ran alternately, six clusters at a time on 32 cores, at a load average of 29 to 48. The outage was 40 s unless stated, and each command had a timeout of 186 s.
+
+| seconds until in target | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| counters, net changes first: worst tenant | 6.2 | 6.6 | 6.1 | 6.3 | 5.8 | 6.3 |
+| median tenant | 3.6 | 3.8 | 3.5 | 3.2 | 3.2 | 3.2 |
+| queue, tuned replication: worst tenant | 45.2 | 30.1 | 46.2 | 31.4 | 42.2 | 44.1 |
+| median tenant | 44.2 | 1.3 | 46.2 | 29.4 | 42.2 | 44.1 |
+| hot keys, tuned replication: worst tenant | 33.1 | 44.3 | 38.1 | 32.2 | 28.1 | 41.2 |
+| median tenant | 33.1 | 44.3 | 38.1 | 1.0 | 1.5 | 41.2 |
+
+- All 18 commands exited with code 0, so the earlier failure with counters did not recur, and its cause is still unknown. The bound for counters was 0.9 to 1.0 s.
+- Six more with counters and an outage of 80 s reached the timeout, and neither confirm nor exclude that failure.
+- In three of twelve runs, replication's median tenant was in its target within 1.5 s. The cause was not investigated. The median's target above, met for the queue against one run, thus does not hold against every run.
+- Tuned replication of counters reached the timeout in all six runs. It sends 0.289 to 0.302 link bytes per WAL byte, or 1.2 Mbps of live log (computed) for a link of 1 Mbps.
+  The worst age rose from 42 or 43 s at the end of the outage to between 61 and 71 s. Tallow sent 0.053 to 0.056 bytes per WAL byte over its outage and catch-up.
 
 ## Status
 

@@ -42,6 +42,8 @@ would need a second way for captured cells to be discarded. It was not built; th
 - The spool's files vary with the phase of merges and checkpoints.
 - Machines cannot be checked at 1 MB/s. The old constants gave 18.7 cores for 83 MB/s, against 13.2 and 11.8 [measured](scale-reference-conditions.md). They now follow the first of those runs.
 
+Six later runs (12 tenants, 80 MB, 40 Mbps, beside five other clusters) reached a timeout of 186 s before they printed their figures. The corrected model is thus unchecked, and the three errors above 20% are the last measured.
+
 ## The end of a baseline in `status`
 
 The first design showed the full's own estimate, from its rate in the last minute. While waiting log had 98% of the link, that gave 6,660 s. The forecast now divides the bytes that
