@@ -111,6 +111,7 @@ the [manual](../README.md#documentation) describes the present.
 
 - [The large profiles and the fault campaign, up to release 0.2.0](scale-0.2.0.md)
 - [The reference conditions on separate machines](scale-reference-conditions.md)
+- [The 36-hour outage in the `compressed` profile](catch-up-36-hours.md)
 - [The baseline commit](baseline.md)
 - [First figures of the `ci` profile](bench-first-figures.md)
 - [Running stock replication as a peer](bench-peers.md)

@@ -31,3 +31,11 @@ The first timeout also showed that the test killed the demo with SIGKILL, whose 
 the ports of the next class.
 
 Most cluster classes have not run on two cores. The whole suite would take hours there.
+
+## Two cores, class by class
+
+On virtual machines with two cores, and on several commits, all but two cluster classes passed, in 45 to 930 s each. Cases that need S3, a browser or promtool were skipped.
+`PluginFaultIT` is not counted: it read a region's location before `hbase:meta` had it, and was not repeated there after the fix. 8 GB of memory is too little for `RestoreJobIT` and `ManyTenantsIT`.
+
+- `EndToEndIT` lost its remote RegionServer to an 8 s session timeout. It now has 90 s, and was not repeated.
+- `ManyTenantsIT` has 40 tenants on such a host, and had not ended after 20 minutes.

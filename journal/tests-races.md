@@ -39,3 +39,11 @@ In another run, `CapIT` saw no event after it lowered the cap. The state was not
 previous test's gap still grew after its re-baseline was admitted, the tenant then stayed idle, and the eviction's gap
 extended that gap's event. A unit test reproduces this order. Stored events now merge only if their causes are equal, as
 those of the two sites already did. `CapIT` is unchanged.
+
+## The README's tour
+
+The tour restored a tenant 10 to 30 s after its creation, and once its baseline was still running. A reader could meet the same error, so the tour now runs `tallow wait`.
+
+## Direct reads on a busy host
+
+With every agent down, `events` starts an HDFS client. At a load average of 300 that took over 12 s, and `CapIT` failed. `events` now waits 40 s for the second site.
