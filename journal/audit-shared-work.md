@@ -75,3 +75,8 @@ Two losses of a commit log's own files look like a rollback. Neither was reprodu
 | `OperatorIT` waits for `needs_rebaseline` after the agent's kill. | Weaker: another state may appear first. |
 | The test that the standby's coprocessors link | Removed. An unlinked standby takes no write, so every cluster test of the standby covers it. |
 | Ten rollback tests of the commit log | Moved with all their assertions |
+
+## Repetition on dee0a94d
+
+The whole script ran in 629 s, with 358,831 acknowledged writes, 41 faults and 107 compared restores. Every promise held, the scrub's checks included.
+Another run of that commit, on eight cores, was stopped before its last phases and has no verdict.
