@@ -22,6 +22,8 @@ public record ChunkReply(Outcome outcome, int rowCount, List<Hole> holes, byte[]
     DIFFERS,
     NEEDS_SYMBOLS,
     NEEDS_ROWS,
+    /** The candidate has the cells, but with other sequence ids. */
+    NEEDS_POSITIONS,
     NEEDS_ALL
   }
 

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param symbolIndex the index of the payload's first symbol
  * @param runs the chunk's runs so far. If the payload is a run, it is the last one.
  * @param routingKey that of the range's task
+ * @param positionDigest of the chunk's stored sequence ids, in the steps of a comparison; null from
+ *     an agent of release 0.3.0 or earlier
  */
 public record ChunkRequest(
     FullRemote.RangeId range,
@@ -22,7 +24,8 @@ public record ChunkRequest(
     int symbolIndex,
     List<ObjectRef> runs,
     boolean baseline,
-    @Nullable String routingKey) {
+    @Nullable String routingKey,
+    @Nullable Long positionDigest) {
   private static final Pattern RUN_NAME = Pattern.compile("(?:\\w/)?\\w[\\w.-]{0,99}");
 
   public ChunkRequest {
@@ -34,6 +37,11 @@ public record ChunkRequest(
                 + "' is not a plain file name, alone or in a directory of one character");
       }
     }
+  }
+
+  /** Whether cells with {@code candidateDigest} have the snapshot's sequence ids. */
+  public boolean acceptsPositions(long candidateDigest) {
+    return positionDigest == null || positionDigest == candidateDigest;
   }
 
   /** The steps, in the order in which a sender tries them. */
@@ -52,6 +60,8 @@ public record ChunkRequest(
     SYMBOLS,
     /** Carries the rows that the server asked for. */
     ROWS,
+    /** Carries the sequence ids of the chunk's tombstones and masked cells. */
+    POSITIONS,
     /** Carries a run that ends inside a row. */
     RUN,
     /** Carries the chunk's last, and usually only, run. */

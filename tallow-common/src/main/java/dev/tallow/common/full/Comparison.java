@@ -132,6 +132,11 @@ public final class Comparison {
     return ChunkReply.of(Outcome.NEEDS_ALL);
   }
 
+  /** Gives the cells, which must equal the agent's, the agent's sequence ids. */
+  public synchronized void applyPositions(byte[] packed) throws IOException {
+    setRows(new Rows(CellPositions.applyPositions(rows.getCells(), packed)));
+  }
+
   private ChunkReply removeRows(Set<Long> differingIds) {
     Set<Long> missingIds = new HashSet<>(differingIds);
     Arrays.stream(rows.listRowIds()).forEach(missingIds::remove);

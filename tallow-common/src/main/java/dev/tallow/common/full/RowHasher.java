@@ -12,12 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Hashes each row of one chunk's sorted cells, and keeps no cell. Hashes leave out sequence ids,
- * except layers.
+ * except layers; the others have a digest of their own.
  */
 public final class RowHasher {
   private static final int DIGEST_LENGTH = 16;
 
   private final HashStream64 stream = Hashing.xxh3_64().hashStream();
+  private final CellPositions positions = new CellPositions();
   private long[] hashes = new long[0];
   private int[] ends = new int[0];
   private int rowCount;
@@ -34,6 +35,7 @@ public final class RowHasher {
     if (LayeredHistory.getLayer(cell) < 0) {
       stream.putLong(LayeredHistory.getLayer(cell));
     }
+    positions.addCell(cell);
     cellCount++;
     rawBytes += cell.rawSize();
   }
@@ -52,6 +54,15 @@ public final class RowHasher {
     Hasher hasher = com.google.common.hash.Hashing.sha256().newHasher();
     Arrays.stream(hashes, 0, rowCount).forEach(hasher::putLong);
     return Arrays.copyOf(hasher.hash().asBytes(), DIGEST_LENGTH);
+  }
+
+  /** Returns the digest of the sequence ids that a chunk stores with these cells. */
+  public long computePositionDigest() {
+    return positions.computeDigest();
+  }
+
+  byte[] packPositions() {
+    return positions.packPositions();
   }
 
   void finishRow() {

@@ -98,6 +98,15 @@ public final class Rows {
     return hasher.computeDigest();
   }
 
+  public long computePositionDigest() {
+    return hasher.computePositionDigest();
+  }
+
+  /** Returns the payload of step {@code POSITIONS}. */
+  public byte[] packPositions() {
+    return hasher.packPositions();
+  }
+
   /** Returns what a restore of these cells has at {@code ttlTime}. */
   Rows resolveCells(TableSchema schema, long ttlTime) throws IOException {
     return read(CellResolver.resolve(CellCursor.of(cells), schema, ttlTime), Long.MAX_VALUE);

@@ -37,7 +37,7 @@ public final class MaskedCells {
     return cell.commitTime() == COMMIT_TIME;
   }
 
-  static Cell markCell(Cell cell) {
+  public static Cell markCell(Cell cell) {
     return cell.withPosition(COMMIT_TIME, cell.sequenceId());
   }
 

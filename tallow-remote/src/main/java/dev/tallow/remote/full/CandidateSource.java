@@ -208,7 +208,7 @@ final class CandidateSource implements Closeable {
       TenantImage.TableImage image = findTable(getBasis(state, table), table).orElse(null);
       if (image != null) {
         KeyRange span = getSpanKeys(table, request.range());
-        return new ChainScan(context, image, keys, request.digest(), getMaxRawBytes())
+        return new ChainScan(context, image, request, getMaxRawBytes())
             .buildChunks(
                 stored -> image.readAsOf(table.describeSnapshot(keys), stored, keys, span),
                 createSharer(image.getChunks(), ChunkSharer.Listing.MANIFEST));

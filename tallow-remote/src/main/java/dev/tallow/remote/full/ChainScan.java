@@ -1,5 +1,6 @@
 package dev.tallow.remote.full;
 
+import dev.tallow.common.full.ChunkRequest;
 import dev.tallow.common.full.RowHasher;
 import dev.tallow.common.full.Rows;
 import dev.tallow.common.model.Cell;
@@ -31,7 +32,7 @@ final class ChainScan {
   private final FullContext context;
   private final TenantImage.TableImage image;
   private final KeyRange keys;
-  private final byte[] expectedDigest;
+  private final ChunkRequest request;
   private final long maxRawBytes;
 
   /** The stored cells that the merge has read and not yet returned. */
@@ -43,15 +44,11 @@ final class ChainScan {
 
   /** The scan gives up beyond {@code maxRawBytes}, of stored or of resulting cells. */
   ChainScan(
-      FullContext context,
-      TenantImage.TableImage image,
-      KeyRange keys,
-      byte[] expectedDigest,
-      long maxRawBytes) {
+      FullContext context, TenantImage.TableImage image, ChunkRequest request, long maxRawBytes) {
     this.context = context;
     this.image = image;
-    this.keys = keys;
-    this.expectedDigest = expectedDigest;
+    this.keys = request.keys();
+    this.request = request;
     this.maxRawBytes = maxRawBytes;
   }
 
@@ -140,6 +137,8 @@ final class ChainScan {
   }
 
   private boolean isExpected(RowHasher hasher) {
-    return storedRawBytes <= maxRawBytes && Arrays.equals(hasher.computeDigest(), expectedDigest);
+    return storedRawBytes <= maxRawBytes
+        && Arrays.equals(hasher.computeDigest(), request.digest())
+        && request.acceptsPositions(hasher.computePositionDigest());
   }
 }

@@ -277,6 +277,14 @@ final class ChunkReceiver {
           || !Arrays.equals(rows.computeDigest(), request.digest())) {
         return reply;
       }
+      if (request.step() == Step.POSITIONS) {
+        comparison.applyPositions(payload);
+        rows = comparison.getRows();
+      }
+      if (!request.acceptsPositions(rows.computePositionDigest())) {
+        return ChunkReply.of(
+            request.step() == Step.POSITIONS ? Outcome.NEEDS_ALL : Outcome.NEEDS_POSITIONS);
+      }
       if (rows.getRowCount() == 0) {
         return addRuns(List.of(), rows);
       }

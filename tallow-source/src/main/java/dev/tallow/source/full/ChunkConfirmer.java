@@ -57,7 +57,7 @@ final class ChunkConfirmer {
         if (differingChunk != null || chunk.continues()) {
           return new Result(Objects.requireNonNullElse(differingChunk, chunk.keys()).start(), true);
         }
-        pipeline.addOrdered(0, () -> sendDigest(chunk.keys(), hasher.computeDigest()));
+        pipeline.addOrdered(0, () -> sendDigest(chunk.keys(), hasher));
         if (Arrays.equals(chunk.keys().end(), keys.end()) || context.clock().millis() >= sliceEnd) {
           pipeline.waitUntilEmpty();
           return differingChunk == null
@@ -68,17 +68,19 @@ final class ChunkConfirmer {
     }
   }
 
-  private void sendDigest(KeyRange keys, byte[] digest) throws IOException, InterruptedException {
+  private void sendDigest(KeyRange keys, RowHasher hasher)
+      throws IOException, InterruptedException {
     ChunkRequest request =
         new ChunkRequest(
             task.id(),
             keys,
             ChunkRequest.Step.CONFIRM,
-            digest,
+            hasher.computeDigest(),
             0,
             List.of(),
             task.baseline(),
-            task.routingKey());
+            task.routingKey(),
+            hasher.computePositionDigest());
     if (context.remote().sendChunk(request, Cell.EMPTY).outcome() != ChunkReply.Outcome.STORED) {
       differingChunk = keys;
     }

@@ -104,7 +104,7 @@ final class ChunkSender {
     List<ObjectRef> runs = new ArrayList<>(earlierRuns);
     runs.add(run.object());
     return new ChunkRequest(
-        task.id(), keys, step, digest, 0, runs, task.baseline(), task.routingKey());
+        task.id(), keys, step, digest, 0, runs, task.baseline(), task.routingKey(), null);
   }
 
   private void enqueueRun(ChunkCutter.Bounds piece, byte[] digest, RunFormat.Encoded run) {
@@ -136,7 +136,7 @@ final class ChunkSender {
     pipeline.waitUntilEmpty();
     return remote.sendChunk(
         new ChunkRequest(
-            task.id(), keys, Step.REUSE, Cell.EMPTY, 0, List.of(), true, task.routingKey()),
+            task.id(), keys, Step.REUSE, Cell.EMPTY, 0, List.of(), true, task.routingKey(), null),
         Cell.EMPTY);
   }
 
@@ -217,22 +217,32 @@ final class ChunkSender {
 
     private ChunkReply sendRun(Step step, RunFormat.Encoded run)
         throws IOException, InterruptedException {
-      return remote.sendChunk(buildRunRequest(step, keys, digest, run), run.content());
+      return sendStep(step, 0, List.of(run.object()), run.content());
     }
 
     private ChunkReply call(Step step, int symbolIndex, byte[] payload)
         throws IOException, InterruptedException {
-      return remote.sendChunk(
-          new ChunkRequest(
-              task.id(),
-              keys,
-              step,
-              digest,
-              symbolIndex,
-              List.of(),
-              task.baseline(),
-              task.routingKey()),
-          payload);
+      return sendStep(step, symbolIndex, List.of(), payload);
+    }
+
+    private ChunkReply sendStep(Step step, int symbolIndex, List<ObjectRef> runs, byte[] payload)
+        throws IOException, InterruptedException {
+      ChunkReply reply =
+          remote.sendChunk(
+              new ChunkRequest(
+                  task.id(),
+                  keys,
+                  step,
+                  digest,
+                  symbolIndex,
+                  runs,
+                  task.baseline(),
+                  task.routingKey(),
+                  rows.computePositionDigest()),
+              payload);
+      return reply.outcome() == Outcome.NEEDS_POSITIONS
+          ? call(Step.POSITIONS, 0, rows.packPositions())
+          : reply;
     }
 
     private RunFormat.Encoded encode(List<Cell> cells) {
