@@ -6,14 +6,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.InternalScanner;
 import org.apache.hadoop.hbase.regionserver.Region;
 import org.apache.hadoop.hbase.regionserver.RegionScanner;
 import org.apache.hadoop.hbase.regionserver.ScanOptions;
 import org.apache.hadoop.hbase.regionserver.Store;
+import org.apache.hadoop.hbase.regionserver.wal.AbstractFSWAL;
 import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,7 +61,8 @@ final class CutPin {
     if (current == null
         || current.id != request.id()
         || !expiredFiles.isHeld(region, current.id)
-        || ledger.hasLostFile(region, current.time)) {
+        || ledger.hasLostFile(region, current.time)
+        || (request.action() == CutRequest.Action.RELEASE && isServerExpired(region))) {
       releaseCut(request.id());
       return CutRequest.LOST;
     }
@@ -70,6 +74,18 @@ final class CutPin {
             || bulkLoads.values().stream().anyMatch(start -> start <= current.time)
         ? CutRequest.PENDING
         : current.scanner.getMvccReadPoint();
+  }
+
+  /**
+   * The master renames an expired server's WAL directory before it reassigns a region. A server
+   * that resumes after a pause still answers for its former regions until it notices that.
+   */
+  private static boolean isServerExpired(Region region) throws IOException {
+    if (!(((HRegion) region).getWAL() instanceof AbstractFSWAL<?> wal)) {
+      return false;
+    }
+    Path directory = wal.getCurrentFileName().getParent();
+    return !directory.getFileSystem(region.getReadOnlyConfiguration()).exists(directory);
   }
 
   private long scheduleCut(CutRequest request) {

@@ -7,6 +7,7 @@ import com.google.common.io.Closer;
 import dev.tallow.plugin.standby.CutRequest;
 import dev.tallow.plugin.standby.StandbyRegionObserver;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -24,6 +25,7 @@ import org.apache.hadoop.hbase.regionserver.RegionCoprocessorHost;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionContext;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequestImpl;
 import org.apache.hadoop.hbase.regionserver.throttle.NoLimitThroughputController;
+import org.apache.hadoop.hbase.regionserver.wal.AbstractFSWAL;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
 import org.junit.jupiter.api.AfterEach;
@@ -123,6 +125,22 @@ class CutPinTest {
     }
     commit.get();
     assertThat(sendRequest(CutRequest.Action.RELEASE)).isPositive();
+  }
+
+  @Test
+  void serverWhoseWalIsBeingSplitLosesTheCut() throws IOException {
+    writeExpiringFile();
+    sendRequest(CutRequest.Action.SCHEDULE);
+    clockOffset.set(700_000);
+    assertThat(sendRequest(CutRequest.Action.READ)).isPositive();
+    Path wals =
+        Path.of(((AbstractFSWAL<?>) region.getWAL()).getCurrentFileName().getParent().toUri());
+    Path splitting = Files.move(wals, Path.of(wals + "-splitting"));
+
+    long reply = sendRequest(CutRequest.Action.RELEASE);
+
+    Files.move(splitting, wals);
+    assertThat(reply).isEqualTo(CutRequest.LOST);
   }
 
   /** Also writes a second file, because HBase never removes the newest one. */
