@@ -65,6 +65,13 @@ final class FailbackSteps {
   /** Returns whether the step has ended. */
   boolean runStep(TenantId branch, Failover step) throws IOException, InterruptedException {
     try {
+      OptionalLong protectedFrom = sourceFences.findProtectedFrom(branch);
+      if (step.isActive() && protectedFrom.isPresent()) {
+        var finished = new FailoverMethods.FinishedFailback(branch, protectedFrom.getAsLong());
+        return new LinkFailbackRemote(link)
+            .call(FailoverMethods.REPORT_FINISHED, branch, finished)
+            .ended();
+      }
       FailoverMethods.Report pending = pendingReports.get(branch);
       if (pending != null && pending.step().isSameStep(step)) {
         return sendReport(pending);

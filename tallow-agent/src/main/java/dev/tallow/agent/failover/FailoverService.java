@@ -1,5 +1,7 @@
 package dev.tallow.agent.failover;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.TenantId;
@@ -25,7 +27,8 @@ public final class FailoverService {
   private final SourceFences sourceFences;
   private final Map<TenantId, Failover> steps = new ConcurrentHashMap<>();
 
-  private final Map<TenantId, Failover> endedSteps = new ConcurrentHashMap<>();
+  private final Cache<TenantId, Failover> endedSteps =
+      CacheBuilder.newBuilder().expireAfterWrite(POLL_INTERVAL.multipliedBy(5)).build();
 
   private FailoverService(AgentContext context, LinkClient link) throws IOException {
     this.context = context;
@@ -53,10 +56,13 @@ public final class FailoverService {
             });
   }
 
-  /** Skips a step that a poll reported while it was still running. */
+  /**
+   * Skips a step that a poll reported while it was still running. A later poll that reports it
+   * comes from a repository that has lost its end.
+   */
   private void runStep(FailbackSteps failback, TenantId branch, Failover step)
       throws IOException, InterruptedException {
-    Failover ended = endedSteps.get(branch);
+    Failover ended = endedSteps.getIfPresent(branch);
     if ((ended == null || !ended.isSameStep(step))
         && context.ownership().owns(branch.name())
         && failback.runStep(branch, step)) {
@@ -77,7 +83,7 @@ public final class FailoverService {
     var poll = new FailoverMethods.Poll(ownership.getSelf(), ownership.getMembers(), fences);
     for (FailoverMethods.Tasks tasks : link.broadcast(FailoverMethods.POLL, poll)) {
       for (Map.Entry<TenantId, Failover> entry : tasks.branches().entrySet()) {
-        sourceFences.setFence(entry.getKey(), entry.getValue().isActive());
+        sourceFences.applyStep(entry.getKey(), entry.getValue());
         steps.put(entry.getKey(), entry.getValue());
       }
     }

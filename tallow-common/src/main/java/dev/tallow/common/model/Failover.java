@@ -1,5 +1,7 @@
 package dev.tallow.common.model;
 
+import com.google.common.collect.Maps;
+import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param backupId the full of the frozen copy, from SENDING on
  * @param protectedFrom the source's first restorable cut after the failback, from PROTECTED on
  * @param error why the current phase has not ended
+ * @param copy null until a server records any of it, and in messages to agents
  */
 public record Failover(
     TenantId origin,
@@ -21,7 +24,35 @@ public record Failover(
     long phaseTime,
     @Nullable String backupId,
     long protectedFrom,
-    @Nullable String error) {
+    @Nullable String error,
+    @Nullable Copy copy) {
+  /**
+   * What the servers know of the promoted namespace.
+   *
+   * @param epoch the last one that was reserved for a change of its fence
+   * @param source the source's tenant id, as an agent last reported it
+   * @param lossCut the cut of the last full before the namespace was last lost, or zero
+   * @param missing whether it is still lost
+   */
+  public record Copy(long epoch, @Nullable TenantId source, long lossCut, boolean missing) {
+    static final Copy INITIAL = new Copy(0, null, 0, false);
+
+    public Copy withEpoch(long newEpoch) {
+      return new Copy(newEpoch, source, lossCut, missing);
+    }
+
+    public Copy withSource(TenantId newSource) {
+      return new Copy(epoch, newSource, lossCut, missing);
+    }
+
+    public Copy withLoss(long cut) {
+      return new Copy(epoch, source, cut, true);
+    }
+
+    public Copy withPresence() {
+      return new Copy(epoch, source, lossCut, false);
+    }
+  }
 
   /** {@link #TRANSITIONS} has the legal changes. The source is fenced before PROTECTED. */
   public enum Phase {
@@ -60,30 +91,47 @@ public record Failover(
     /** The server or agent that the phase names has done its work. */
     STEP_ENDED,
     FAILBACK_REQUESTED,
-    PROMOTION_REQUESTED
+    PROMOTION_REQUESTED,
+    /** The copy cannot be frozen, so an earlier full is sent. */
+    COPY_MISSING,
+    /** The source already has the tenant's newest surviving data. */
+    SOURCE_CURRENT
   }
 
   private static final Map<Trigger, Map<Phase, Phase>> TRANSITIONS =
       Map.of(
           Trigger.STEP_ENDED,
-              Map.of(
-                  Phase.REVERTING, Phase.PROMOTED,
-                  Phase.REQUESTED, Phase.FREEZING,
-                  Phase.FREEZING, Phase.FROZEN,
-                  Phase.FROZEN, Phase.SENDING,
-                  Phase.SENDING, Phase.STAGED,
-                  Phase.STAGED, Phase.REPLACED,
-                  Phase.REPLACED, Phase.PROTECTED,
-                  Phase.PROTECTED, Phase.COMPLETE),
-          Trigger.FAILBACK_REQUESTED, Map.of(Phase.PROMOTED, Phase.REQUESTED),
+          Map.of(
+              Phase.REVERTING, Phase.PROMOTED,
+              Phase.REQUESTED, Phase.FREEZING,
+              Phase.FREEZING, Phase.FROZEN,
+              Phase.FROZEN, Phase.SENDING,
+              Phase.SENDING, Phase.STAGED,
+              Phase.STAGED, Phase.REPLACED,
+              Phase.REPLACED, Phase.PROTECTED,
+              Phase.PROTECTED, Phase.COMPLETE),
+          Trigger.FAILBACK_REQUESTED,
+          Map.of(Phase.PROMOTED, Phase.REQUESTED),
+          Trigger.COPY_MISSING,
+          Map.of(Phase.FREEZING, Phase.SENDING, Phase.FROZEN, Phase.SENDING),
+          Trigger.SOURCE_CURRENT,
+          Maps.toMap(EnumSet.range(Phase.REVERTING, Phase.REPLACED), active -> Phase.PROTECTED),
           Trigger.PROMOTION_REQUESTED,
-              Map.of(
-                  Phase.REQUESTED, Phase.REVERTING,
-                  Phase.FREEZING, Phase.REVERTING,
-                  Phase.FROZEN, Phase.REVERTING,
-                  Phase.SENDING, Phase.REVERTING,
-                  Phase.STAGED, Phase.REVERTING,
-                  Phase.REPLACED, Phase.REVERTING));
+          Map.of(
+              Phase.PROMOTED,
+              Phase.REVERTING,
+              Phase.REQUESTED,
+              Phase.REVERTING,
+              Phase.FREEZING,
+              Phase.REVERTING,
+              Phase.FROZEN,
+              Phase.REVERTING,
+              Phase.SENDING,
+              Phase.REVERTING,
+              Phase.STAGED,
+              Phase.REVERTING,
+              Phase.REPLACED,
+              Phase.REVERTING));
 
   public boolean allowsTrigger(Trigger trigger) {
     return TRANSITIONS.getOrDefault(trigger, Map.of()).containsKey(phase);
@@ -106,18 +154,36 @@ public record Failover(
           "failover phase %s does not allow %s".formatted(phase, trigger));
     }
     return new Failover(
-        origin, syncPoint, newPhase, Math.max(now, phaseTime + 1), backupId, protectedFrom, null);
+        origin,
+        syncPoint,
+        newPhase,
+        Math.max(now, phaseTime + 1),
+        backupId,
+        protectedFrom,
+        null,
+        copy);
   }
 
   public Failover withBackup(String newBackupId) {
-    return new Failover(origin, syncPoint, phase, phaseTime, newBackupId, protectedFrom, error);
+    return new Failover(
+        origin, syncPoint, phase, phaseTime, newBackupId, protectedFrom, error, copy);
   }
 
   public Failover withProtectedFrom(long time) {
-    return new Failover(origin, syncPoint, phase, phaseTime, backupId, time, error);
+    return new Failover(origin, syncPoint, phase, phaseTime, backupId, time, error, copy);
   }
 
   public Failover withError(@Nullable String newError) {
-    return new Failover(origin, syncPoint, phase, phaseTime, backupId, protectedFrom, newError);
+    return new Failover(
+        origin, syncPoint, phase, phaseTime, backupId, protectedFrom, newError, copy);
+  }
+
+  public Copy getCopy() {
+    return copy == null ? Copy.INITIAL : copy;
+  }
+
+  public Failover withCopy(@Nullable Copy newCopy) {
+    return new Failover(
+        origin, syncPoint, phase, phaseTime, backupId, protectedFrom, error, newCopy);
   }
 }

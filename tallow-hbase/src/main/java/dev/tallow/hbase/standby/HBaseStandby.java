@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Table;
@@ -20,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The remote HBase cluster as a standby. */
 public final class HBaseStandby implements StandbyCluster, Closeable {
-  /** The session of a fence that admits no writer. */
-  private static final String FROZEN_SESSION = "frozen";
 
   private final HBaseSite site;
   private final Map<String, Session> sessionsById = new MapMaker().weakValues().makeMap();
@@ -58,7 +57,7 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
    * Reads table hbase:namespace. The master answers from a cache that returns to an older
    * descriptor for a moment when another namespace is created, which would look like data loss.
    */
-  private @Nullable Fence readFence(String namespace) throws IOException {
+  @Nullable Fence readFence(String namespace) throws IOException {
     try (Table table = site.getConnection().getTable(TableName.NAMESPACE_TABLE_NAME)) {
       return NamespaceRows.readFence(table, namespace);
     }
@@ -103,37 +102,20 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
     return new HBaseJobRecords(site, tenant, jobId);
   }
 
-  /** Makes a promoted copy read-only. When this returns, no write or DDL is in flight. */
-  public void freezeCopy(String namespace) throws IOException {
-    Holder holder = requireHolder(namespace);
-    if (holder.promoted()) {
-      // The plugin lets no applier session change a promoted namespace.
-      try (Admin admin = site.getConnection().getAdmin()) {
-        Fence frozen = new Fence(holder.incarnation(), holder.epoch(), FROZEN_SESSION, false);
-        NamespaceClient.writeDescriptor(admin, admin.getNamespaceDescriptor(namespace), frozen);
+  @Override
+  public void publishFence(String namespace) throws IOException {
+    try (Table table = site.getConnection().getTable(TableName.NAMESPACE_TABLE_NAME);
+        Admin admin = site.getConnection().getAdmin()) {
+      byte[] row = NamespaceRows.readDescriptor(table, namespace);
+      if (row == null) {
+        return;
+      }
+      NamespaceDescriptor stored = NamespaceRows.decodeDescriptor(row);
+      Fence fence = Fence.find(stored);
+      if (fence != null && !fence.equals(Fence.find(admin.getNamespaceDescriptor(namespace)))) {
+        NamespaceClient.writeDescriptor(admin, stored, fence);
       }
     }
-    claim(new TenantId(namespace, holder.incarnation()), holder.epoch() + 1).close();
-  }
-
-  /** Undoes {@link #freezeCopy}. */
-  public void unfreezeCopy(String namespace) throws IOException {
-    Holder holder = requireHolder(namespace);
-    if (!holder.promoted()) {
-      try (StandbyReplica replica =
-          claim(new TenantId(namespace, holder.incarnation()), holder.epoch() + 1)) {
-        replica.promote(null);
-      }
-    }
-  }
-
-  private Holder requireHolder(String namespace) throws IOException {
-    return inspect(namespace)
-        .orElseThrow(
-            () ->
-                new IOException(
-                    "namespace %s is missing at the remote site, or lacks its property %s"
-                        .formatted(namespace, Fence.PROPERTY)));
   }
 
   synchronized Session acquireSession(String namespace) throws IOException {

@@ -16,8 +16,7 @@ import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 
 /** The remote site's namespaces that are neither standbys nor promoted copies. */
-public record UnfencedNamespaces(HBaseSite site, HBaseStandby standby)
-    implements NamespaceAdopter.Cluster {
+public record UnfencedNamespaces(HBaseSite site) implements NamespaceAdopter.Cluster {
   @Override
   public List<TenantId> listUnfencedNamespaces() throws IOException {
     List<TenantId> namespaces = new ArrayList<>();
@@ -34,13 +33,5 @@ public record UnfencedNamespaces(HBaseSite site, HBaseStandby standby)
       }
     }
     return namespaces;
-  }
-
-  @Override
-  public void markPromoted(TenantId branch) throws IOException {
-    try (HBaseReplica replica =
-        new HBaseReplica(standby.acquireSession(branch.name()), site, branch, 1)) {
-      replica.markPromoted();
-    }
   }
 }

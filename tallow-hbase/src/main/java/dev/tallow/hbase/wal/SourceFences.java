@@ -1,17 +1,22 @@
 package dev.tallow.hbase.wal;
 
+import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.plugin.source.ClusterFlags;
+import dev.tallow.plugin.source.FinishedFailbacks;
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import org.apache.hadoop.conf.Configuration;
 
 /** The markers by which the source plugin refuses a promoted tenant's writes. */
 public final class SourceFences {
   private final ClusterFlags flags;
+  private final FinishedFailbacks failbacks;
 
   public SourceFences(Configuration configuration) throws IOException {
     this.flags = new ClusterFlags(configuration);
+    this.failbacks = new FinishedFailbacks(configuration);
   }
 
   /** Lists the branches whose namespaces are fenced. */
@@ -19,8 +24,33 @@ public final class SourceFences {
     return flags.listFences().stream().map(TenantId::parse).toList();
   }
 
-  public void setFence(TenantId branch, boolean present) throws IOException {
-    flags.setFence(branch.toString(), present);
+  /**
+   * Sets or removes the fence as {@code step} requires. A branch that has failed back is never
+   * fenced again, because the repository may have returned to a state before that.
+   */
+  public void applyStep(TenantId branch, Failover step) throws IOException {
+    if (step.isActive()) {
+      flags.setFence(branch.toString(), findProtectedFrom(branch).isEmpty());
+      return;
+    }
+    // A repository that lost a promotion has recorded it again under a later id.
+    for (TenantId fence : listFences()) {
+      if (fence.name().equals(branch.name()) && fence.incarnation() < branch.incarnation()) {
+        finishFailback(fence, step);
+      }
+    }
+    finishFailback(branch, step);
+  }
+
+  private void finishFailback(TenantId branch, Failover step) throws IOException {
+    failbacks.recordFailback(branch.toString(), Math.max(1, step.protectedFrom()));
+    flags.setFence(branch.toString(), false);
+  }
+
+  /** Returns {@link Failover#protectedFrom} if {@code branch} has failed back to this source. */
+  public OptionalLong findProtectedFrom(TenantId branch) throws IOException {
+    long time = failbacks.readFailbackTime(branch.toString());
+    return time == 0 ? OptionalLong.empty() : OptionalLong.of(time);
   }
 
   public boolean isReplaceable(String namespace) throws IOException {

@@ -171,6 +171,16 @@ record TenantView(
               + (failover.error() == null ? "" : ": " + failover.error()),
           failback);
     }
+    if (failover.getCopy().missing()) {
+      return new Diagnosis(
+          State.STALLED,
+          "the promoted copy is missing at the remote site",
+          "run 'tallow restore %1$s --latest --to-namespace %1$s', or '%2$s'"
+              .formatted(name, failback));
+    }
+    if (failover.error() != null) {
+      return new Diagnosis(State.STALLED, failover.error(), "tallow standby promote " + name);
+    }
     if (window == null) {
       return new Diagnosis(
           State.BASELINING,

@@ -59,7 +59,18 @@ public record Fence(long incarnation, long epoch, String session, boolean promot
   static boolean isTakeover(@Nullable Fence current, @Nullable Fence proposed) {
     return proposed != null
         && proposed.session.equals(findCallerSession())
-        && (current == null || (!current.promoted && proposed.supersedes(current)));
+        && (current == null
+            || (!current.promoted && !proposed.promoted && proposed.supersedes(current)));
+  }
+
+  /** Throws if {@code proposed} would replace a promoted fence of a greater epoch. */
+  static void checkEpoch(String namespace, @Nullable Fence current, @Nullable Fence proposed)
+      throws DoNotRetryIOException {
+    if (current != null && proposed != null && current.promoted && proposed.epoch < current.epoch) {
+      throw new DoNotRetryIOException(
+          "epoch %d of namespace %s was superseded by epoch %d"
+              .formatted(proposed.epoch, namespace, current.epoch));
+    }
   }
 
   private boolean supersedes(Fence other) {

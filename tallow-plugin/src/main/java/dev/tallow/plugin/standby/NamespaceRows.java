@@ -25,7 +25,7 @@ public final class NamespaceRows {
     return descriptor == null ? null : Fence.find(decodeDescriptor(descriptor));
   }
 
-  static byte @Nullable [] readDescriptor(Table table, String namespace) throws IOException {
+  public static byte @Nullable [] readDescriptor(Table table, String namespace) throws IOException {
     return table
         .get(new Get(Bytes.toBytes(namespace)))
         .getValue(NAMESPACE_FAMILY_INFO_BYTES, NAMESPACE_COL_DESC_BYTES);

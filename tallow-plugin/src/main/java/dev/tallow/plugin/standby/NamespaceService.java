@@ -4,6 +4,7 @@ import com.google.protobuf.Service;
 import dev.tallow.plugin.BinaryRpc;
 import dev.tallow.plugin.PluginLinkage;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -100,12 +101,22 @@ public final class NamespaceService {
       throw new NamespaceNotFoundException(modified.getName());
     }
     NamespaceDescriptor current = NamespaceRows.decodeDescriptor(stored);
-    // The hooks check permissions, and the fence in the master's cache, which can lag the table.
-    master.getMasterCoprocessorHost().preModifyNamespace(current, modified);
-    if (!Fence.isTakeover(Fence.find(current), Fence.find(modified))) {
-      Fence.checkCaller(modified.getName(), Fence.find(current));
-    }
+    Fence currentFence = Fence.find(current);
     TableNamespaceManager namespaces = master.getClusterSchema().getTableNamespaceManager();
+    // A write to the table that timed out and then succeeded has left the cache behind.
+    if (!Objects.equals(
+        currentFence, Fence.find(master.getClusterSchema().getNamespace(modified.getName())))) {
+      namespaces.updateZKNamespaceManager(current);
+    }
+    if (current.getConfiguration().equals(modified.getConfiguration())) {
+      return;
+    }
+    Fence.checkEpoch(modified.getName(), currentFence, Fence.find(modified));
+    // The hooks check permissions, and the fence in the master's cache.
+    master.getMasterCoprocessorHost().preModifyNamespace(current, modified);
+    if (!Fence.isTakeover(currentFence, Fence.find(modified))) {
+      Fence.checkCaller(modified.getName(), currentFence);
+    }
     namespaces.validateTableAndRegionCount(modified);
     if (!NamespaceRows.compareAndSet(table, stored, modified)) {
       throw new PleaseHoldException("namespace " + modified.getName() + " changed concurrently");

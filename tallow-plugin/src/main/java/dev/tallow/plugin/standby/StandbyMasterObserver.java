@@ -187,6 +187,9 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
     Fence.checkCaller(namespace, fence);
     if (Fence.isStandby(fence)) {
       requireNoOtherDdl(namespace);
+    } else if (fence != null && Fence.find(modified) == null) {
+      // A client's new descriptor replaces every property. HBase stores this same object.
+      modified.setConfiguration(Fence.PROPERTY, fence.format());
     }
   }
 

@@ -94,7 +94,8 @@ public final class Branches {
       long syncPoint = divergence.from();
       update.setControls(
           controls.withFailover(
-              new Failover(origin, syncPoint, Phase.PROMOTED, update.getTime(), null, 0, null)));
+              new Failover(
+                  origin, syncPoint, Phase.PROMOTED, update.getTime(), null, 0, null, null)));
       update.add(
           new CatalogChange.SetStandby(
               StandbyState.INITIAL
@@ -131,30 +132,48 @@ public final class Branches {
         });
   }
 
-  /** Abandons the branch's failback, if one is running. */
+  /** Abandons the branch's failback, if one is running, and makes a read-only copy writable. */
   public Failover revertFailback(TenantId branch) throws IOException {
     return changePhase(
         branch,
         (failover, update) -> {
-          if (failover.allowsTrigger(Trigger.PROMOTION_REQUESTED)) {
-            setFailover(
-                update, failover.applyTrigger(Trigger.PROMOTION_REQUESTED, update.getTime()));
-            update.addEvent(
-                Event.Type.FAILBACK_ABANDONED, "the promoted copy becomes writable again");
+          if (failover.phase() != Phase.PROMOTED || failover.error() != null) {
+            startReverting(failover, update);
           }
         });
   }
 
-  /**
-   * Ends the phase of {@code step}, unless it has ended.
-   *
-   * @param protectedFrom counts only when REPLACED ends
-   */
-  public void completeStep(TenantId branch, Failover step, long protectedFrom) throws IOException {
+  /** Abandons the failback, unless {@code step} has ended. */
+  public void revertStep(TenantId branch, Failover step) throws IOException {
     changePhase(
         branch,
         (failover, update) -> {
-          if (!failover.isSameStep(step) || !failover.allowsTrigger(Trigger.STEP_ENDED)) {
+          if (failover.isSameStep(step)) {
+            startReverting(failover, update);
+          }
+        });
+  }
+
+  private static void startReverting(Failover failover, CatalogUpdate update) {
+    if (failover.allowsTrigger(Trigger.PROMOTION_REQUESTED)) {
+      setFailover(update, failover.applyTrigger(Trigger.PROMOTION_REQUESTED, update.getTime()));
+      update.addEvent(Event.Type.FAILBACK_ABANDONED, "the promoted copy becomes writable again");
+    }
+  }
+
+  /**
+   * Ends the phase of {@code step}, unless it has ended or a later epoch was reserved for it.
+   *
+   * @param protectedFrom counts only when REPLACED ends
+   */
+  public Failover completeStep(TenantId branch, Failover step, long protectedFrom)
+      throws IOException {
+    return changePhase(
+        branch,
+        (failover, update) -> {
+          if (!failover.isSameStep(step)
+              || failover.getCopy().epoch() != step.getCopy().epoch()
+              || !failover.allowsTrigger(Trigger.STEP_ENDED)) {
             return;
           }
           Failover advanced = failover.applyTrigger(Trigger.STEP_ENDED, update.getTime());
@@ -231,15 +250,21 @@ public final class Branches {
         });
   }
 
-  /** Expires a branch's fulls before {@code horizon}, except the newest and each day's first. */
+  /**
+   * Expires a branch's fulls before {@code horizon}, except the newest, each day's first, and those
+   * of a lost copy.
+   */
   static void thinFulls(CatalogUpdate update, long horizon) {
     List<Backup> fulls =
         update.getState().backups().stream()
             .filter(backup -> backup.state() == Backup.State.COMPLETE)
             .toList();
+    Failover failover = update.getState().controls().failover();
+    long lossCut = failover == null ? 0 : failover.getCopy().lossCut();
     for (int index = 1; index < fulls.size() - RECENT_FULL_COUNT; index++) {
       Backup full = fulls.get(index);
       if (fulls.get(index + 1).requireCut() <= horizon
+          && full.requireCut() > lossCut
           && full.requireCut() / DAY_MILLIS == fulls.get(index - 1).requireCut() / DAY_MILLIS) {
         update.put(full.withState(Backup.State.EXPIRED, full.completed()));
       }
@@ -256,7 +281,7 @@ public final class Branches {
     return failover != null && failover.phase() == Phase.STAGED;
   }
 
-  private Failover changePhase(TenantId branch, BiConsumer<Failover, CatalogUpdate> decision)
+  Failover changePhase(TenantId branch, BiConsumer<Failover, CatalogUpdate> decision)
       throws IOException {
     return requireFailover(
         branch,
@@ -275,7 +300,9 @@ public final class Branches {
     return failover;
   }
 
-  private static void setFailover(CatalogUpdate update, Failover failover) {
-    update.setControls(update.getState().controls().withFailover(failover));
+  static void setFailover(CatalogUpdate update, Failover failover) {
+    if (!failover.equals(update.getState().controls().failover())) {
+      update.setControls(update.getState().controls().withFailover(failover));
+    }
   }
 }

@@ -5,8 +5,10 @@ import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.Branches;
+import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.restore.Restores;
+import dev.tallow.remote.standby.StandbyControl;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -24,9 +26,6 @@ public record NamespaceAdopter(
   public interface Cluster {
     /** Lists the namespaces without a fence; an incarnation is the time of the last change. */
     List<TenantId> listUnfencedNamespaces() throws IOException;
-
-    /** Gives the namespace the fence of a promoted copy, without interrupting its writes. */
-    void markPromoted(TenantId branch) throws IOException;
   }
 
   /** Does nothing unless one of {@code tenants} is promoted. */
@@ -57,17 +56,16 @@ public record NamespaceAdopter(
     }
   }
 
+  /** {@link CopyReconciler} then gives the namespace its fence. */
   private void adoptNamespace(TenantId namespace) throws IOException {
     TenantId tenant = repository.findTenant(namespace.name()).orElse(null);
-    if (tenant == null || repository.open(tenant).getState().dropped()) {
-      tenant = namespace;
-      new Branches(repository).createOriginlessBranch(tenant);
+    if (tenant == null || hasNothingToPromote(repository.open(tenant).refresh())) {
+      new Branches(repository).createOriginlessBranch(namespace);
     }
-    Failover failover = repository.findControls(tenant).failover();
-    if (failover != null
-        && failover.origin().equals(tenant)
-        && failover.phase().isBefore(Failover.Phase.FROZEN)) {
-      cluster.markPromoted(tenant);
-    }
+  }
+
+  private static boolean hasNothingToPromote(CatalogState state) {
+    return state.dropped()
+        || (state.controls().failover() == null && !StandbyControl.hasCopyOrBackup(state));
   }
 }

@@ -60,6 +60,7 @@ final class CopyVerifier {
       return false;
     }
     if (holder != null && holder.incarnation() == tenant.incarnation() && holder.promoted()) {
+      context.cluster().publishFence(tenant.name());
       StandbyControl.recordPromotion(catalog, context.clock().millis());
       return false;
     }

@@ -19,6 +19,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -107,7 +108,12 @@ public final class StandbyApplier implements Closeable {
     copy.closeIfOutdated(standby);
     if (isStopped(state)) {
       cleaner.dropTablesIfDisabled(state);
-      if (standby.phase() != Phase.FOLLOWING || !verifier.isCheckDue(standby)) {
+      if (standby.isFinal()
+          || standby.phase() == Phase.DISABLED
+          || standby.watermark() == 0
+          || state.dropped()
+          || !verifier.isCheckDue(standby)
+          || !verifier.verifyCopy(state)) {
         return false;
       }
       verifier.commitInterruptedStep();
@@ -137,10 +143,17 @@ public final class StandbyApplier implements Closeable {
   /** A step that has begun is finished first, so a copy on hold stops at its sync point. */
   private static boolean isStopped(CatalogState state) {
     StandbyState standby = state.standby();
-    boolean onHold =
-        state.controls().hold() != null && !standby.hasPendingStep() && standby.progress() == null;
+
     return standby.isFinal()
-        || (!standby.promotionRequested() && (onHold || standby.phase() == Phase.DISABLED));
+        || (!standby.promotionRequested()
+            && (isHeldAtSyncPoint(state) || standby.phase() == Phase.DISABLED));
+  }
+
+  private static boolean isHeldAtSyncPoint(CatalogState state) {
+    StandbyState standby = state.standby();
+    return state.controls().hold() != null
+        && !standby.hasPendingStep()
+        && standby.progress() == null;
   }
 
   /** Also ends phase FOLLOWING if the log cannot continue it. */
@@ -183,6 +196,9 @@ public final class StandbyApplier implements Closeable {
 
   private Optional<Work> selectLogWork(CatalogState state, boolean skipsLoads) throws IOException {
     StandbyState standby = state.standby();
+    if (skipsLoads && isHeldAtSyncPoint(state)) {
+      return Optional.of(() -> promoteCopy(standby, StandbyStatus.computeAppliedTime(state)));
+    }
     long contiguousEnd = Chains.findContiguousEnd(state, standby.watermark());
     Optional<Segment> net = NetSegments.findFirst(state, standby.watermark(), contiguousEnd);
     long reach =
@@ -228,7 +244,11 @@ public final class StandbyApplier implements Closeable {
             <= Objects.requireNonNull(net.superseded()).origin();
   }
 
-  /** Selects a stale table that is restorable at the time that the other tables have reached. */
+  /**
+   * Selects a stale table that is restorable at the time that the other tables have reached. A
+   * table's rows may have moved to one that is still invalid, so a load begins only when none is,
+   * and the tables that the copy lacks come first.
+   */
   private static Optional<String> selectTableToLoad(CatalogState state, boolean hasStep) {
     Set<String> tables = new TreeSet<>(state.standby().replica().staleTables().keySet());
     if (tables.isEmpty() || state.standby().hasPendingStep()) {
@@ -241,7 +261,12 @@ public final class StandbyApplier implements Closeable {
         .ifPresentOrElse(chain -> tables.removeAll(chain.listInvalidTables(cut)), tables::clear);
     PartialTable partial = state.standby().replica().partialTable();
     if (partial == null || !tables.contains(partial.name())) {
-      return tables.stream().findFirst();
+      StandbyState.Replica content = state.standby().replica();
+      return tables.stream()
+          .filter(table -> tables.size() == content.staleTables().size())
+          .min(
+              Comparator.<String, Boolean>comparing(content.tables()::containsKey)
+                  .thenComparingLong(table -> content.staleTables().getOrDefault(table, 0L)));
     }
     return hasStep && cut < partial.resumeTime() ? Optional.empty() : Optional.of(partial.name());
   }
@@ -258,6 +283,10 @@ public final class StandbyApplier implements Closeable {
     StandbyState.Replica content = standby.replica().withPartialTable(null);
     copy.commitProgress(standby.phase(), cut, cut, content);
     StagingTables.dropUnused(copy.getReplica(), content);
+    // HBase disables a table before it drops, truncates or restores it.
+    for (String table : content.staleTables().keySet()) {
+      copy.getReplica().setTableEnabled(table, true);
+    }
     copy.getReplica().promote(settings);
     StandbyControl.recordPromotion(catalog, context.clock().millis());
     return false;

@@ -12,6 +12,11 @@ public interface StandbyCluster {
   Optional<Holder> inspect(String namespace) throws IOException;
 
   /**
+   * Makes the cluster enforce the fence that {@link #inspect} reads, after a write that timed out.
+   */
+  void publishFence(String namespace) throws IOException;
+
+  /**
    * Creates the tenant's namespace if it is missing, and makes the returned handle its only writer.
    * When this returns, no write of an earlier handle is in flight, and none will be accepted.
    *

@@ -98,11 +98,16 @@ public final class StandbyControl {
           "namespace %s was dropped, so it has no standby; use 'tallow restore' instead"
               .formatted(tenant.name()));
     }
-    if (StandbyStatus.compute(state).syncPoint() == 0 && Chains.findNewestWindow(state).isEmpty()) {
+    if (!hasCopyOrBackup(state)) {
       throw new RefusedException(
           "tenant %s has no standby copy and no complete full; run 'tallow backup list %1$s'"
               .formatted(tenant.name()));
     }
+  }
+
+  public static boolean hasCopyOrBackup(CatalogState state) {
+    return StandbyStatus.compute(state).syncPoint() > 0
+        || Chains.findNewestWindow(state).isPresent();
   }
 
   static void requireBaseline(StandbyContext context, CatalogState state, String cause)

@@ -68,6 +68,9 @@ final class StepApplier {
     for (Operation operation : step.operations()) {
       if (operation instanceof Operation.InvalidateTable invalidation) {
         staleTables.putIfAbsent(invalidation.table(), step.from());
+      } else if (!staleTables.isEmpty() && removesRows(operation, tables)) {
+        // At the held sync point, the table has those rows. It may be the origin of a stale clone.
+        staleTables.putIfAbsent(operation.findTable().orElseThrow(), step.from());
       } else if (operation.findTable().filter(staleTables::containsKey).isEmpty()) {
         applyOperation(operation, tables);
       }
@@ -77,6 +80,21 @@ final class StepApplier {
         .withTables(tables)
         .withStaleTables(staleTables)
         .withPartialTable(partial != null && step.keepsLoadedRows(partial.name()) ? partial : null);
+  }
+
+  /**
+   * Whether {@code operation} drops or truncates one of {@code tables}, or drops a family of it.
+   */
+  private boolean removesRows(Operation operation, Map<String, Boolean> tables) throws IOException {
+    if (operation.findTable().filter(tables::containsKey).isEmpty()) {
+      return false;
+    }
+    if (operation instanceof Operation.AlterTable alter) {
+      return replica.findSchema(alter.schema().name()).stream()
+          .flatMap(schema -> schema.families().stream())
+          .anyMatch(family -> alter.schema().findFamily(family.name()).isEmpty());
+    }
+    return operation instanceof Operation.DropTable || operation instanceof Operation.TruncateTable;
   }
 
   private void applyOperation(Operation operation, Map<String, Boolean> tables) throws IOException {

@@ -16,6 +16,8 @@ public final class FailoverMethods {
       new RpcMethod<>("failover.poll", Poll.class, Tasks.class);
   public static final RpcMethod<Report, ReportReply> REPORT =
       new RpcMethod<>("failover.report", Report.class, ReportReply.class);
+  public static final RpcMethod<FinishedFailback, ReportReply> REPORT_FINISHED =
+      new RpcMethod<>("failover.finished", FinishedFailback.class, ReportReply.class);
   public static final RpcMethod<FullRemote.FullId, FailbackRemote.Plan> READ_PLAN =
       new RpcMethod<>("failover.plan", FullRemote.FullId.class, FailbackRemote.Plan.class);
   public static final RpcMethod<FailbackRemote.Range, FailbackRemote.Description> DESCRIBE_RANGE =
@@ -46,6 +48,11 @@ public final class FailoverMethods {
       @Nullable TenantId source,
       long time,
       @Nullable String error) {}
+
+  /**
+   * The source's record that {@code branch}, which the repository has as active, has failed back.
+   */
+  public record FinishedFailback(TenantId branch, long protectedFrom) {}
 
   /** Whether the step is over; if not, the agent repeats its report. */
   public record ReportReply(boolean ended) {}

@@ -51,11 +51,16 @@ record StandbyRoutes(Repository catalog, InstantSource clock, HBaseSite site) {
             "the promoted copy %s has failed back; run 'tallow standby promote %s'"
                 .formatted(tenant, tenant.name()));
       }
+      if (failover.getCopy().missing() && failover.phase() == Failover.Phase.PROMOTED) {
+        throw new RefusedException(
+            "the promoted copy of tenant %s is missing at the remote site; restore it with 'tallow restore %1$s --latest --to-namespace %1$s', or run 'tallow standby failback %1$s'"
+                .formatted(tenant.name()));
+      }
       failover = request.isSet("dry_run") ? failover : branches.revertFailback(tenant);
       // A branch's incarnation is the time of its promotion.
       return Promotion.of(
           tenant.name(),
-          failover.phase() == Failover.Phase.PROMOTED,
+          failover.phase() == Failover.Phase.PROMOTED && !failover.getCopy().missing(),
           failover.syncPoint(),
           failover.syncPoint(),
           tenant.incarnation(),

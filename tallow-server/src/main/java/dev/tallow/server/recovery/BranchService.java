@@ -7,21 +7,23 @@ import dev.tallow.common.link.ReturnBudget;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.Failover.Phase;
-import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
-import dev.tallow.common.work.Failures;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.snapshot.HBaseCutSource;
+import dev.tallow.hbase.standby.HBasePromotedCopies;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.Branches;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.CopyRecords;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.catalog.Window;
+import dev.tallow.remote.failover.CopyReconciler;
 import dev.tallow.remote.failover.FailoverDeadlines;
+import dev.tallow.remote.failover.PromotedCopies;
 import dev.tallow.remote.full.FailbackSource;
 import dev.tallow.remote.full.FullProgress;
 import dev.tallow.remote.full.FullProgressReader;
@@ -32,6 +34,7 @@ import dev.tallow.server.ServerContext;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -43,7 +46,8 @@ public final class BranchService {
 
   private final ServerContext context;
   private final Branches branches;
-  private final HBaseStandby standby;
+  private final CopyRecords records;
+  private final CopyReconciler reconciler;
   private final LocalFullWriter fulls;
   private final FailoverDeadlines deadlines;
   private final FullProgressReader fullProgress;
@@ -51,7 +55,9 @@ public final class BranchService {
   private BranchService(ServerContext context, Repository repository, HBaseStandby standby) {
     this.context = context;
     this.branches = new Branches(repository);
-    this.standby = standby;
+    this.records = new CopyRecords(repository);
+    this.reconciler =
+        new CopyReconciler(repository, new HBasePromotedCopies(context.site(), standby));
     this.deadlines = new FailoverDeadlines(context.clock());
     this.fullProgress =
         new FullProgressReader(context.storage(), repository, context.settings(), context.clock());
@@ -73,6 +79,12 @@ public final class BranchService {
     FailbackSource source = new FailbackSource(context.storage(), repository, budget);
     handlers.register(FailoverMethods.POLL, (poll, payload) -> service.listTasks(poll));
     handlers.register(FailoverMethods.REPORT, (report, payload) -> service.handleReport(report));
+    handlers.register(
+        FailoverMethods.REPORT_FINISHED,
+        (report, payload) -> {
+          service.records.recordFinishedFailback(report.branch(), report.protectedFrom());
+          return new FailoverMethods.ReportReply(true);
+        });
     handlers.register(FailoverMethods.READ_PLAN, (full, payload) -> service.readPlan(source, full));
     handlers.register(
         FailoverMethods.DESCRIBE_RANGE,
@@ -121,19 +133,9 @@ public final class BranchService {
     Failover failover = context.catalog().open(tenant).getState().controls().failover();
     if (failover == null) {
       branches.reconcileOrigin(tenant);
-    } else if (failover.phase() == Phase.FREEZING || failover.phase() == Phase.REVERTING) {
-      try {
-        if (failover.phase() == Phase.FREEZING) {
-          standby.freezeCopy(tenant.name());
-        } else {
-          standby.unfreezeCopy(tenant.name());
-        }
-      } catch (IOException | RefusedException e) {
-        branches.recordError(tenant, failover, Failures.describeFailureWithClass(e));
-        throw e;
-      }
-      branches.completeStep(tenant, failover, 0);
-    } else if (failover.isActive()) {
+    } else if (failover.isActive()
+        && reconciler.reconcileCopy(tenant, failover)
+        && !failover.getCopy().missing()) {
       branches.maybeStartFull(tenant, context.settings().get());
     }
   }
@@ -142,9 +144,15 @@ public final class BranchService {
     TenantCatalog catalog = context.catalog().open(tenant);
     CatalogState state = catalog.getState();
     Backup full = state.findRunningFull().orElse(null);
-    if (full != null && state.controls().isActiveBranch()) {
+    if (full == null || !state.controls().isActiveBranch()) {
+      return;
+    }
+    Optional<PromotedCopies.CopyFence> fence = reconciler.findFenceForFull(tenant);
+    if (fence.isPresent()) {
       LocalFullWriter.Result result = fulls.writeFull(catalog, full.id());
-      branches.completeFull(tenant, full.id(), result.stored(), result.storedBytes());
+      if (fence.equals(reconciler.findFenceForFull(tenant))) {
+        branches.completeFull(tenant, full.id(), result.stored(), result.storedBytes());
+      }
     }
   }
 
@@ -159,7 +167,7 @@ public final class BranchService {
       }
       Phase restingPhase = poll.fences().contains(tenant) ? Phase.PROMOTED : Phase.COMPLETE;
       if (failover.phase() != restingPhase) {
-        tasks.put(tenant, failover);
+        tasks.put(tenant, failover.withCopy(null));
       }
     }
     return new FailoverMethods.Tasks(tasks);
@@ -211,8 +219,15 @@ public final class BranchService {
       branches.recordError(branch, step, error);
       return new FailoverMethods.ReportReply(false);
     }
-    branches.completeStep(branch, step, window == null ? 0 : window.from());
+    if (step.isActive() && !reconciler.reconcileCopy(branch, step)) {
+      return new FailoverMethods.ReportReply(false);
+    }
+    long protectedFrom = window == null ? 0 : window.from();
+    if (report.source() != null) {
+      records.recordSource(branch, step, report.source(), protectedFrom);
+    }
+    Failover current = branches.completeStep(branch, step, protectedFrom);
     branches.reconcileOrigin(step.origin());
-    return new FailoverMethods.ReportReply(true);
+    return new FailoverMethods.ReportReply(!current.isSameStep(step));
   }
 }

@@ -56,10 +56,7 @@ public final class RecoveryService {
         eraser::deleteErasedObjects);
     NamespaceAdopter adopter =
         new NamespaceAdopter(
-            repository,
-            new UnfencedNamespaces(context.site(), standby),
-            restores,
-            context.settings());
+            repository, new UnfencedNamespaces(context.site()), restores, context.settings());
     tasks.repeat(
         "namespace-adoption",
         () -> ADOPTION_INTERVAL,

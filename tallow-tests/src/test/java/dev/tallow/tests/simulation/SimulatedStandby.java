@@ -85,6 +85,10 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
                     copy.target));
   }
 
+  /** A simulated fence has no cache. */
+  @Override
+  public void publishFence(String namespace) {}
+
   @Override
   public StandbyReplica claim(TenantId tenant, long epoch) throws IOException {
     process.injectFault();

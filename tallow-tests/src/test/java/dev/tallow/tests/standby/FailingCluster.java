@@ -38,6 +38,11 @@ final class FailingCluster implements StandbyCluster {
     return stale == null ? delegate.inspect(namespace) : Optional.of(stale);
   }
 
+  @Override
+  public void publishFence(String namespace) throws IOException {
+    delegate.publishFence(namespace);
+  }
+
   /** Answers the next {@link #inspect} with {@code holder}. */
   void injectStaleRead(Holder holder) {
     staleHolder.set(holder);

@@ -13,9 +13,12 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.standby.HBasePromotedCopies;
 import dev.tallow.hbase.standby.HBaseStandby;
+import dev.tallow.plugin.standby.Fence;
 import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.failover.PromotedCopies.CopyFence;
 import dev.tallow.remote.standby.JobWorker;
 import dev.tallow.remote.standby.StandbyControl;
 import dev.tallow.tests.harness.ClusterFixture;
@@ -23,7 +26,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.shaded.protobuf.ProtobufUtil;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -48,12 +58,15 @@ class StaleTableIT {
     resources.close();
   }
 
-  private FailingCluster openCluster() {
+  private HBaseSite openSite() {
     Settings settings =
         new Settings(
             Map.of("remote.hbase-config", FIXTURE.getCluster().getDirectory() + "/conf/remote"));
-    HBaseSite site = resources.register(HBaseSite.load(settings, SiteSettings.REMOTE_HBASE_CONFIG));
-    return new FailingCluster(resources.register(new HBaseStandby(site)));
+    return resources.register(HBaseSite.load(settings, SiteSettings.REMOTE_HBASE_CONFIG));
+  }
+
+  private FailingCluster openCluster() {
+    return new FailingCluster(resources.register(new HBaseStandby(openSite())));
   }
 
   private ScriptedTenant createTenant(String name) throws Exception {
@@ -128,6 +141,123 @@ class StaleTableIT {
     assertThat(tenant.getState().phase()).isEqualTo(StandbyState.Phase.PROMOTED);
     assertThat(tenant.getState().watermark()).isEqualTo(validTime);
     assertThat(tenant.scanStandby()).singleElement().asString().startsWith("r1/d:old");
+  }
+
+  /** Logs what HBase's procedures do to the origin after they have cloned it. */
+  private ScriptedTenant createClonedTenant(String name, Operation removal) throws Exception {
+    ScriptedTenant tenant = createTenant(name);
+    tenant.logOperation(new Operation.InvalidateTable("clone", "cloned"));
+    tenant.logOperation(new Operation.SetTableEnabled(ScriptedTenant.TABLE, false));
+    tenant.logOperation(removal);
+    tenant.sealSegment();
+    tenant.runApplier();
+    return tenant;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void promotionKeepsTheRemovedOriginOfAStaleClone(boolean drops) throws Exception {
+    ScriptedTenant tenant =
+        createClonedTenant(
+            "renamed_" + drops,
+            drops
+                ? new Operation.DropTable(ScriptedTenant.TABLE)
+                : new Operation.TruncateTable(ScriptedTenant.TABLE));
+
+    StandbyControl.requestPromotion(tenant.catalog);
+    tenant.runApplier();
+
+    assertThat(tenant.getState().phase()).isEqualTo(StandbyState.Phase.PROMOTED);
+    assertThat(tenant.getState().watermark()).isEqualTo(validTime);
+    assertThat(tenant.scanStandby()).singleElement().asString().startsWith("r1/d:old");
+  }
+
+  @Test
+  void deferredDropIsAppliedOnceNoTableIsInvalid() throws Exception {
+    ScriptedTenant tenant =
+        createClonedTenant("deferred", new Operation.DropTable(ScriptedTenant.TABLE));
+    assertThat(listTables(tenant)).containsExactly(ScriptedTenant.TABLE);
+    tenant.completeFull();
+    long end = tenant.sealSegment();
+
+    tenant.runApplier();
+
+    assertThat(tenant.getSyncPoint()).isEqualTo(end);
+    assertThat(listTables(tenant)).isEmpty();
+  }
+
+  @Test
+  void keptCopyOnHoldIsPromotedAtItsSyncPoint() throws Exception {
+    ScriptedTenant tenant = createTenant("held");
+    tenant.catalog.updateControls(controls -> controls.withHold(new Controls.Hold(1, "test")));
+    tenant.logCell(DELETE_COLUMN, "r1", "d:old", 1);
+    tenant.sealSegment();
+
+    StandbyControl.requestPromotionWithoutLoads(tenant.catalog);
+    tenant.runApplier();
+
+    assertThat(tenant.getState().phase()).isEqualTo(StandbyState.Phase.PROMOTED);
+    assertThat(tenant.getState().watermark()).isEqualTo(validTime);
+    assertThat(tenant.scanStandby()).hasSize(1);
+  }
+
+  @Test
+  void lostCopyOnHoldHasNoSyncPoint() throws Exception {
+    ScriptedTenant tenant = createTenant("held_lost");
+    tenant.catalog.updateControls(controls -> controls.withHold(new Controls.Hold(1, "test")));
+    cluster.eraseStandby(tenant.id);
+
+    tenant.runApplier();
+
+    assertThat(tenant.getSyncPoint()).isZero();
+    assertThat(tenant.listEventTypes()).containsExactly("standby_data_loss");
+  }
+
+  @Test
+  void promotionWhoseFenceReachedOnlyTheNamespaceTableEndsWritable() throws Exception {
+    ScriptedTenant tenant = createTenant("timed_out");
+    Connection connection = FIXTURE.getConnection(Site.REMOTE);
+    try (Admin admin = connection.getAdmin();
+        Table table = connection.getTable(TableName.NAMESPACE_TABLE_NAME)) {
+      NamespaceDescriptor namespace = admin.getNamespaceDescriptor(tenant.id.name());
+      namespace.setConfiguration(
+          Fence.PROPERTY,
+          namespace.getConfigurationValue(Fence.PROPERTY).replace(":standby", ":promoted"));
+      table.put(
+          new Put(Bytes.toBytes(tenant.id.name()))
+              .addColumn(
+                  TableDescriptorBuilder.NAMESPACE_FAMILY_INFO_BYTES,
+                  TableDescriptorBuilder.NAMESPACE_COL_DESC_BYTES,
+                  ProtobufUtil.toProtoNamespaceDescriptor(namespace).toByteArray()));
+
+      tenant.runApplier();
+
+      assertThat(tenant.getState().phase()).isEqualTo(StandbyState.Phase.PROMOTED);
+      assertThat(Fence.find(admin.getNamespaceDescriptor(tenant.id.name())).promoted()).isTrue();
+    }
+  }
+
+  @Test
+  void promotedFenceSurvivesAClientsModificationAndEarlierEpochs() throws Exception {
+    ScriptedTenant tenant = createTenant("frozen");
+    StandbyControl.requestPromotion(tenant.catalog);
+    tenant.runApplier();
+    try (Admin admin = FIXTURE.getConnection(Site.REMOTE).getAdmin()) {
+      admin.modifyNamespace(
+          NamespaceDescriptor.create("frozen").addConfiguration("plan", "gold").build());
+    }
+    HBaseSite site = openSite();
+    var copies = new HBasePromotedCopies(site, resources.register(new HBaseStandby(site)));
+
+    copies.unfreezeCopy(tenant.id, 11);
+    assertThatThrownBy(() -> copies.freezeCopy(tenant.id, 10)).hasMessageContaining("superseded");
+    assertThat(copies.findFence("frozen")).contains(new CopyFence(1, 11, true));
+
+    copies.freezeCopy(tenant.id, 12);
+    assertThatThrownBy(() -> copies.unfreezeCopy(tenant.id, 11)).hasMessageContaining("fenced off");
+    assertThatThrownBy(() -> copies.markPromoted(new TenantId("frozen", 2), 1))
+        .hasMessageContaining("fenced off");
+    assertThat(copies.findFence("frozen")).contains(new CopyFence(1, 12, false));
   }
 
   /** Logs four segments for each of four rows, which overwrite one key. */

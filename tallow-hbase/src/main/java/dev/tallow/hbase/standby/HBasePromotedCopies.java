@@ -1,0 +1,76 @@
+package dev.tallow.hbase.standby;
+
+import dev.tallow.common.model.TenantId;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.NamespaceSettingsConverter;
+import dev.tallow.plugin.standby.Fence;
+import dev.tallow.remote.failover.PromotedCopies;
+import dev.tallow.remote.standby.StandbyReplica;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.apache.hadoop.hbase.client.Admin;
+
+/** Freezes and unfreezes the promoted namespaces of the remote HBase. */
+public record HBasePromotedCopies(HBaseSite site, HBaseStandby standby) implements PromotedCopies {
+  /** The session of a fence that admits no applier. */
+  private static final String FROZEN_SESSION = "frozen";
+
+  @Override
+  public Optional<CopyFence> findFence(String namespace) throws IOException {
+    return Optional.ofNullable(standby.readFence(namespace))
+        .map(fence -> new CopyFence(fence.incarnation(), fence.epoch(), fence.promoted()));
+  }
+
+  @Override
+  public OptionalInt countTables(String namespace) throws IOException {
+    try (Admin admin = site.getConnection().getAdmin()) {
+      return NamespaceSettingsConverter.hasNamespace(admin, namespace)
+          ? OptionalInt.of(HBaseReplica.listTables(admin, namespace).size())
+          : OptionalInt.empty();
+    }
+  }
+
+  @Override
+  public void markPromoted(TenantId holder, long epoch) throws IOException {
+    try (HBaseReplica replica =
+        new HBaseReplica(standby.acquireSession(holder.name()), site, holder, epoch)) {
+      replica.markPromoted();
+    }
+  }
+
+  @Override
+  public void freezeCopy(TenantId holder, long epoch) throws IOException {
+    replacePromotedFence(
+        holder.name(), new Fence(holder.incarnation(), epoch - 1, FROZEN_SESSION, false));
+    standby.claim(holder, epoch).close();
+  }
+
+  /** A copy that is still promoted gets the epoch too, which fences a paused server's freeze. */
+  @Override
+  public void unfreezeCopy(TenantId holder, long epoch) throws IOException {
+    if (!replacePromotedFence(
+        holder.name(), new Fence(holder.incarnation(), epoch, FROZEN_SESSION, true))) {
+      try (StandbyReplica replica = standby.claim(holder, epoch)) {
+        replica.promote(null);
+      }
+    }
+  }
+
+  /**
+   * Returns false if the namespace is not promoted. The plugin lets no applier session change a
+   * promoted namespace, and refuses a lower epoch.
+   */
+  private boolean replacePromotedFence(String namespace, Fence fence) throws IOException {
+    standby.publishFence(namespace);
+    if (!findFence(namespace)
+        .orElseThrow(() -> new IOException("namespace " + namespace + " lacks " + Fence.PROPERTY))
+        .promoted()) {
+      return false;
+    }
+    try (Admin admin = site.getConnection().getAdmin()) {
+      NamespaceClient.writeDescriptor(admin, admin.getNamespaceDescriptor(namespace), fence);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,26 @@
+package dev.tallow.plugin.source;
+
+import java.io.IOException;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+
+/** The source's permanent record of each fence that a failback has ended. */
+public final class FinishedFailbacks {
+  private final RecordDirectory records;
+
+  public FinishedFailbacks(Configuration configuration) throws IOException {
+    Path root = new Path(CommonFSUtils.getRootDir(configuration), ".tallow/failbacks");
+    this.records = new RecordDirectory(root, configuration);
+  }
+
+  /** Returns the time that {@link #recordFailback} stored for {@code fence}, or zero. */
+  public long readFailbackTime(String fence) throws IOException {
+    return records.readNumber(fence);
+  }
+
+  /** Records that a failback has ended {@code fence}; {@code time} is positive. */
+  public void recordFailback(String fence, long time) throws IOException {
+    records.writeNumber(fence, time);
+  }
+}

@@ -1,0 +1,148 @@
+package dev.tallow.remote.catalog;
+
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.Failover;
+import dev.tallow.common.model.Failover.Phase;
+import dev.tallow.common.model.Failover.Trigger;
+import dev.tallow.common.model.TenantId;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+
+/**
+ * Commits what the two sites have shown of a branch. A method that takes a {@code step} changes
+ * nothing once that step has ended.
+ */
+public final class CopyRecords {
+  private final Repository repository;
+  private final Branches branches;
+
+  public CopyRecords(Repository repository) {
+    this.repository = repository;
+    this.branches = new Branches(repository);
+  }
+
+  /** Commits an epoch above {@code fencedEpoch}; returns empty if the step has ended. */
+  public Optional<Failover> reserveEpoch(TenantId branch, Failover step, long fencedEpoch)
+      throws IOException {
+    return Optional.of(
+            changeStep(
+                branch,
+                step,
+                (failover, update) -> {
+                  Failover.Copy copy = failover.getCopy();
+                  Branches.setFailover(
+                      update,
+                      failover.withCopy(copy.withEpoch(Math.max(copy.epoch(), fencedEpoch) + 1)));
+                }))
+        .filter(step::isSameStep);
+  }
+
+  /**
+   * Records the source's tenant id. An id other than the origin also gets the divergence, because
+   * the tenant's name selects that id after the failback.
+   */
+  public void recordSource(TenantId branch, Failover step, TenantId source, long protectedFrom)
+      throws IOException {
+    changeStep(
+        branch,
+        step,
+        (failover, update) ->
+            Branches.setFailover(update, failover.withCopy(failover.getCopy().withSource(source))));
+    if (step.phase() == Phase.REPLACED && !source.equals(step.origin())) {
+      var divergence = new Controls.Divergence(branch, step.syncPoint(), protectedFrom);
+      repository.open(source).updateControls(controls -> controls.withDivergence(divergence));
+    }
+  }
+
+  /** Reports that the copy is missing, and exempts the existing fulls from thinning. */
+  public void recordLoss(TenantId branch, Failover step) throws IOException {
+    changeStep(
+        branch,
+        step,
+        (failover, update) -> {
+          CatalogState state = update.getState();
+          state
+              .findRunningFull()
+              .ifPresent(
+                  full -> update.abort(full, Backup.State.FAILED, "the promoted copy is missing"));
+          if (!failover.getCopy().missing()) {
+            Branches.setFailover(
+                update, failover.withCopy(failover.getCopy().withLoss(state.logEnd())));
+            update.addEvent(
+                Event.Type.STANDBY_DATA_LOSS,
+                "the remote HBase has lost the promoted copy or its fence; the backups hold its writes up to "
+                    + Instant.ofEpochMilli(Math.max(state.logEnd(), failover.syncPoint())));
+          }
+        });
+  }
+
+  /** Records that the namespace has a fence again. */
+  public void recordPresence(TenantId branch, Failover step) throws IOException {
+    changeStep(
+        branch,
+        step,
+        (failover, update) ->
+            Branches.setFailover(update, failover.withCopy(failover.getCopy().withPresence())));
+  }
+
+  /** Fails a missing copy back from its newest full. Without one, the source keeps its tables. */
+  public void skipLastFull(TenantId branch, Failover step) throws IOException {
+    changeStep(
+        branch,
+        step,
+        (failover, update) ->
+            Branches.setFailover(
+                update,
+                update.getState().backups().stream()
+                    .filter(backup -> backup.state() == Backup.State.COMPLETE)
+                    .reduce((older, newer) -> newer)
+                    .map(
+                        full ->
+                            failover
+                                .applyTrigger(Trigger.COPY_MISSING, update.getTime())
+                                .withBackup(full.id()))
+                    .orElseGet(
+                        () ->
+                            failover
+                                .applyTrigger(Trigger.SOURCE_CURRENT, update.getTime())
+                                .withProtectedFrom(failover.syncPoint()))));
+  }
+
+  /** Ends a failback that the source has finished, and of which the repository has lost the end. */
+  public void recordFinishedFailback(TenantId branch, long protectedFrom) throws IOException {
+    Failover finished =
+        branches.changePhase(
+            branch,
+            (failover, update) -> {
+              if (failover.isActive()) {
+                Branches.setFailover(
+                    update,
+                    failover
+                        .applyTrigger(Trigger.SOURCE_CURRENT, update.getTime())
+                        .withProtectedFrom(protectedFrom));
+                update
+                    .getState()
+                    .findRunningFull()
+                    .ifPresent(
+                        full ->
+                            update.abort(
+                                full, Backup.State.CANCELLED, "the tenant has failed back"));
+              }
+            });
+    branches.reconcileOrigin(finished.origin());
+  }
+
+  private Failover changeStep(
+      TenantId branch, Failover step, BiConsumer<Failover, CatalogUpdate> decision)
+      throws IOException {
+    return branches.changePhase(
+        branch,
+        (failover, update) -> {
+          if (failover.isSameStep(step)) {
+            decision.accept(failover, update);
+          }
+        });
+  }
+}

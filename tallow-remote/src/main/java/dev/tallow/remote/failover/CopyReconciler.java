@@ -1,0 +1,156 @@
+package dev.tallow.remote.failover;
+
+import dev.tallow.common.model.Failover;
+import dev.tallow.common.model.Failover.Phase;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.work.Failures;
+import dev.tallow.remote.catalog.Branches;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.CopyRecords;
+import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.failover.PromotedCopies.CopyFence;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a branch's phase and its namespace's fence in agreement. They differ after a pause, a
+ * client's DDL, the loss of the remote HBase, or a return to an older repository. Thread-safe.
+ */
+public final class CopyReconciler {
+  private final Repository repository;
+  private final Branches branches;
+  private final CopyRecords records;
+  private final PromotedCopies copies;
+
+  public CopyReconciler(Repository repository, PromotedCopies copies) {
+    this.repository = repository;
+    this.branches = new Branches(repository);
+    this.records = new CopyRecords(repository);
+    this.copies = copies;
+  }
+
+  /**
+   * Runs a server's part of the branch's phase, and returns whether the namespace is what that
+   * phase requires.
+   */
+  public boolean reconcileCopy(TenantId branch, Failover step) throws IOException {
+    try {
+      CopyFence fence = copies.findFence(branch.name()).orElse(null);
+      if (!isExpected(step, fence)) {
+        // A RegionServer that was paused answers the reads that waited for it from its old state.
+        fence = copies.findFence(branch.name()).orElse(null);
+      }
+      return fence == null ? handleMissingCopy(branch, step) : handleCopy(branch, step, fence);
+    } catch (IOException | RefusedException e) {
+      if (isChangingFence(step)) {
+        branches.recordError(branch, step, Failures.describeFailureWithClass(e));
+      }
+      throw e;
+    }
+  }
+
+  /**
+   * Returns the fence under which a full may be taken. The full is valid only if this returns the
+   * same after it: a namespace with another fence is not the branch's copy.
+   */
+  public Optional<CopyFence> findFenceForFull(TenantId branch) throws IOException {
+    Failover step = Branches.requireFailover(branch, repository.open(branch).getState());
+    return copies.findFence(branch.name()).filter(fence -> isExpected(step, fence));
+  }
+
+  private static boolean isChangingFence(Failover step) {
+    return step.phase() == Phase.FREEZING || step.phase() == Phase.REVERTING;
+  }
+
+  private static boolean isExpected(Failover step, @Nullable CopyFence fence) {
+    if (fence == null) {
+      return false;
+    }
+    // A failback that release 0.3.0 froze has no epoch.
+    long epoch = step.getCopy().epoch();
+    return step.phase().isBefore(Phase.FROZEN)
+        ? fence.promoted()
+        : !fence.promoted() && (epoch == 0 || epoch == fence.epoch());
+  }
+
+  private boolean handleCopy(TenantId branch, Failover step, CopyFence fence) throws IOException {
+    if (step.getCopy().missing()) {
+      records.recordPresence(branch, step);
+    }
+    if (isChangingFence(step)) {
+      changeFence(branch, step, fence);
+      return false;
+    }
+    boolean expected = isExpected(step, fence);
+    if (step.phase() == Phase.PROMOTED) {
+      String error =
+          expected
+              ? null
+              : "the promoted copy is read-only, as after a return to an older copy of the repository";
+      if (!Objects.equals(error, step.error())) {
+        branches.recordError(branch, step, error);
+      }
+    } else if (!expected && fence.promoted()) {
+      branches.revertStep(branch, step);
+    } else if (!expected && step.phase() != Phase.REQUESTED) {
+      branches.recordError(
+          branch,
+          step,
+          "the copy was frozen in epoch %d and has epoch %d, as after a return to an older copy of the repository; run 'tallow standby promote %s', and fail back again"
+              .formatted(step.getCopy().epoch(), fence.epoch(), branch.name()));
+    }
+    return expected || step.phase() == Phase.REQUESTED;
+  }
+
+  /** The source's id must be able to take over the frozen copy, also of a later namespace. */
+  private void changeFence(TenantId branch, Failover step, CopyFence fence) throws IOException {
+    Failover reserved = records.reserveEpoch(branch, step, fence.epoch()).orElse(null);
+    if (reserved == null) {
+      return;
+    }
+    long epoch = reserved.getCopy().epoch();
+    TenantId source = reserved.getCopy().source();
+    if (step.phase() == Phase.REVERTING) {
+      copies.unfreezeCopy(new TenantId(branch.name(), fence.incarnation()), epoch);
+    } else {
+      long incarnation =
+          fence.promoted() && source != null
+              ? Math.min(source.incarnation(), fence.incarnation())
+              : fence.incarnation();
+      copies.freezeCopy(new TenantId(branch.name(), incarnation), epoch);
+    }
+    branches.completeStep(branch, reserved, 0);
+  }
+
+  /** From SENDING on, a failback needs only its full. */
+  private boolean handleMissingCopy(TenantId branch, Failover step) throws IOException {
+    if (Phase.FROZEN.isBefore(step.phase())) {
+      return true;
+    }
+    CatalogState state = repository.open(branch).getState();
+    OptionalInt tableCount = copies.countTables(branch.name());
+    boolean isNewNamespace =
+        step.origin().equals(branch)
+            && tableCount.isPresent()
+            && Chains.findNewestWindow(state).isEmpty();
+    if (!isNewNamespace) {
+      records.recordLoss(branch, step);
+    }
+    if (isNewNamespace || tableCount.orElse(0) > 0) {
+      Optional<Failover> reserved = records.reserveEpoch(branch, step, 0);
+      if (reserved.isPresent()) {
+        copies.markPromoted(step.origin(), reserved.get().getCopy().epoch());
+      }
+    } else if (step.phase() == Phase.REVERTING) {
+      branches.completeStep(branch, step, 0);
+    } else if (Phase.REQUESTED.isBefore(step.phase())) {
+      records.skipLastFull(branch, step);
+    }
+    return step.phase() == Phase.REQUESTED;
+  }
+}

@@ -1,0 +1,254 @@
+package dev.tallow.remote.catalog;
+
+import static dev.tallow.remote.catalog.RepositoryFixture.TENANT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.Failover;
+import dev.tallow.common.model.Failover.Phase;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.failover.CopyReconciler;
+import dev.tallow.remote.failover.PromotedCopies;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A branch whose phase and fence disagree. */
+class CopyReconcilerTest {
+  private static final Settings SETTINGS = new Settings(Map.of());
+
+  private final Namespace namespace = new Namespace();
+  private RepositoryFixture fixture;
+  private Branches branches;
+  private CopyRecords records;
+  private CopyReconciler reconciler;
+  private TenantId branch;
+
+  /** Accepts every change, so only the reconciler's own conditions prevent one. */
+  private static final class Namespace implements PromotedCopies {
+    CopyFence fence = new CopyFence(TENANT.incarnation(), 5, true);
+    OptionalInt tableCount = OptionalInt.of(1);
+
+    @Override
+    public Optional<CopyFence> findFence(String name) {
+      return Optional.ofNullable(fence);
+    }
+
+    @Override
+    public OptionalInt countTables(String name) {
+      return tableCount;
+    }
+
+    @Override
+    public void markPromoted(TenantId holder, long epoch) {
+      unfreezeCopy(holder, epoch);
+    }
+
+    @Override
+    public void freezeCopy(TenantId holder, long epoch) {
+      fence = new CopyFence(holder.incarnation(), epoch, false);
+    }
+
+    @Override
+    public void unfreezeCopy(TenantId holder, long epoch) {
+      fence = new CopyFence(holder.incarnation(), epoch, true);
+    }
+  }
+
+  @BeforeEach
+  void promoteTenant(@TempDir Path directory) throws IOException {
+    fixture = new RepositoryFixture(directory);
+    branches = new Branches(fixture.repository);
+    records = new CopyRecords(fixture.repository);
+    reconciler = new CopyReconciler(fixture.repository, namespace);
+    fixture.completeFull();
+    fixture.catalog.updateStandby(standby -> standby.withPhase(StandbyState.Phase.PROMOTED));
+    branches.reconcileOrigin(TENANT);
+    branch = fixture.repository.findTenant(TENANT.name()).orElseThrow();
+  }
+
+  private CatalogState getState() throws IOException {
+    return fixture.repository.open(branch).refresh();
+  }
+
+  private Failover getStep() throws IOException {
+    return getState().controls().failover();
+  }
+
+  private boolean reconcileCopy() throws IOException {
+    return reconciler.reconcileCopy(branch, getStep());
+  }
+
+  private String completeFull() throws IOException {
+    long cut = fixture.time.addAndGet(Duration.ofMinutes(15).toMillis());
+    String id = branches.maybeStartFull(branch, SETTINGS).orElseThrow().id();
+    Backup.Stored stored = new Backup.Stored("manifest", cut, cut);
+    fixture.writeManifest(branch, id, stored);
+    branches.completeFull(branch, id, stored, 1);
+    return id;
+  }
+
+  private void advanceToFreezing() throws IOException {
+    branches.completeStep(branch, branches.requestFailback(branch), 0);
+  }
+
+  private void advanceToSending() throws IOException {
+    advanceToFreezing();
+    reconcileCopy();
+    completeFull();
+    branches.maybeStartFull(branch, SETTINGS);
+    assertThat(getStep().phase()).isEqualTo(Phase.SENDING);
+  }
+
+  private void loseCopy() throws IOException {
+    namespace.fence = null;
+    namespace.tableCount = OptionalInt.of(0);
+    assertThat(reconcileCopy()).isFalse();
+  }
+
+  @Test
+  void resumedServerDoesNotUnfreezeALaterFailback() throws IOException {
+    advanceToSending();
+    Failover pausedStep = branches.revertFailback(branch);
+    reconcileCopy();
+    advanceToSending();
+
+    reconciler.reconcileCopy(branch, pausedStep);
+
+    assertThat(namespace.fence.promoted()).isFalse();
+    assertThat(reconcileCopy()).isTrue();
+  }
+
+  @Test
+  void freezeDoesNotEndAfterALaterEpochWasReserved() throws IOException {
+    advanceToFreezing();
+    Failover first = records.reserveEpoch(branch, getStep(), 5).orElseThrow();
+    records.reserveEpoch(branch, getStep(), 5);
+
+    assertThat(branches.completeStep(branch, first, 0).phase()).isEqualTo(Phase.FREEZING);
+  }
+
+  @Test
+  void failbackOfACopyThatBecameWritableIsAbandoned() throws IOException {
+    advanceToSending();
+    namespace.unfreezeCopy(TENANT, 20);
+
+    assertThat(reconcileCopy()).isFalse();
+    reconcileCopy();
+
+    assertThat(getStep().phase()).isEqualTo(Phase.PROMOTED);
+  }
+
+  @Test
+  void failbackOfACopyThatWasFrozenAgainDoesNotAdvance() throws IOException {
+    advanceToSending();
+    namespace.freezeCopy(TENANT, 20);
+
+    assertThat(reconcileCopy()).isFalse();
+    assertThat(getStep().error()).contains("has epoch 20");
+  }
+
+  @Test
+  void readOnlyCopyGetsNoFullAndBecomesWritableOnlyOnRequest() throws IOException {
+    namespace.freezeCopy(TENANT, 20);
+    reconcileCopy();
+    assertThat(reconciler.findFenceForFull(branch)).isEmpty();
+    assertThat(getStep().error()).contains("read-only");
+
+    branches.revertFailback(branch);
+    reconcileCopy();
+
+    assertThat(namespace.fence.promoted()).isTrue();
+    assertThat(getStep().error()).isNull();
+  }
+
+  @Test
+  void failbackThatTheSourceHasFinishedEndsAndRestartsTheStandby() throws IOException {
+    advanceToSending();
+
+    records.recordFinishedFailback(branch, 77_000_000);
+
+    assertThat(getStep().phase()).isEqualTo(Phase.PROTECTED);
+    assertThat(fixture.repository.findTenant(TENANT.name())).contains(TENANT);
+    CatalogState origin = fixture.catalog.refresh();
+    assertThat(origin.standby().phase()).isEqualTo(StandbyState.Phase.NEEDS_BASELINE);
+    assertThat(origin.controls().divergences())
+        .extracting(Controls.Divergence::to)
+        .containsExactly(77_000_000L);
+  }
+
+  @Test
+  void lostCopyIsReportedAndItsFullsOutliveThoseOfARecreatedNamespace() throws IOException {
+    completeFull();
+    String lastFull = completeFull();
+
+    loseCopy();
+    assertThat(reconciler.findFenceForFull(branch)).isEmpty();
+    assertThat(getState().events()).extracting(Event::type).contains(Event.Type.STANDBY_DATA_LOSS);
+
+    namespace.tableCount = OptionalInt.of(1);
+    reconcileCopy();
+    assertThat(reconcileCopy()).isTrue();
+    for (int index = 0; index < 6; index++) {
+      completeFull();
+    }
+    new Collector(fixture.repository, () -> SETTINGS, fixture.clock).runOnce(branch);
+
+    assertThat(getStep().getCopy().missing()).isFalse();
+    assertThat(getState().findBackup(lastFull).map(Backup::state)).contains(Backup.State.COMPLETE);
+  }
+
+  @Test
+  void lostCopyFailsBackFromItsNewestFull() throws IOException {
+    completeFull();
+    String lastFull = completeFull();
+    loseCopy();
+    advanceToFreezing();
+
+    reconcileCopy();
+
+    assertThat(getStep().phase()).isEqualTo(Phase.SENDING);
+    assertThat(getStep().backupId()).isEqualTo(lastFull);
+    assertThat(reconcileCopy()).isTrue();
+  }
+
+  @Test
+  void lostCopyWithoutAFullLeavesTheSourceAsItIs() throws IOException {
+    loseCopy();
+    advanceToFreezing();
+
+    reconcileCopy();
+
+    assertThat(getStep().phase()).isEqualTo(Phase.PROTECTED);
+  }
+
+  @Test
+  void adoptedCopyIsFrozenUnderTheSourcesId() throws IOException {
+    namespace.unfreezeCopy(new TenantId(TENANT.name(), 500), 1);
+    records.recordSource(branch, getStep(), TENANT, 0);
+
+    advanceToSending();
+
+    assertThat(namespace.fence.incarnation()).isEqualTo(TENANT.incarnation());
+  }
+
+  @Test
+  void rebuiltSourceGetsTheDivergence() throws IOException {
+    TenantId rebuilt = new TenantId(TENANT.name(), branch.incarnation() + 1);
+    advanceToSending();
+    Failover replaced =
+        branches.completeStep(branch, branches.completeStep(branch, getStep(), 0), 0);
+
+    records.recordSource(branch, replaced, rebuilt, 77_000_000);
+
+    assertThat(fixture.repository.open(rebuilt).refresh().controls().divergences())
+        .containsExactly(new Controls.Divergence(branch, replaced.syncPoint(), 77_000_000));
+  }
+}
