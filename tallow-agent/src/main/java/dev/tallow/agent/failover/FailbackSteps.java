@@ -107,15 +107,23 @@ final class FailbackSteps {
   }
 
   private void buildStaging(FullRemote.FullId full) throws IOException, InterruptedException {
-    String tenant = full.tenant().name();
     FailbackRemote.Plan plan = readPlan(full);
     SourceReplacer replacer = new SourceReplacer(context.site(), ddlExecutor, full, plan);
+    if (replacer.createStaging()) {
+      loadStaging(full, plan, replacer);
+    }
+    replacer.proveStaging();
+  }
+
+  private void loadStaging(
+      FullRemote.FullId full, FailbackRemote.Plan plan, SourceReplacer replacer)
+      throws IOException, InterruptedException {
+    String tenant = full.tenant().name();
     RangeFetcher fetcher =
         new RangeFetcher(
             new LinkFailbackRemote(link),
             context.storage().getRunFormat(full.tenant()),
             MAX_LOCAL_CHUNKS * context.settings().get().get(FullSettings.CHUNK_SIZE));
-    replacer.createStaging();
     try {
       for (int index = 0; index < plan.tables().size(); index++) {
         FailbackRemote.Table table = plan.tables().get(index);
@@ -132,7 +140,6 @@ final class FailbackSteps {
     } finally {
       SnapshotReader.deleteSnapshots(snapshots, tenant);
     }
-    replacer.proveStaging();
   }
 
   /**

@@ -14,6 +14,7 @@ import org.apache.hadoop.hbase.regionserver.DefaultStoreEngine;
 import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.StoreEngine;
 import org.apache.hadoop.hbase.regionserver.StoreUtils;
+import org.apache.hadoop.hbase.regionserver.StripeStoreEngine;
 import org.apache.hadoop.hbase.regionserver.compactions.ExploringCompactionPolicy;
 import org.apache.hadoop.hbase.regionserver.compactions.FIFOCompactionPolicy;
 import org.apache.hadoop.hbase.security.EncryptionUtil;
@@ -127,19 +128,28 @@ record FamilyAdapter(SiteProbe probe, TableAttributes table, TableAttributes.Fam
           .configuration()
           .overrideValue(blockingKey, Integer.toString(MIN_FIFO_BLOCKING_FILE_COUNT));
     }
-    String engine =
-        table
-            .findStoreValue(family, StoreEngine.STORE_ENGINE_CLASS_KEY)
-            .orElseGet(
-                () ->
-                    probe
-                        .connection()
-                        .getConfiguration()
-                        .get(StoreEngine.STORE_ENGINE_CLASS_KEY, ""));
-    if (!engine.equals(DateTieredStoreEngine.class.getName())) {
+    if (!findStoreEngine().equals(DateTieredStoreEngine.class.getName())) {
       table.listStoreMaps(family).stream()
           .filter(map -> "TIME_RANGE".equals(map.findValue(TIERING_KEY)))
           .forEach(map -> map.suspendKey(TIERING_KEY));
+    }
+  }
+
+  private String findStoreEngine() {
+    return table
+        .findStoreValue(family, StoreEngine.STORE_ENGINE_CLASS_KEY)
+        .orElseGet(
+            () ->
+                probe.connection().getConfiguration().get(StoreEngine.STORE_ENGINE_CLASS_KEY, ""));
+  }
+
+  /** The stripe engine ignores a request for a major compaction. */
+  void suspendStripeCompaction() {
+    if (findStoreEngine().equals(StripeStoreEngine.class.getName())) {
+      family.values().suspendKey(StoreEngine.STORE_ENGINE_CLASS_KEY);
+      family
+          .configuration()
+          .overrideValue(StoreEngine.STORE_ENGINE_CLASS_KEY, DefaultStoreEngine.class.getName());
     }
   }
 

@@ -97,6 +97,7 @@ public final class TableAdapter {
       if (purpose == Purpose.LOADING) {
         // It never rewrites a file, so the standby could not purge a tombstone.
         adapter.suspendFifoCompaction();
+        adapter.suspendStripeCompaction();
       }
       adapter.adaptCompaction();
     }

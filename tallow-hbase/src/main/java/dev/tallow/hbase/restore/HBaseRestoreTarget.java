@@ -446,7 +446,7 @@ public final class HBaseRestoreTarget implements RestoreTarget {
     return !admin.listSnapshots(Pattern.compile(getSnapshotName(spec, index))).isEmpty();
   }
 
-  private static String getStagingNamespace(RestoreSpec spec) {
+  static String getStagingNamespace(RestoreSpec spec) {
     return SelectionSettings.STAGING_PREFIX + spec.id();
   }
 

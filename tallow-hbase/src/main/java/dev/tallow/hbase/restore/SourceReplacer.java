@@ -74,7 +74,11 @@ public final class SourceReplacer {
         new RestoreSpec(id, request, full.tenant(), plan.cut(), plan.cut(), true, names, List.of());
   }
 
-  public void createStaging() throws IOException {
+  /** Returns whether the tables still need their cells. Sealing begins after the last of them. */
+  public boolean createStaging() throws IOException {
+    if (hasSealedTable()) {
+      return false;
+    }
     for (int index = 0; index < tables.size(); index++) {
       if (!HBaseRestoreTarget.canCloneFiles(spec, index)) {
         requireLoadingPlugin(spec.tables().get(index).target());
@@ -82,6 +86,21 @@ public final class SourceReplacer {
     }
     target.prepare(
         spec, tables, plan.tables().stream().map(FailbackRemote.Table::splitKeys).toList());
+    return true;
+  }
+
+  private boolean hasSealedTable() throws IOException {
+    String staging = HBaseRestoreTarget.getStagingNamespace(spec);
+    try (Admin admin = site.getConnection().getAdmin()) {
+      if (NamespaceSettingsConverter.hasNamespace(admin, staging)) {
+        for (TableName table : NamespaceTables.listNames(admin, staging)) {
+          if (admin.isTableDisabled(table)) {
+            return true;
+          }
+        }
+      }
+      return false;
+    }
   }
 
   /** An earlier plugin's fence would refuse the bulk load, after the source's table was dropped. */
@@ -124,6 +143,7 @@ public final class SourceReplacer {
       target.seal(spec, tables);
       NamespaceSettingsConverter.setProperties(
           admin, namespace, adapter.adaptForLoading(settings.properties()));
+      NamespaceSettingsConverter.removeQuotas(admin, namespace);
       if (fences.isReplaceable(namespace)) {
         TableLoader dropper = new TableLoader(guarded);
         target.replaceTables(spec, dropper);

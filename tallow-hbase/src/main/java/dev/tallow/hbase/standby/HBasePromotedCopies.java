@@ -43,7 +43,7 @@ public record HBasePromotedCopies(HBaseSite site, HBaseStandby standby) implemen
   public void freezeCopy(TenantId holder, long epoch) throws IOException {
     replacePromotedFence(
         holder.name(), new Fence(holder.incarnation(), epoch - 1, FROZEN_SESSION, false));
-    standby.claim(holder, epoch).close();
+    standby.claimFence(holder, epoch, false).close();
   }
 
   /** A copy that is still promoted gets the epoch too, which fences a paused server's freeze. */
@@ -51,7 +51,7 @@ public record HBasePromotedCopies(HBaseSite site, HBaseStandby standby) implemen
   public void unfreezeCopy(TenantId holder, long epoch) throws IOException {
     if (!replacePromotedFence(
         holder.name(), new Fence(holder.incarnation(), epoch, FROZEN_SESSION, true))) {
-      try (StandbyReplica replica = standby.claim(holder, epoch)) {
+      try (StandbyReplica replica = standby.claimFence(holder, epoch, false)) {
         replica.promote(null);
       }
     }

@@ -109,6 +109,27 @@ final class HBaseReplica implements StandbyReplica {
     }
   }
 
+  /**
+   * Suspends what would obstruct the applier. An interrupted promotion has resumed it, and earlier
+   * releases suspended less.
+   */
+  void suspendAttributes() throws IOException {
+    removeQuotas();
+    try (Admin admin = openAdmin()) {
+      adaptTables(admin, TableAdapter.Purpose.LOADING);
+    }
+  }
+
+  private void adaptTables(Admin admin, TableAdapter.Purpose purpose) throws IOException {
+    for (TableName name : NamespaceTables.listNames(admin, namespace)) {
+      TableDescriptor table = admin.getDescriptor(name);
+      TableDescriptor adapted = createAdapter().adaptExistingTable(table, table, purpose);
+      if (!adapted.equals(table)) {
+        admin.modifyTable(adapted);
+      }
+    }
+  }
+
   private void reloadFences(Admin admin) throws IOException {
     for (TableName table : NamespaceTables.listNames(admin, namespace)) {
       if (admin.isTableEnabled(table)) {
@@ -398,14 +419,7 @@ final class HBaseReplica implements StandbyReplica {
   @Override
   public void promote(@Nullable NamespaceSettings settings) throws IOException {
     try (Admin admin = openAdmin()) {
-      for (TableName name : NamespaceTables.listNames(admin, namespace)) {
-        TableDescriptor table = admin.getDescriptor(name);
-        TableDescriptor resumed =
-            createAdapter().adaptExistingTable(table, table, TableAdapter.Purpose.REMOTE_SERVING);
-        if (!resumed.equals(table)) {
-          admin.modifyTable(resumed);
-        }
-      }
+      adaptTables(admin, TableAdapter.Purpose.REMOTE_SERVING);
       Map<String, String> properties =
           new NamespaceAdapter(site.getConnection())
               .adaptForServing(

@@ -65,9 +65,18 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
 
   @Override
   public StandbyReplica claim(TenantId tenant, long epoch) throws IOException {
+    return claimFence(tenant, epoch, true);
+  }
+
+  /** As {@link #claim}; without {@code suspendsAttributes}, the tables stay as clients had them. */
+  StandbyReplica claimFence(TenantId tenant, long epoch, boolean suspendsAttributes)
+      throws IOException {
     HBaseReplica replica = new HBaseReplica(acquireSession(tenant.name()), site, tenant, epoch);
     try {
       replica.installFence();
+      if (suspendsAttributes) {
+        replica.suspendAttributes();
+      }
       return replica;
     } catch (IOException | RuntimeException e) {
       replica.close();

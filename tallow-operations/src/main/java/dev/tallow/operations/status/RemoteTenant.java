@@ -131,23 +131,37 @@ public record RemoteTenant(
     if (standby == null || standby.error() == null) {
       return this;
     }
-    return new RemoteTenant(
-        key,
-        reportedAt,
-        newestEventTime,
-        dropped,
-        removed,
+    return withConsumers(
         window,
-        live,
-        runningFull,
-        logEnd,
         new Standby(
             standby.phase(),
             standby.watermark(),
             standby.retainedBytes(),
             text,
             standby.progress(),
-            standby.progressedAt()),
+            standby.progressedAt()));
+  }
+
+  /** Leaves out the cuts after an ongoing promotion, which lack the promoted copy's writes. */
+  RemoteTenant withoutDivergedCuts() {
+    long end = controls.findOpenDivergence().map(Controls.Divergence::from).orElse(Long.MAX_VALUE);
+    return window == null || window.to() <= end
+        ? this
+        : withConsumers(window.from() > end ? null : new Window(window.from(), end), standby);
+  }
+
+  private RemoteTenant withConsumers(@Nullable Window newWindow, @Nullable Standby newStandby) {
+    return new RemoteTenant(
+        key,
+        reportedAt,
+        newestEventTime,
+        dropped,
+        removed,
+        newWindow,
+        live,
+        runningFull,
+        logEnd,
+        newStandby,
         usage,
         suspicion,
         controls,

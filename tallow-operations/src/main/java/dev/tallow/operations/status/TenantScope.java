@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,8 +69,10 @@ public record TenantScope(TenantId tenant) {
             restrictLink(report.link()),
             report.lastReceivedAt(),
             List.of(),
-            restrictStalls(report.stalls()),
+            Stream.concat(restrictStalls(report.stalls()).stream(), describePromotion(report))
+                .toList(),
             report.tenants().stream()
+                .map(RemoteTenant::withoutDivergedCuts)
                 .map(catalog -> catalog.withStandbyErrorText(HIDDEN_CAUSE))
                 .toList());
       }
@@ -80,6 +83,19 @@ public record TenantScope(TenantId tenant) {
         return readOwnEvents(site, limit);
       }
     };
+  }
+
+  private Stream<Stall> describePromotion(RemoteReport report) {
+    return report.tenants().stream()
+        .flatMap(catalog -> catalog.controls().findOpenDivergence().stream())
+        .map(
+            divergence ->
+                new Stall(
+                    "backup",
+                    tenant.name(),
+                    divergence.from(),
+                    "the tenant is promoted, and its token cannot see the promoted copy's backups",
+                    "ask the operator"));
   }
 
   private List<Event> readOwnEvents(SiteReader<?> site, int limit)

@@ -12,6 +12,7 @@ import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -288,6 +289,28 @@ public final class Branches {
         repository
             .open(branch)
             .commit(update -> decision.accept(requireFailover(branch, update.getState()), update)));
+  }
+
+  /**
+   * Refuses a cut of the source's id that lacks a promoted copy's writes. The cut is that of {@code
+   * backupId}, or {@code time}, or the newest.
+   */
+  public static void requireUndivergedCut(
+      TenantId tenant, CatalogState state, @Nullable String backupId, @Nullable Long time) {
+    Optional<Long> cut =
+        backupId != null
+            ? state
+                .findBackup(backupId)
+                .filter(backup -> backup.state() == Backup.State.COMPLETE)
+                .map(Backup::requireCut)
+            : Optional.ofNullable(time).or(() -> Chains.findNewestWindow(state).map(Window::to));
+    for (Controls.Divergence divergence : state.controls().divergences()) {
+      if (cut.filter(divergence::contains).isPresent()) {
+        throw new RefusedException(
+            "tenant %s was promoted at %s; ask the operator to restore its promoted copy, or restore %s for the source's writes that never reached that copy"
+                .formatted(tenant.name(), Instant.ofEpochMilli(divergence.from()), tenant));
+      }
+    }
   }
 
   /** Returns a branch's state, or throws {@link RefusedException} for another tenant id. */

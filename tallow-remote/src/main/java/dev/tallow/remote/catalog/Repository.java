@@ -7,6 +7,7 @@ import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
 import java.io.IOException;
 import java.time.InstantSource;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,6 +65,13 @@ public final class Repository implements Catalog {
     if (matches.size() < 2) {
       return matches.stream().findAny();
     }
+    // A branch whose catalog is corrupt is still named by its origin's divergence.
+    Set<TenantId> finishedBranches = new HashSet<>();
+    for (TenantId tenant : matches) {
+      findControls(tenant).divergences().stream()
+          .filter(divergence -> divergence.to() != Long.MAX_VALUE)
+          .forEach(divergence -> finishedBranches.add(divergence.branch()));
+    }
     TenantId newest = matches.get(0);
     for (TenantId tenant : matches) {
       Controls controls = findControls(tenant);
@@ -73,7 +81,7 @@ public final class Repository implements Catalog {
       if (controls.isActiveBranch()) {
         return Optional.of(tenant);
       }
-      newest = controls.failover() == null ? tenant : newest;
+      newest = controls.failover() == null && !finishedBranches.contains(tenant) ? tenant : newest;
     }
     return Optional.of(newest);
   }

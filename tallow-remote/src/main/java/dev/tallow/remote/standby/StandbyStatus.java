@@ -2,6 +2,7 @@ package dev.tallow.remote.standby;
 
 import dev.tallow.common.model.Segment;
 import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.StandbyState;
 
 /**
@@ -17,6 +18,17 @@ public record StandbyStatus(long syncPoint, long retainedBytes) {
         catalog.listSegments(catalog.standby().getRetainedFrom(), Long.MAX_VALUE).stream()
             .mapToLong(Segment::getStoredBytes)
             .sum());
+  }
+
+  /** Returns the sync point at which a promotion without loads is expected to end. */
+  public static long computeKeptSyncPoint(CatalogState catalog) {
+    StandbyState standby = catalog.standby();
+    long syncPoint = compute(catalog).syncPoint();
+    return standby.phase() != StandbyState.Phase.FOLLOWING || catalog.controls().hold() != null
+        ? syncPoint
+        : Math.max(
+            syncPoint,
+            standby.replica().limitSyncPoint(Chains.findReach(catalog, standby.watermark())));
   }
 
   /** Returns the watermark extended over the idle log that follows it, or zero. */

@@ -2,17 +2,24 @@ package dev.tallow.remote.catalog;
 
 import static dev.tallow.remote.catalog.RepositoryFixture.TENANT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.Failover.Phase;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.ObjectStore;
 import dev.tallow.remote.failover.CopyReconciler;
+import dev.tallow.remote.failover.NamespaceAdopter;
 import dev.tallow.remote.failover.PromotedCopies;
+import dev.tallow.remote.restore.RestoreContext;
+import dev.tallow.remote.restore.RestoreStore;
+import dev.tallow.remote.restore.Restores;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -237,6 +244,55 @@ class CopyReconcilerTest {
     advanceToSending();
 
     assertThat(namespace.fence.incarnation()).isEqualTo(TENANT.incarnation());
+  }
+
+  @Test
+  void nameIgnoresAFinishedBranchWhoseCatalogIsCorrupt() throws IOException {
+    records.recordFinishedFailback(branch, 77_000_000);
+    String directory = fixture.repository.open(branch).getDirectory() + "/catalog";
+    ObjectStore objects = fixture.storage.objects();
+    for (ObjectStore.Entry entry : objects.list(directory)) {
+      objects.delete(directory + "/" + entry.name());
+      objects.create(directory + "/" + entry.name(), new byte[64]);
+    }
+
+    assertThat(new Repository(fixture.storage, fixture.clock).findTenant(TENANT.name()))
+        .contains(TENANT);
+  }
+
+  @Test
+  void divergedCutIsNotTheTenantsHistory() throws IOException {
+    long cut = fixture.appendRow();
+    CatalogState state = fixture.catalog.refresh();
+
+    assertThatThrownBy(() -> Branches.requireUndivergedCut(TENANT, state, null, cut))
+        .hasMessageContaining("was promoted");
+    assertThatThrownBy(() -> Branches.requireUndivergedCut(TENANT, state, null, null))
+        .hasMessageContaining("was promoted");
+    Branches.requireUndivergedCut(TENANT, state, null, getStep().syncPoint());
+  }
+
+  @Test
+  void nameWithoutABackupIsAdopted() throws IOException {
+    fixture.repository.open(new TenantId("new", 1)).startFull(Backup.Reason.OPERATOR, false);
+    fixture.repository.refreshTenants();
+    TenantId recreated = new TenantId("new", fixture.time.addAndGet(1_000));
+
+    Restores restores =
+        new Restores(
+            new RestoreContext(
+                () -> SETTINGS,
+                fixture.clock,
+                RepositoryFixture.ONLY_SERVER,
+                fixture.storage,
+                fixture.repository,
+                new RestoreStore(fixture.storage),
+                site -> null));
+
+    new NamespaceAdopter(fixture.repository, () -> List.of(recreated), restores, () -> SETTINGS)
+        .adoptNamespaces(List.of(branch));
+
+    assertThat(fixture.repository.findTenant("new")).contains(recreated);
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.operations.access.AccessDeniedException;
 import dev.tallow.operations.access.Actor;
+import dev.tallow.remote.catalog.Branches;
 import dev.tallow.remote.catalog.Catalog;
 import dev.tallow.remote.restore.RestoreRequest;
 import dev.tallow.remote.restore.RestoreStatus;
@@ -88,6 +89,10 @@ record RestoreRoutes(RestoreService restores, Catalog catalog) {
     String tenantId = Actor.requireOwnTenant(tenant, request.tenant());
     if (request.site() != RestoreRequest.Site.REMOTE) {
       throw new AccessDeniedException("a tenant's token restores only to the remote site");
+    }
+    if (!tenantId.equals(request.tenant())) {
+      Branches.requireUndivergedCut(
+          tenant, catalog.open(tenant).refresh(), request.backupId(), request.time());
     }
     String prefix = Actor.getRestorePrefix(tenant);
     String namespace =

@@ -85,7 +85,11 @@ record StandbyRoutes(Repository catalog, InstantSource clock, HBaseSite site) {
         tenant.name(),
         promoted,
         syncPoint,
-        promoted || (keepsCopy && syncPoint > 0) ? syncPoint : Math.max(syncPoint, windowEnd),
+        promoted
+            ? syncPoint
+            : keepsCopy && syncPoint > 0
+                ? StandbyStatus.computeKeptSyncPoint(state)
+                : Math.max(syncPoint, windowEnd),
         clock.millis(),
         state.standby().error());
   }

@@ -13,6 +13,7 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.standby.HBasePromotedCopies;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.plugin.standby.Fence;
@@ -21,6 +22,7 @@ import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.failover.PromotedCopies.CopyFence;
 import dev.tallow.remote.standby.JobWorker;
 import dev.tallow.remote.standby.StandbyControl;
+import dev.tallow.remote.standby.StandbyReplica;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,6 +35,9 @@ import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.regionserver.DefaultStoreEngine;
+import org.apache.hadoop.hbase.regionserver.StoreEngine;
+import org.apache.hadoop.hbase.regionserver.StripeStoreEngine;
 import org.apache.hadoop.hbase.shaded.protobuf.ProtobufUtil;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.AfterEach;
@@ -41,6 +46,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs, re-baselines and invalidated tables at a real standby, fed with scripted logs. */
 class StaleTableIT {
@@ -233,7 +239,7 @@ class StaleTableIT {
       tenant.runApplier();
 
       assertThat(tenant.getState().phase()).isEqualTo(StandbyState.Phase.PROMOTED);
-      assertThat(Fence.find(admin.getNamespaceDescriptor(tenant.id.name())).promoted()).isTrue();
+      assertThat(readFence(tenant).promoted()).isTrue();
     }
   }
 
@@ -258,6 +264,90 @@ class StaleTableIT {
     assertThatThrownBy(() -> copies.markPromoted(new TenantId("frozen", 2), 1))
         .hasMessageContaining("fenced off");
     assertThat(copies.findFence("frozen")).contains(new CopyFence(1, 12, false));
+  }
+
+  @Test
+  void logAfterAnInterruptedPromotionMeetsSuspendedAttributes() throws Exception {
+    ScriptedTenant tenant = createTenant("interrupted");
+    TableDescriptorBuilder readOnly = tenant.describeTable().setReadOnly(true);
+    try (StandbyReplica replica = cluster.claim(tenant.id, tenant.getState().epoch() + 1);
+        HBaseSite session =
+            openSite()
+                .deriveSite(
+                    Map.of(),
+                    Map.of(Fence.SESSION_ATTRIBUTE, Bytes.toBytes(readFence(tenant).session())));
+        Admin admin = session.getConnection().getAdmin()) {
+      // A promotion resumes the attributes of each table before it replaces the fence.
+      admin.modifyTable(readOnly.build());
+      assertThat(replica.listTables()).containsExactly(ScriptedTenant.TABLE);
+    }
+    tenant.catalog.updateStandby(state -> state.withEpoch(state.epoch() + 1));
+    tenant.logCell(PUT, "r1", "d:late", 1);
+
+    tenant.applyAndCompare();
+
+    assertThat(tenant.scanStandby()).hasSize(2);
+  }
+
+  private static Fence readFence(ScriptedTenant tenant) throws IOException {
+    try (Admin admin = FIXTURE.getConnection(Site.REMOTE).getAdmin()) {
+      return Fence.find(admin.getNamespaceDescriptor(tenant.id.name()));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a promotion keeps the tombstones that the source has purged",
+      withExceptions = AssertionError.class)
+  void promotedCopyShowsAPutBelowATombstoneThatTheSourcePurged() throws Exception {
+    ScriptedTenant tenant = createTenant("purged");
+    tenant.logCell(DELETE_COLUMN, "r1", "d:old", 10);
+    tenant.applyAndCompare();
+    tenant.logPurge();
+    tenant.sealSegment();
+    StandbyControl.requestPromotion(tenant.catalog);
+    tenant.runApplier();
+
+    try (Table table = FIXTURE.getConnection(Site.REMOTE).getTable(tenant.getTableName())) {
+      table.put(
+          new Put(Bytes.toBytes("r1"))
+              .addColumn(Bytes.toBytes("d"), Bytes.toBytes("old"), 5, Bytes.toBytes("v")));
+    }
+
+    assertThat(tenant.scanStandby()).containsExactly("r1/d:old/5=v");
+  }
+
+  @Test
+  void stripeEngineIsSuspendedUntilThePromotion() throws Exception {
+    ScriptedTenant tenant = createTenant("striped");
+    String key = StoreEngine.STORE_ENGINE_CLASS_KEY;
+    tenant.logOperation(
+        new Operation.AlterTable(
+            SchemaConverter.fromHBase(
+                tenant.describeTable().setValue(key, StripeStoreEngine.class.getName()).build())));
+    tenant.applyAndCompare();
+    try (Admin admin = FIXTURE.getConnection(Site.REMOTE).getAdmin()) {
+      byte[] family = Bytes.toBytes("d");
+      assertThat(
+              admin
+                  .getDescriptor(tenant.getTableName())
+                  .getColumnFamily(family)
+                  .getConfigurationValue(key))
+          .isEqualTo(DefaultStoreEngine.class.getName());
+
+      StandbyControl.requestPromotion(tenant.catalog);
+      tenant.runApplier();
+
+      assertThat(
+              admin
+                  .getDescriptor(tenant.getTableName())
+                  .getColumnFamily(family)
+                  .getConfigurationValue(key))
+          .isNull();
+      assertThat(admin.getDescriptor(tenant.getTableName()).getValue(key))
+          .isEqualTo(StripeStoreEngine.class.getName());
+      assertThat(tenant.scanStandby()).hasSize(1);
+    }
   }
 
   /** Logs four segments for each of four rows, which overwrite one key. */

@@ -1,0 +1,76 @@
+package dev.tallow.operations.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.common.link.LinkStatus;
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.work.Stall;
+import dev.tallow.remote.catalog.Controls;
+import dev.tallow.remote.catalog.Window;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What a tenant's token sees of the source's id while the tenant is promoted. */
+class PromotedScopeTest {
+  private static final TenantId TENANT = new TenantId("acme", 1);
+  private static final long SYNC_POINT = 500;
+  private static final long LOG_END = 900;
+
+  private static RemoteReport readReport(long divergenceEnd) throws Exception {
+    RemoteTenant catalog =
+        new RemoteTenant(
+            TENANT.toString(),
+            LOG_END,
+            0,
+            false,
+            false,
+            new Window(100, LOG_END),
+            true,
+            null,
+            new RemoteTenant.Position(LOG_END, LOG_END),
+            null,
+            new RemoteTenant.Usage(0, 0, 0),
+            null,
+            Controls.NONE.withDivergence(
+                new Controls.Divergence(new TenantId("acme", 600), SYNC_POINT, divergenceEnd)),
+            null,
+            null);
+    LinkStatus link = new LinkStatus(true, 0, 0, Map.of(), Map.of(), null);
+    return new TenantScope(TENANT)
+        .restrictRemote(
+            new SiteReader<>() {
+              @Override
+              public RemoteReport readReport(String tenant) {
+                return new RemoteReport(link, LOG_END, List.of(), List.of(), List.of(catalog));
+              }
+
+              @Override
+              public List<Event> readEvents(String tenant, int limit) {
+                return List.of();
+              }
+            })
+        .readReport(null);
+  }
+
+  @Test
+  void recoveryPointStaysAtThePromotion() throws Exception {
+    RemoteReport report = readReport(Long.MAX_VALUE);
+
+    assertThat(report.tenants().get(0).getRecoveryPoint()).isEqualTo(SYNC_POINT);
+    assertThat(report.stalls())
+        .extracting(Stall::cause)
+        .singleElement()
+        .asString()
+        .contains("promoted");
+  }
+
+  @Test
+  void recoveryPointAdvancesAfterTheFailback() throws Exception {
+    RemoteReport report = readReport(700);
+
+    assertThat(report.tenants().get(0).getRecoveryPoint()).isEqualTo(LOG_END);
+    assertThat(report.stalls()).isEmpty();
+  }
+}
