@@ -6,4 +6,4 @@
 - **Fix:** Sealing begins after the last load, so a retry that finds a disabled staging table goes on with the seal.
 - **Cost:** None.
 - **Test:** `SourceReplacerIT.sendingCanBeRepeatedAfterTheSeal`.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes.

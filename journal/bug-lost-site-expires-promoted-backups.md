@@ -6,4 +6,4 @@
 - **Fix:** A full needs the same expected fence before and after it. A missing fence is reported as `standby_data_loss`, and the fulls before it are never thinned. A restored namespace becomes the copy again; a failback sends the newest full.
 - **Cost:** One read of `hbase:namespace` per promoted tenant every 3 s.
 - **Test:** `CopyReconcilerTest`.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes.

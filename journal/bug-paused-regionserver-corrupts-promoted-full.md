@@ -6,4 +6,4 @@
 - **Fix:** `CutPin` answers `RELEASE` only while its server's WAL directory exists. The master renames it before any reassignment.
 - **Cost:** One NameNode call per region and full. It needs the new remote plugin.
 - **Test:** `CutPinTest.serverWhoseWalIsBeingSplitLosesTheCut`.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes.

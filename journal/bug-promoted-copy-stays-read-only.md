@@ -6,4 +6,4 @@
 - **Fix:** `NamespaceService` brings the cache up to the table first. A server requests that before it records a promotion, freezes or unfreezes.
 - **Cost:** It needs the new remote plugin.
 - **Test:** `StaleTableIT.promotionWhoseFenceReachedOnlyTheNamespaceTableEndsWritable`.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes.

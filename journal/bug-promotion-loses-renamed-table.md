@@ -6,4 +6,4 @@
 - **Fix:** While a table is stale, a drop, truncation or family removal makes its table stale too. Loads begin once no table is invalid. A promotion enables stale tables.
 - **Cost:** Such a table gets no log until the table full ends, and is then loaded again.
 - **Test:** `StaleTableIT.promotionKeepsTheRemovedOriginOfAStaleClone`.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes.

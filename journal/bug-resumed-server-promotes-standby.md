@@ -6,4 +6,4 @@
 - **Fix:** The epoch is committed first, conditional on the phase, and the phase ends only in that epoch. The plugin refuses a lower epoch on a promoted fence, and a promoted fence as a takeover.
 - **Cost:** One commit per freeze.
 - **Test:** `CopyReconcilerTest`, `StaleTableIT.promotedFenceSurvivesAClientsModificationAndEarlierEpochs`.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** A comparison carries a second digest of the stored ids (`CellPositions`). If only it differs, the agent sends the ids.
 - **Cost:** About 25 bytes per request, and a few per tombstone of a differing chunk, which is stored again. It needs new agents.
 - **Test:** `RebuiltTableTest`.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes.

@@ -88,6 +88,7 @@ final class FailbackSteps {
           yield sendReport(new FailoverMethods.Report(branch, step, null, 0, null));
         }
         case REPLACED -> {
+          sourceFences.requireReplacement(branch);
           FullRemote.FullId full = getFull(branch, step);
           new SourceReplacer(context.site(), ddlExecutor, full, readPlan(full)).deleteStaging();
           yield reportWhenRestorable(branch, step);
@@ -155,6 +156,7 @@ final class FailbackSteps {
       queue.evict(new Gap(Gap.Cause.FAILBACK, "a failback replaced the source's tables"));
     }
     replacer.replaceTables(sourceFences);
+    sourceFences.recordReplacement(full.tenant());
     if (registered) {
       long time = waitForBarrier(tenant);
       waitUntil(

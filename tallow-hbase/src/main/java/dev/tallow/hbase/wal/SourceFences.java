@@ -1,6 +1,7 @@
 package dev.tallow.hbase.wal;
 
 import dev.tallow.common.model.Failover;
+import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.plugin.source.ClusterFlags;
 import dev.tallow.plugin.source.FinishedFailbacks;
@@ -51,6 +52,19 @@ public final class SourceFences {
   public OptionalLong findProtectedFrom(TenantId branch) throws IOException {
     long time = failbacks.readFailbackTime(branch.toString());
     return time == 0 ? OptionalLong.empty() : OptionalLong.of(time);
+  }
+
+  public void recordReplacement(TenantId branch) throws IOException {
+    failbacks.recordReplacement(branch.toString());
+  }
+
+  /** Refuses a source that was rebuilt after its tables were replaced. */
+  public void requireReplacement(TenantId branch) throws IOException {
+    if (!failbacks.hasReplacement(branch.toString())) {
+      throw new RefusedException(
+          "this source has no record that the tables of tenant %s were replaced; run 'tallow standby promote %1$s', and fail back again"
+              .formatted(branch.name()));
+    }
   }
 
   public boolean isReplaceable(String namespace) throws IOException {

@@ -1,6 +1,7 @@
 package dev.tallow.hbase.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.Failover.Phase;
@@ -55,6 +56,16 @@ class SourceFencesTest {
     applyPhase(LATER_BRANCH, Phase.PROTECTED);
 
     assertThat(fences.listFences()).containsExactly(other);
+  }
+
+  @Test
+  void rebuiltSourceLacksTheReplacement() throws IOException {
+    assertThatThrownBy(() -> fences.requireReplacement(BRANCH)).hasMessageContaining("no record");
+
+    fences.recordReplacement(BRANCH);
+
+    fences.requireReplacement(BRANCH);
+    assertThat(fences.findProtectedFrom(BRANCH)).isEmpty();
   }
 
   @Test

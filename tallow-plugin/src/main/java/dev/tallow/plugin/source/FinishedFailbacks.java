@@ -5,8 +5,12 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 
-/** The source's permanent record of each fence that a failback has ended. */
+/**
+ * The source's permanent records of each failback's replacement, and of the fence that it ended.
+ */
 public final class FinishedFailbacks {
+  private static final String REPLACED = "replaced/";
+
   private final RecordDirectory records;
 
   public FinishedFailbacks(Configuration configuration) throws IOException {
@@ -17,6 +21,15 @@ public final class FinishedFailbacks {
   /** Returns the time that {@link #recordFailback} stored for {@code fence}, or zero. */
   public long readFailbackTime(String fence) throws IOException {
     return records.readNumber(fence);
+  }
+
+  /** Records that this source's tables were replaced for the branch of {@code fence}. */
+  public void recordReplacement(String fence) throws IOException {
+    records.createMarker(REPLACED + fence);
+  }
+
+  public boolean hasReplacement(String fence) throws IOException {
+    return records.exists(REPLACED + fence);
   }
 
   /** Records that a failback has ended {@code fence}; {@code time} is positive. */

@@ -122,13 +122,20 @@ public final class Branches {
 
   /** Requests the failback of a branch, unless it has begun. */
   public Failover requestFailback(TenantId branch) throws IOException {
+    return requestFailback(branch, false);
+  }
+
+  /** With {@code dryRun}, only refuses what the request would refuse. */
+  public Failover requestFailback(TenantId branch, boolean dryRun) throws IOException {
     return changePhase(
         branch,
         (failover, update) -> {
           if (failover.allowsTrigger(Trigger.FAILBACK_REQUESTED)) {
             update.getState().controls().requireNoHold(branch, "a failback");
-            setFailover(
-                update, failover.applyTrigger(Trigger.FAILBACK_REQUESTED, update.getTime()));
+            if (!dryRun) {
+              setFailover(
+                  update, failover.applyTrigger(Trigger.FAILBACK_REQUESTED, update.getTime()));
+            }
           }
         });
   }

@@ -61,7 +61,7 @@ final class CopyVerifier {
     }
     if (holder != null && holder.incarnation() == tenant.incarnation() && holder.promoted()) {
       context.cluster().publishFence(tenant.name());
-      StandbyControl.recordPromotion(catalog, context.clock().millis());
+      StandbyControl.recordPromotion(catalog, standby.epoch(), context.clock().millis());
       return false;
     }
     if (holder != null

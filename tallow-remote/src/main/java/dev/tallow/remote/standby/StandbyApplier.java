@@ -288,7 +288,7 @@ public final class StandbyApplier implements Closeable {
       copy.getReplica().setTableEnabled(table, true);
     }
     copy.getReplica().promote(settings);
-    StandbyControl.recordPromotion(catalog, context.clock().millis());
+    StandbyControl.recordPromotion(catalog, copy.getEpoch(), context.clock().millis());
     return false;
   }
 

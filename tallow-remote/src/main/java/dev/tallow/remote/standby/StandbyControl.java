@@ -128,15 +128,22 @@ public final class StandbyControl {
                 .withProgress(0, 0, StandbyState.Replica.NONE));
   }
 
-  static void recordPromotion(TenantCatalog catalog, long time) throws IOException {
+  /** Does nothing if {@code epoch} was superseded, as by the failback of that promotion. */
+  static void recordPromotion(TenantCatalog catalog, long epoch, long time) throws IOException {
     StandbyState promoted =
         catalog.updateStandby(
             state -> {
+              if (state.epoch() != epoch) {
+                return state;
+              }
               long syncPoint = state.replica().limitSyncPoint(state.watermark());
               return state
                   .withPhase(StandbyState.Phase.PROMOTED)
                   .withProgress(syncPoint, syncPoint, state.replica());
             });
+    if (promoted.epoch() != epoch) {
+      return;
+    }
     recordEvent(
         catalog,
         time,

@@ -296,6 +296,15 @@ class CopyReconcilerTest {
   }
 
   @Test
+  void dryRunOfAFailbackRefusesAHoldAndChangesNothing() throws IOException {
+    assertThat(branches.requestFailback(branch, true).phase()).isEqualTo(Phase.PROMOTED);
+    fixture.repository.open(branch).setHold(new Controls.Hold(1, "test"));
+
+    assertThatThrownBy(() -> branches.requestFailback(branch, true))
+        .hasMessageContaining("on hold");
+  }
+
+  @Test
   void rebuiltSourceGetsTheDivergence() throws IOException {
     TenantId rebuilt = new TenantId(TENANT.name(), branch.incarnation() + 1);
     advanceToSending();

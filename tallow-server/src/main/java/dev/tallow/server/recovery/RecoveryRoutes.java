@@ -72,9 +72,7 @@ record RecoveryRoutes(
 
   private RecoveryViews.Failback startFailback(ApiRequest request) throws IOException {
     TenantId branch = findBranch(request);
-    if (!request.isSet("dry_run")) {
-      new Branches(repository).requestFailback(branch);
-    }
+    new Branches(repository).requestFailback(branch, request.isSet("dry_run"));
     return describeFailback(branch);
   }
 
