@@ -56,7 +56,8 @@ final class RecordDirectory {
     NavigableSet<String> names = new TreeSet<>();
     for (FileStatus child : children) {
       String name = child.getPath().getName();
-      if (name.endsWith(CONTINUATION)) {
+      // The name of a marker can end with a family's, and so with any character.
+      if (child.isDirectory() && name.endsWith(CONTINUATION)) {
         String piece = name.substring(0, name.length() - CONTINUATION.length());
         listNames(directory + "/" + name).forEach(rest -> names.add(piece + rest));
       } else {

@@ -11,6 +11,8 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.ipc.RemoteException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordDirectoryTest {
   @Test
@@ -57,5 +59,15 @@ class RecordDirectoryTest {
             path -> {
               throw new RemoteException(IOException.class.getName(), message);
             }));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 59, 300})
+  void nameThatEndsWithAPlusIsListed(int prefixLength, @TempDir File directory) throws IOException {
+    RecordDirectory records = new RecordDirectory(new Path(directory.toURI()), new Configuration());
+    String name = "c".repeat(prefixLength) + "++";
+    records.createMarker("raises/" + name);
+
+    assertThat(records.listNames("raises")).containsExactly(name);
   }
 }
