@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.dataformat.cbor.CBORFactory;
+import com.fasterxml.jackson.dataformat.cbor.CBORGenerator;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.DocumentFormat;
@@ -26,7 +27,14 @@ public final class CborDocumentFormat implements DocumentFormat {
       CBORMapper.builder(
               CBORFactory.builder()
                   .streamReadConstraints(
-                      StreamReadConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
+                      StreamReadConstraints.builder()
+                          .maxNestingDepth(MAX_NESTING_DEPTH)
+                          // Map keys and strings hold tenants' names and values, of any length.
+                          .maxNameLength(MAX_BYTES)
+                          .maxStringLength(MAX_BYTES)
+                          .build())
+                  // A truncated message can end inside a surrogate pair.
+                  .enable(CBORGenerator.Feature.LENIENT_UTF_ENCODING)
                   .build())
           .addModule(new RecordModule())
           .defaultPropertyInclusion(

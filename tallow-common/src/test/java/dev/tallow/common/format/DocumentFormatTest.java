@@ -61,6 +61,22 @@ class DocumentFormatTest {
   }
 
   @Test
+  void roundTripsLongKeysAndStrings() throws IOException {
+    Map<String, String> properties = Map.of("k".repeat(1 << 20), "v".repeat(21_000_000));
+    byte[] content = format.encode(new NamespaceSettings(properties, new byte[0], new byte[0]));
+
+    NamespaceSettings decoded = format.decode("settings", content, NamespaceSettings.class);
+    assertThat(decoded.properties().equals(properties)).isTrue();
+  }
+
+  @Test
+  void encodesAMessageThatWasTruncatedInsideASurrogatePair() throws IOException {
+    Gap gap = new Gap(Gap.Cause.CAPTURE_LOSS, "%.2s".formatted("a" + Character.toString(0x1F600)));
+
+    assertThat(format.decode("gap", format.encode(gap), Gap.class).message()).startsWith("a");
+  }
+
+  @Test
   void serializesOnlyRecordComponents() throws IOException {
     Object properties = format.decode("derived", format.encode(new Derived(3)), Object.class);
     assertThat(properties).isEqualTo(Map.of("value", 3));
