@@ -1,8 +1,8 @@
 package dev.tallow.hbase.adapt;
 
-import dev.tallow.common.model.Cell;
 import java.io.IOException;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +28,7 @@ import org.apache.hadoop.hbase.util.TableDescriptorChecker;
 /** Asks a cluster what it supports, without changing it. */
 record SiteProbe(Connection connection) {
   private static final TableName PROBE_TABLE = TableName.valueOf("tallow_probe");
-  private static final String LAST_FAMILY_SUFFIX = "_tallow_probe_end";
+  private static final String LAST_FAMILY = "tallow_probe_end";
   private static final TableName GROUP_TABLE = TableName.valueOf("hbase:rsgroup");
   private static final byte[] GROUP_FAMILY = Bytes.toBytes("m");
   private static final byte[] GROUP_QUALIFIER = Bytes.toBytes("i");
@@ -39,10 +39,8 @@ record SiteProbe(Connection connection) {
    * request always fails, and the error names the family only if everything else has passed.
    */
   boolean acceptsTable(TableDescriptor table) throws IOException {
-    byte[] lastName =
-        table.getColumnFamilyNames().stream().max(Bytes.BYTES_COMPARATOR).orElse(Cell.EMPTY);
     TableDescriptor request =
-        TableDescriptorBuilder.newBuilder(TableDescriptorBuilder.copy(PROBE_TABLE, table))
+        TableDescriptorBuilder.newBuilder(createProbeTable(table))
             .setValue(TableDescriptorChecker.TABLE_SANITY_CHECKS, "true")
             .setValue(
                 TableDescriptorChecker.MASTER_CHECK_COMPRESSION,
@@ -51,8 +49,7 @@ record SiteProbe(Connection connection) {
                 TableDescriptorChecker.MASTER_CHECK_ENCRYPTION,
                 getSiteFlag(TableDescriptorChecker.MASTER_CHECK_ENCRYPTION))
             .setColumnFamily(
-                ColumnFamilyDescriptorBuilder.newBuilder(
-                        Bytes.add(lastName, Bytes.toBytes(LAST_FAMILY_SUFFIX)))
+                ColumnFamilyDescriptorBuilder.newBuilder(Bytes.toBytes(LAST_FAMILY))
                     .setBlocksize(1)
                     .build())
             .build();
@@ -62,11 +59,22 @@ record SiteProbe(Connection connection) {
       if (e.getClass() != DoNotRetryIOException.class) {
         throw e;
       }
-      return String.valueOf(e.getMessage()).contains(LAST_FAMILY_SUFFIX);
+      return String.valueOf(e.getMessage()).contains(LAST_FAMILY);
     }
     throw new IOException(
         "the master created table %s with BLOCKSIZE=1; drop it, and run 'tallow check'"
             .formatted(PROBE_TABLE));
+  }
+
+  /** Numbers the families, so that all sort before {@link #LAST_FAMILY}. */
+  private static TableDescriptor createProbeTable(TableDescriptor table) {
+    TableAttributes original = TableAttributes.of(table);
+    List<TableAttributes.Family> families = new ArrayList<>();
+    for (TableAttributes.Family family : original.families()) {
+      byte[] name = Bytes.toBytes(Integer.toString(families.size()));
+      families.add(new TableAttributes.Family(name, family.values(), family.configuration()));
+    }
+    return new TableAttributes(PROBE_TABLE, original.values(), families).toDescriptor();
   }
 
   private String getSiteFlag(String key) {

@@ -1,5 +1,6 @@
 package dev.tallow.hbase.adapt;
 
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -24,11 +25,12 @@ public final class TableAdapter {
 
   /** In a descriptor, these replace the site's own coprocessors, the fence included, and keys. */
   private static final Pattern SITE_KEYS =
-      Pattern.compile("hbase\\.(coprocessor\\.(region\\.classes|enabled)|crypto\\..*)");
+      Pattern.compile("hbase\\.(coprocessor\\.(.*\\.classes|enabled)|crypto\\..*)");
 
   private static final Pattern CONFIGURATION_KEY =
       Pattern.compile("SPLIT_POLICY|FLUSH_POLICY|(hbase|hfile|hadoop|io|fs|dfs)\\..*");
   private static final Pattern CLASS_NAME = Pattern.compile("(?:[a-z_]\\w*+\\.)++[A-Z][\\w$]*+");
+  private static final Pattern CLASS_KEY = Pattern.compile("FLUSH_POLICY|.*\\.class(es)?");
   private static final String ABORT_KEY = "hbase.coprocessor.abortonerror";
   private static final String ERASURE_CODING_KEY = "ERASURE_CODING_POLICY";
 
@@ -75,6 +77,7 @@ public final class TableAdapter {
       throws IOException {
     TableAttributes table = TableAttributes.of(original);
     table.listAllMaps().forEach(Attributes::undoChanges);
+    AttributeSyntax.suspendInvalidValues(table);
     StoreFileTrackers.selectStockTrackers(table);
     for (Attributes map : table.listAllMaps()) {
       if (purpose == Purpose.LOADING) {
@@ -124,8 +127,11 @@ public final class TableAdapter {
     if (!CONFIGURATION_KEY.matcher(key).matches()) {
       return true;
     }
-    if (CLASS_NAME.matcher(value).matches()) {
-      return probe.hasClass(value);
+    for (String item : Splitter.on(',').trimResults().omitEmptyStrings().split(value)) {
+      if ((CLASS_KEY.matcher(key).matches() || CLASS_NAME.matcher(item).matches())
+          && !probe.hasClass(item)) {
+        return false;
+      }
     }
     return !value.contains("://") || isUsablePath(value, purpose);
   }
