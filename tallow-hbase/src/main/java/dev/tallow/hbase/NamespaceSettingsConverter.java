@@ -2,6 +2,7 @@ package dev.tallow.hbase;
 
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.RefusedException;
 import dev.tallow.plugin.standby.Fence;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -24,7 +25,6 @@ import org.apache.hadoop.hbase.quotas.QuotaSettings;
 import org.apache.hadoop.hbase.quotas.QuotaSettingsFactory;
 import org.apache.hadoop.hbase.quotas.QuotaTableUtil;
 import org.apache.hadoop.hbase.security.User;
-import org.apache.hadoop.hbase.security.access.GetUserPermissionsRequest;
 import org.apache.hadoop.hbase.security.access.Permission;
 import org.apache.hadoop.hbase.security.access.ShadedAccessControlUtil;
 import org.apache.hadoop.hbase.security.access.TablePermission;
@@ -138,6 +138,11 @@ public final class NamespaceSettingsConverter {
       return false;
     }
     try {
+      NameLimits.checkNamespace(namespace);
+    } catch (IllegalArgumentException e) {
+      throw new RefusedException("cannot create namespace " + namespace + ": " + e.getMessage());
+    }
+    try {
       admin.createNamespace(toDescriptor(namespace, properties));
       return true;
     } catch (NamespaceExistException e) {
@@ -212,19 +217,9 @@ public final class NamespaceSettingsConverter {
     }
   }
 
-  private static List<UserPermission> listGrants(Admin admin, String namespace) throws IOException {
-    List<UserPermission> grants =
-        new ArrayList<>(
-            admin.getUserPermissions(GetUserPermissionsRequest.newBuilder(namespace).build()));
-    for (TableName table : NamespaceTables.listNames(admin, namespace)) {
-      grants.addAll(admin.getUserPermissions(GetUserPermissionsRequest.newBuilder(table).build()));
-    }
-    return grants;
-  }
-
   private static byte[] readGrants(Admin admin, String namespace) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    for (UserPermission grant : listGrants(admin, namespace)) {
+    for (UserPermission grant : NamespaceGrants.listGrants(admin, namespace)) {
       ShadedAccessControlUtil.toUserPermission(grant).writeDelimitedTo(output);
     }
     return output.toByteArray();
@@ -245,7 +240,7 @@ public final class NamespaceSettingsConverter {
   private static void revokeOtherGrants(
       Admin admin, String namespace, List<UserPermission> expected) throws IOException {
     String caller = User.getCurrent().getShortName();
-    for (UserPermission grant : listGrants(admin, namespace)) {
+    for (UserPermission grant : NamespaceGrants.listGrants(admin, namespace)) {
       if (!expected.contains(grant) && !grant.getUser().equals(caller)) {
         admin.revoke(grant);
       }

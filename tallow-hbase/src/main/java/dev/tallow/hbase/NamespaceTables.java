@@ -34,12 +34,18 @@ public final class NamespaceTables {
     return names;
   }
 
+  /** Returns a scan of at least the rows that begin with a table name of {@code namespace}. */
+  static Scan createScan(String namespace) {
+    return namespace.equals(NamespaceDescriptor.DEFAULT_NAMESPACE_NAME_STR)
+        ? new Scan()
+        : new Scan()
+            .setStartStopRowForPrefixScan(Bytes.toBytes(namespace + TableName.NAMESPACE_DELIM));
+  }
+
   private static List<TableName> listNamesWithState(Admin admin, String namespace)
       throws IOException {
-    Scan scan = new Scan().addColumn(HConstants.TABLE_FAMILY, HConstants.TABLE_STATE_QUALIFIER);
-    if (!namespace.equals(NamespaceDescriptor.DEFAULT_NAMESPACE_NAME_STR)) {
-      scan.setStartStopRowForPrefixScan(Bytes.toBytes(namespace + TableName.NAMESPACE_DELIM));
-    }
+    Scan scan =
+        createScan(namespace).addColumn(HConstants.TABLE_FAMILY, HConstants.TABLE_STATE_QUALIFIER);
     List<TableName> names = new ArrayList<>();
     try (Table meta = admin.getConnection().getTable(TableName.META_TABLE_NAME);
         ResultScanner scanner = meta.getScanner(scan)) {

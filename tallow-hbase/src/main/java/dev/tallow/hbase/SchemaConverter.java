@@ -37,7 +37,19 @@ public final class SchemaConverter {
         family.getMaxVersions(),
         family.getMinVersions(),
         family.getTimeToLive() <= 0 ? HConstants.FOREVER : family.getTimeToLive(),
-        TableSchema.KeepDeleted.valueOf(family.getKeepDeletedCells().name()),
+        parseKeepDeleted(family),
         family.isNewVersionBehavior());
+  }
+
+  /**
+   * The master parses the other limits before it accepts them. With an invalid value of this one,
+   * no region opens, and a copy of the table has the default.
+   */
+  private static TableSchema.KeepDeleted parseKeepDeleted(ColumnFamilyDescriptor family) {
+    try {
+      return TableSchema.KeepDeleted.valueOf(family.getKeepDeletedCells().name());
+    } catch (IllegalArgumentException e) {
+      return TableSchema.KeepDeleted.FALSE;
+    }
   }
 }

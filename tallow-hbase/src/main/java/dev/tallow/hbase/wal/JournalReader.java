@@ -1,5 +1,7 @@
 package dev.tallow.hbase.wal;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.Operation;
@@ -14,12 +16,14 @@ import dev.tallow.source.capture.WalPosition;
 import dev.tallow.source.capture.WalSource.Loss;
 import dev.tallow.source.capture.WalSource.Read;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.exceptions.DeserializationException;
@@ -33,8 +37,10 @@ final class JournalReader {
   /** A file's records get consecutive sequence ids below the next file's. */
   private static final int RECORD_INDEX_BITS = 24;
 
-  /** A file can cost several calls to the master, and a read must end well within its timeout. */
   private static final int MAX_FILES_PER_READ = 25;
+
+  /** A read that exceeds its timeout is discarded, so it starts no further file after this long. */
+  private static final Duration MAX_READ_TIME = Duration.ofSeconds(2);
 
   /** Reads a namespace's current quotas and grants, which the journal does not hold. */
   interface SettingsReader {
@@ -43,6 +49,12 @@ final class JournalReader {
 
   private final SourceCluster cluster;
   private final SettingsReader settingsReader;
+
+  /** Settings that were read once the journal had a file are current for every file up to it. */
+  private final Cache<SettingsKey, NamespaceSettings> settings =
+      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(30)).build();
+
+  private record SettingsKey(String namespace, WalPosition end) {}
 
   JournalReader(SourceCluster cluster, SettingsReader settingsReader) {
     this.cluster = cluster;
@@ -63,6 +75,7 @@ final class JournalReader {
       return new Read(entries, end, true, 0, losses);
     }
     long last = Math.min(end.offset(), number + Math.min(maxBytes, MAX_FILES_PER_READ));
+    long deadlineNanos = System.nanoTime() + MAX_READ_TIME.toNanos();
     while (number < last) {
       number++;
       long sequenceId = number << RECORD_INDEX_BITS;
@@ -76,13 +89,16 @@ final class JournalReader {
           losses.add(convertLoss("journal-" + sequenceId++, record));
         }
         for (RegionEpoch epoch : listEpochs(STREAM + number, record)) {
-          for (Operation operation : convertRecord(record)) {
+          for (Operation operation : convertRecord(record, end)) {
             WalEntry.Change change = new WalEntry.Change(operation);
             entries.add(
                 new WalEntry(
                     record.tenant(), record.table(), epoch, sequenceId++, record.time(), change));
           }
         }
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        break;
       }
     }
     return new Read(entries, new WalPosition(STREAM, number), number >= end.offset(), 0, losses);
@@ -140,13 +156,13 @@ final class JournalReader {
     return List.of(new JournalRecord(JournalRecord.Kind.LOSS, "", "", 0, 0, List.of(cause)));
   }
 
-  private List<Operation> convertRecord(JournalRecord record) throws IOException {
+  private List<Operation> convertRecord(JournalRecord record, WalPosition end) throws IOException {
     String table = record.table();
     return switch (record.kind()) {
-      case DEFINE_NAMESPACE -> List.of(new Operation.DefineNamespace(readSettings(record)));
+      case DEFINE_NAMESPACE -> List.of(new Operation.DefineNamespace(readSettings(record, end)));
       case DROP_NAMESPACE -> List.of(new Operation.DropNamespace());
       case CREATE_TABLE -> List.of(convertCreation(record));
-      case ALTER_TABLE, RAISE_LIMITS -> List.of(new Operation.AlterTable(parseSchema(record)));
+      case ALTER_TABLE, RAISE_LIMITS -> List.of(convertSchema(record, Operation.AlterTable::new));
       case ENABLE_TABLE -> List.of(new Operation.SetTableEnabled(table, true));
       case DISABLE_TABLE -> List.of(new Operation.SetTableEnabled(table, false));
       // A full that listed tables in mid-truncate lacks this one, so it is also defined again.
@@ -161,27 +177,36 @@ final class JournalReader {
     };
   }
 
-  private NamespaceSettings readSettings(JournalRecord record) throws IOException {
+  private NamespaceSettings readSettings(JournalRecord record, WalPosition end) throws IOException {
     Map<String, String> properties = new TreeMap<>();
     for (int index = 0; index < record.arguments().size(); index += 2) {
       properties.put(
           Bytes.toString(record.arguments().get(index)),
           Bytes.toString(record.arguments().get(index + 1)));
     }
-    NamespaceSettings current = settingsReader.read(record.tenant());
+    SettingsKey key = new SettingsKey(record.tenant(), end);
+    NamespaceSettings current = settings.getIfPresent(key);
+    if (current == null) {
+      current = settingsReader.read(record.tenant());
+      settings.put(key, current);
+    }
     return new NamespaceSettings(properties, current.quotas(), current.permissions());
   }
 
-  private static Operation convertCreation(JournalRecord record) throws IOException {
-    return new Operation.CreateTable(
-        parseSchema(record), record.arguments().stream().skip(1).toList());
+  private static Operation convertCreation(JournalRecord record) {
+    List<byte[]> splitKeys = record.arguments().stream().skip(1).toList();
+    return convertSchema(record, schema -> new Operation.CreateTable(schema, splitKeys));
   }
 
-  private static TableSchema parseSchema(JournalRecord record) throws IOException {
+  /** This reads no storage, so a failure would recur in every pass, and stall all tenants. */
+  private static Operation convertSchema(
+      JournalRecord record, Function<TableSchema, Operation> factory) {
     try {
-      return SchemaConverter.fromHBase(TableDescriptorBuilder.parseFrom(record.arguments().get(0)));
-    } catch (DeserializationException e) {
-      throw new IOException("the journal's descriptor of " + record.table() + " is malformed", e);
+      return factory.apply(
+          SchemaConverter.fromHBase(TableDescriptorBuilder.parseFrom(record.arguments().get(0))));
+    } catch (DeserializationException | RuntimeException e) {
+      return new Operation.InvalidateTable(
+          record.table(), "its descriptor cannot be parsed: %.500s".formatted(e));
     }
   }
 

@@ -1,0 +1,23 @@
+package dev.tallow.plugin.source;
+
+import java.io.IOException;
+import java.util.List;
+
+/** Writes the records that a master or a RegionServer would. */
+public final class PluginRecords {
+  private PluginRecords() {}
+
+  public static void createJournalFile(ControlDirectory control, long number, JournalRecord record)
+      throws IOException {
+    control.getJournal().createFile(number, List.of(record));
+  }
+
+  /** Records that a region of {@code tenant} opened at the start of {@code file}. */
+  public static void addPresence(
+      ControlDirectory control, WalFileName file, String tenant, String encodedRegion)
+      throws IOException {
+    RegionPresence presence =
+        new RegionPresence(encodedRegion, new byte[0], new byte[0], 1, 1, new WalOffset(file, 0));
+    control.getServer(file.server()).addPresence(tenant + ".1", presence);
+  }
+}
