@@ -2,6 +2,7 @@ package dev.tallow.hbase;
 
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
+import dev.tallow.plugin.source.CellTypes;
 import java.util.Arrays;
 import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.KeyValue;
@@ -23,7 +24,9 @@ public final class CellConverter {
   public static Cell fromHBase(
       org.apache.hadoop.hbase.Cell cell, long sequenceId, @Nullable Cell previous) {
     CellType type =
-        switch (cell.getType()) {
+        switch (CellTypes.isUntypedPut(cell)
+            ? org.apache.hadoop.hbase.Cell.Type.Put
+            : cell.getType()) {
           case Put -> CellType.PUT;
           case Delete -> CellType.DELETE_VERSION;
           case DeleteColumn -> CellType.DELETE_COLUMN;

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.KeyValue;
@@ -44,6 +45,13 @@ final class BoundedWalParser extends AbstractProtobufWALReader {
           WALEdit.METAFAMILY,
           HConstants.EMPTY_BYTE_ARRAY,
           HConstants.EMPTY_BYTE_ARRAY);
+
+  /** Stands for a cell that HBase's writer accepts and its parser refuses. It has no valid type. */
+  private static final KeyValue REFUSED_CELL = new KeyValue(new byte[1], new byte[1], new byte[0]);
+
+  /** The parser checks these fields last, once it has consumed the cell and checked its lengths. */
+  private static final Pattern REFUSED_FIELD =
+      Pattern.compile("^(Timestamp cannot be negative|Invalid type in KeyValue)");
 
   private final WalInputStream input;
 
@@ -160,7 +168,7 @@ final class BoundedWalParser extends AbstractProtobufWALReader {
     private final boolean isKnownCodec =
         codecClsName == null || KNOWN_CODECS.contains(codecClsName);
     private final boolean isPhoenixCodec = PhoenixCells.CODEC.equals(codecClsName);
-    private boolean skipped;
+    private @Nullable KeyValue substitute;
 
     CheckingDecoder(Codec.Decoder decoder) {
       this.decoder = decoder;
@@ -169,20 +177,29 @@ final class BoundedWalParser extends AbstractProtobufWALReader {
     @Override
     public boolean advance() throws IOException {
       long position = input.getPos();
-      skipped = isPhoenixCodec && PhoenixCells.skipIndexCell(input, compressionCtx);
-      if (skipped) {
+      substitute = null;
+      if (isPhoenixCodec && PhoenixCells.skipIndexCell(input, compressionCtx)) {
+        substitute = PLACEHOLDER;
         return true;
       }
       if (isKnownCodec) {
         checkCellLength();
         input.seek(position);
       }
-      return decoder.advance();
+      try {
+        return decoder.advance();
+      } catch (IllegalArgumentException e) {
+        if (!REFUSED_FIELD.matcher(String.valueOf(e.getMessage())).find()) {
+          throw e;
+        }
+        substitute = REFUSED_CELL;
+        return true;
+      }
     }
 
     @Override
     public org.apache.hadoop.hbase.Cell current() {
-      return skipped ? PLACEHOLDER : decoder.current();
+      return substitute == null ? decoder.current() : substitute;
     }
   }
 }

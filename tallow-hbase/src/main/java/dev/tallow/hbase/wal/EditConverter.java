@@ -4,6 +4,7 @@ import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.ColumnResets;
 import dev.tallow.hbase.CellConverter;
+import dev.tallow.plugin.source.CellTypes;
 import dev.tallow.plugin.source.ColumnReset;
 import dev.tallow.plugin.source.WalMarkers;
 import java.io.IOException;
@@ -50,6 +51,9 @@ final class EditConverter {
     }
     Cell previous = null;
     for (org.apache.hadoop.hbase.Cell cell : WalMarkers.listDataCells(edit)) {
+      if (CellTypes.isUntypedPut(cell)) {
+        throw new IllegalArgumentException("its type or timestamp is invalid");
+      }
       previous = CellConverter.fromHBase(cell, sequenceId, previous);
       cells.add(previous);
     }

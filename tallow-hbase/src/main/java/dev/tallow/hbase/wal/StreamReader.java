@@ -1,5 +1,6 @@
 package dev.tallow.hbase.wal;
 
+import com.google.common.base.Throwables;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TableSchema;
@@ -38,10 +39,14 @@ import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.wal.WAL;
 import org.apache.hadoop.hbase.wal.WALEdit;
 import org.apache.hadoop.hbase.wal.WALKey;
+import org.apache.hbase.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one WAL stream of a RegionServer, file after file. Calls are serialized. */
 final class StreamReader implements Closeable {
+  /** A read that exceeds its timeout is discarded, so it starts no further entry after this. */
+  private static final Duration MAX_READ_TIME = Duration.ofSeconds(5);
+
   private final SourceCluster cluster;
   private final String server;
   private final RegionEpochs epochs;
@@ -60,6 +65,7 @@ final class StreamReader implements Closeable {
     final List<WalEntry> entries = new ArrayList<>();
     final Map<String, Loss> losses = new LinkedHashMap<>();
     final long maxBytes;
+    final long deadlineNanos = System.nanoTime() + MAX_READ_TIME.toNanos();
     WalOffset position;
     long walBytes;
     boolean epochsRefreshed;
@@ -68,6 +74,10 @@ final class StreamReader implements Closeable {
     Batch(WalOffset position, long maxBytes) {
       this.position = position;
       this.maxBytes = maxBytes;
+    }
+
+    boolean isComplete() {
+      return walBytes >= maxBytes || (walBytes > 0 && System.nanoTime() - deadlineNanos > 0);
     }
 
     void addLoss(Loss loss) {
@@ -306,7 +316,7 @@ final class StreamReader implements Closeable {
   }
 
   private boolean readEntries(Batch batch, WalFileReader current, long limit) throws IOException {
-    while (batch.walBytes < batch.maxBytes) {
+    while (!batch.isComplete()) {
       WAL.Entry entry = current.readEntry(limit);
       if (entry == null) {
         return true;
@@ -315,10 +325,35 @@ final class StreamReader implements Closeable {
       batch.walBytes += entryEnd.offset() - batch.position.offset();
       batch.position = entryEnd;
       if (!entry.getKey().getTableName().isSystemTable() && !entry.getEdit().isEmpty()) {
-        convertEntry(batch, entry.getKey(), entry.getEdit());
+        try {
+          convertEntry(batch, entry.getKey(), entry.getEdit());
+        } catch (WalFileReader.DamagedWalException | InvalidProtocolBufferException e) {
+          addEntryLoss(batch, entry.getKey(), e);
+        } catch (RuntimeException e) {
+          if (Throwables.getCausalChain(e).stream().anyMatch(IOException.class::isInstance)) {
+            throw e;
+          }
+          addEntryLoss(batch, entry.getKey(), e);
+        }
       }
     }
     return false;
+  }
+
+  /**
+   * The entry's content fails in every pass. Its key and its end are intact, so it costs one table.
+   */
+  private void addEntryLoss(Batch batch, WALKey key, Exception cause)
+      throws WalFileReader.DamagedWalException {
+    String message = "a WAL entry cannot be converted: %.500s".formatted(cause);
+    if (epochs.findEpoch(Bytes.toString(key.getEncodedRegionName()), batch.position) == null) {
+      throw new WalFileReader.DamagedWalException(message, cause);
+    }
+    // The loss at a table's last such entry covers the earlier ones of this read.
+    String id = batch.position.file() + "/" + batch.position.offset();
+    batch.losses.put(
+        "table " + key.getTableName(),
+        SourceCluster.createTableLoss(id, key.getTableName(), message));
   }
 
   private void convertEntry(Batch batch, WALKey key, WALEdit edit) throws IOException {

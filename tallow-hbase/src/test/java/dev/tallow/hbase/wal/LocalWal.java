@@ -35,7 +35,7 @@ import org.apache.phoenix.hbase.index.wal.IndexedKeyValue;
 
 /** A WAL file on the local filesystem, written by HBase's own writer. */
 final class LocalWal {
-  private static final WalFileName FILE = WalFileName.parse("host%2C1%2C2.3");
+  static final WalFileName FILE = WalFileName.parse("host%2C1%2C2.3");
 
   private final Configuration configuration = HBaseConfiguration.create();
   private final Path path;
@@ -109,13 +109,10 @@ final class LocalWal {
 
   /** Writes entries with sequence ids from 1 and returns their end offsets. */
   List<Long> writeEntries(int entryCount, int cellCount, int valueBytes) throws IOException {
-    FileSystem fileSystem = path.getFileSystem(configuration);
-    fileSystem.mkdirs(path.getParent());
     byte[] value = new byte[valueBytes];
     new Random(1).nextBytes(value);
     List<Long> ends = new ArrayList<>();
-    try (WALProvider.Writer writer =
-        FSHLogProvider.createWriter(configuration, fileSystem, path, false)) {
+    try (WALProvider.Writer writer = createWriter()) {
       for (int sequenceId = 1; sequenceId <= entryCount; sequenceId++) {
         WALEdit edit = new WALEdit();
         if (hasIndexCells) {
@@ -146,6 +143,16 @@ final class LocalWal {
       }
     }
     return ends;
+  }
+
+  WALProvider.Writer createWriter() throws IOException {
+    FileSystem fileSystem = path.getFileSystem(configuration);
+    fileSystem.mkdirs(path.getParent());
+    return FSHLogProvider.createWriter(configuration, fileSystem, path, false);
+  }
+
+  SourceCluster openCluster() throws IOException {
+    return SourceCluster.open(configuration, CommonFSUtils.getRootDir(configuration).toUri());
   }
 
   java.nio.file.Path getFile() {
