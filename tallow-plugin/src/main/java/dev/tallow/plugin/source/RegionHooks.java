@@ -14,7 +14,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
@@ -60,11 +59,7 @@ final class RegionHooks extends VersionLimitObserver {
   private final RegionServerServices services;
   private volatile @Nullable ServerRecorder recorder;
 
-  /**
-   * Shared by writes, and exclusive for a batch that needs one, so that a {@link ColumnReset}
-   * reflects every write with a smaller sequence id. HBase's row locks are shared among writers.
-   */
-  private final ReentrantReadWriteLock batchLock = new ReentrantReadWriteLock();
+  private final BatchLock batchLock;
 
   /** Held from a bulk load's commit to its marker, so that both have the same order. */
   private final ReentrantLock loadLock = new ReentrantLock();
@@ -82,6 +77,7 @@ final class RegionHooks extends VersionLimitObserver {
     this.namespace = region.getRegionInfo().getTable().getNamespaceAsString();
     this.hasMetaFamily = region.getTableDescriptor().hasColumnFamily(WALEdit.METAFAMILY);
     this.services = services;
+    this.batchLock = new BatchLock(region, this::acquireLock);
     this.orderedColumns = new OrderedColumns(region);
     this.fileChanges = new StoreFileChanges(region, services, this::getRecorder);
   }
@@ -166,10 +162,9 @@ final class RegionHooks extends VersionLimitObserver {
 
   private void lockBatch(MiniBatchOperationInProgress<Mutation> batch) throws Exception {
     // The shared lock keeps a concurrent delete from changing the decision.
-    acquireLock(batchLock.readLock());
+    batchLock.lockShared(batch);
     if (needsResets(batch)) {
-      batchLock.readLock().unlock();
-      acquireLock(batchLock.writeLock());
+      batchLock.upgradeToExclusive();
       UncoveredVersions.addRewrites(batch, region);
     }
   }
@@ -191,7 +186,7 @@ final class RegionHooks extends VersionLimitObserver {
   }
 
   private void prepareEdit(WALKey key, WALEdit edit) throws Exception {
-    if (batchLock.isWriteLockedByCurrentThread()) {
+    if (batchLock.isExclusive()) {
       ColumnReset.Attribute resets = new ColumnReset.Attribute();
       ColumnReset.addResets(edit, region, resets);
       orderedColumns.addResets(edit, resets);
@@ -200,11 +195,16 @@ final class RegionHooks extends VersionLimitObserver {
     fileChanges.trackEdit(edit);
   }
 
-  /** Runs after HBase has chosen what to log, and before the batch is visible or acknowledged. */
+  /**
+   * Runs after HBase has chosen what to log, and before the batch is visible or acknowledged. After
+   * a success, HBase skips {@link #postBatchMutateIndispensably} if any coprocessor's hook for a
+   * single mutation throws, so the lock ends here.
+   */
   @Override
   public void postBatchMutate(
       ObserverContext<RegionCoprocessorEnvironment> context,
       MiniBatchOperationInProgress<Mutation> batch) {
+    Hook.runGuarded(() -> batchLock.unlockBatch(batch), this::recordLoss);
     runIfEnabled(
         () -> {
           if (skipsWal(batch)) {
@@ -218,7 +218,7 @@ final class RegionHooks extends VersionLimitObserver {
       ObserverContext<RegionCoprocessorEnvironment> context,
       MiniBatchOperationInProgress<Mutation> batch,
       boolean success) {
-    releaseLock(batchLock);
+    Hook.runGuarded(() -> batchLock.unlockBatch(batch), this::recordLoss);
   }
 
   @Override
@@ -354,7 +354,7 @@ final class RegionHooks extends VersionLimitObserver {
           if (!loadLock.isHeldByCurrentThread()) {
             acquireLock(loadLock);
             // A reset that lacks the loaded cells must not follow their marker.
-            fileChanges.orderLoad(family, files, () -> acquireLock(batchLock.readLock()));
+            fileChanges.orderLoad(family, files, batchLock::lockForLoad);
           }
           for (Pair<Path, Path> file : files) {
             fileChanges
@@ -372,7 +372,7 @@ final class RegionHooks extends VersionLimitObserver {
       List<Pair<byte[], String>> stagedFiles,
       @Nullable Map<byte[], List<Path>> loadedFiles) {
     Hook.runGuarded(orderedColumns::trackStoreFiles, this::recordLoss);
-    releaseLock(batchLock);
+    batchLock.releaseHold();
     if (loadLock.isHeldByCurrentThread()) {
       loadLock.unlock();
     }
@@ -383,6 +383,7 @@ final class RegionHooks extends VersionLimitObserver {
     runIfEnabled(
         () -> {
           upgradeDurability(mutation);
+          CellTypes.normalizePuts(mutation);
           if (hasMetaFamily) {
             WalMarkers.markAsWrite(edit);
           }
@@ -436,14 +437,6 @@ final class RegionHooks extends VersionLimitObserver {
       throw new RegionTooBusyException(
           "Tallow's lock of region %s was busy for %d s"
               .formatted(region.getRegionInfo().getEncodedName(), LOCK_TIMEOUT_SECONDS));
-    }
-  }
-
-  private static void releaseLock(ReentrantReadWriteLock lock) {
-    if (lock.getReadHoldCount() > 0) {
-      lock.readLock().unlock();
-    } else if (lock.isWriteLockedByCurrentThread()) {
-      lock.writeLock().unlock();
     }
   }
 

@@ -9,16 +9,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.HConstants.OperationStatusCode;
 import org.apache.hadoop.hbase.NotServingRegionException;
+import org.apache.hadoop.hbase.PrivateCellUtil;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.MiniBatchOperationInProgress;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes each excess version that a version delete makes visible again, unchanged, with that
@@ -28,6 +31,17 @@ import org.apache.hadoop.hbase.util.Bytes;
  * that version. The source would then lose a cell that it had shown, and no log would say so.
  */
 final class UncoveredVersions {
+  /** The columns of a row that a written cell concerns; without a qualifier, its whole family. */
+  private record WrittenKey(Bytes family, @Nullable Bytes qualifier) {
+    static WrittenKey create(Cell cell) {
+      return new WrittenKey(
+          new Bytes(CellUtil.cloneFamily(cell)),
+          PrivateCellUtil.isDeleteFamilyVersion(cell)
+              ? null
+              : new Bytes(CellUtil.cloneQualifier(cell)));
+    }
+  }
+
   private UncoveredVersions() {}
 
   /**
@@ -59,11 +73,13 @@ final class UncoveredVersions {
       for (Map.Entry<byte[], Integer> row : deleteIndexes.entrySet()) {
         Put rewrite = new Put(row.getKey());
         List<Cell> written = cellsByRow.getOrDefault(row.getKey(), List.of());
+        Map<WrittenKey, List<Cell>> writtenByKey =
+            written.stream().collect(Collectors.groupingBy(WrittenKey::create));
         ColumnReset.readColumns(
             written,
             region,
             column -> {
-              if (byteCount.addAndGet(addVersions(column, written, region, rewrite))
+              if (byteCount.addAndGet(addVersions(column, writtenByKey, region, rewrite))
                   > ColumnReset.MAX_ATTRIBUTE_BYTES) {
                 throw new IOException(
                     "one batch uncovers more than " + ColumnReset.MAX_ATTRIBUTE_BYTES + " bytes");
@@ -78,13 +94,16 @@ final class UncoveredVersions {
 
   /** Returns the serialized size of the versions that it adds to {@code rewrite}. */
   private static long addVersions(
-      ColumnReset column, List<Cell> written, HRegion region, Put rewrite) throws IOException {
+      ColumnReset column, Map<WrittenKey, List<Cell>> written, HRegion region, Put rewrite)
+      throws IOException {
     Set<Long> deleted = new HashSet<>();
     Set<Long> overwritten = new HashSet<>();
-    for (Cell cell : written) {
-      if (cell.getType() == Cell.Type.DeleteFamilyVersion
-          ? CellUtil.matchingFamily(cell, column.family())
-          : CellUtil.matchingColumn(cell, column.family(), column.qualifier())) {
+    Bytes familyName = new Bytes(column.family());
+    for (WrittenKey key :
+        List.of(
+            new WrittenKey(familyName, new Bytes(column.qualifier())),
+            new WrittenKey(familyName, null))) {
+      for (Cell cell : written.getOrDefault(key, List.of())) {
         (ColumnReset.isVersionDelete(cell) ? deleted : overwritten).add(cell.getTimestamp());
       }
     }
