@@ -9,6 +9,7 @@ import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.work.Failures;
 import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.NameLimits;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.Procedures;
 import dev.tallow.hbase.SchemaConverter;
@@ -89,8 +90,8 @@ public final class HBaseRestoreTarget implements RestoreTarget {
     }
     List<TableName> names;
     try {
-      TableName.isLegalNamespaceName(Bytes.toBytes(namespace));
-      names = tables.stream().map(table -> TableName.valueOf(namespace, table)).toList();
+      NameLimits.checkNamespace(namespace);
+      names = tables.stream().map(table -> NameLimits.createTableName(namespace, table)).toList();
     } catch (IllegalArgumentException e) {
       throw new ConfigException(
           "cannot restore %s to the namespace '%s': %s"

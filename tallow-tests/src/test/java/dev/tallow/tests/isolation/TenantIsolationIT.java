@@ -3,12 +3,20 @@ package dev.tallow.tests.isolation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.MoreExecutors;
+import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.config.SettingsFile;
+import dev.tallow.common.config.SiteSettings;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
+import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
+import dev.tallow.hbase.restore.HBaseRestoreTarget;
 import dev.tallow.plugin.PluginSettings;
+import dev.tallow.remote.restore.RestoreTarget;
 import dev.tallow.tests.harness.ClusterFixture;
 import dev.tallow.tests.harness.CommandResult;
 import dev.tallow.tests.harness.SourceComparison;
@@ -182,6 +190,19 @@ class TenantIsolationIT {
           .isInstanceOf(RefusedException.class)
           .hasMessageContaining("258 bytes");
     }
+
+    Settings settings = new SettingsFile(FIXTURE.getCluster().getConfigFile(), Map.of()).get();
+    RestoreTarget target =
+        new HBaseRestoreTarget(
+            FIXTURE.registerClient(HBaseSite.load(settings, SiteSettings.REMOTE_HBASE_CONFIG)),
+            MoreExecutors.newDirectExecutorService());
+    assertThat(target.checkTarget("表".repeat(85), List.of("表".repeat(85)), 1)).isFalse();
+    assertThatThrownBy(() -> target.checkTarget(name, List.of(), 0))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("namespace name has 258 bytes");
+    assertThatThrownBy(() -> target.checkTarget("copy", List.of(name), 1))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("table name has 258 bytes");
   }
 
   @Test
