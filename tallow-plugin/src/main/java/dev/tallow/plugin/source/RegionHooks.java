@@ -17,13 +17,11 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
-import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.NotServingRegionException;
 import org.apache.hadoop.hbase.RegionTooBusyException;
 import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.Delete;
-import org.apache.hadoop.hbase.client.Durability;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Increment;
 import org.apache.hadoop.hbase.client.Mutation;
@@ -207,7 +205,7 @@ final class RegionHooks extends VersionLimitObserver {
     Hook.runGuarded(() -> batchLock.unlockBatch(batch), this::recordLoss);
     runIfEnabled(
         () -> {
-          if (skipsWal(batch)) {
+          if (WriteDurability.skipsWal(batch, region)) {
             recordLoss("another coprocessor made a write skip the WAL");
           }
         });
@@ -382,37 +380,12 @@ final class RegionHooks extends VersionLimitObserver {
   private void prepareMutation(Mutation mutation, WALEdit edit) {
     runIfEnabled(
         () -> {
-          upgradeDurability(mutation);
+          WriteDurability.upgradeDurability(mutation, region);
           CellTypes.normalizePuts(mutation);
           if (hasMetaFamily) {
             WalMarkers.markAsWrite(edit);
           }
         });
-  }
-
-  /** Must precede {@link #preBatchMutate}, by which time HBase has chosen not to sync. */
-  private void upgradeDurability(Mutation mutation) {
-    Durability durability = getDurability(mutation);
-    if (durability == Durability.SKIP_WAL || durability == Durability.ASYNC_WAL) {
-      mutation.setDurability(Durability.SYNC_WAL);
-    }
-  }
-
-  private Durability getDurability(Mutation mutation) {
-    return mutation.getDurability() == Durability.USE_DEFAULT
-        ? region.getTableDescriptor().getDurability()
-        : mutation.getDurability();
-  }
-
-  private boolean skipsWal(MiniBatchOperationInProgress<Mutation> batch) {
-    for (int index = 0; index < batch.size(); index++) {
-      if (batch.getOperationStatus(index).getOperationStatusCode()
-              == HConstants.OperationStatusCode.NOT_RUN
-          && getDurability(batch.getOperation(index)) == Durability.SKIP_WAL) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** A Put can carry tombstones too. */

@@ -1,0 +1,37 @@
+package dev.tallow.plugin.source;
+
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.client.Durability;
+import org.apache.hadoop.hbase.client.Mutation;
+import org.apache.hadoop.hbase.regionserver.MiniBatchOperationInProgress;
+import org.apache.hadoop.hbase.regionserver.Region;
+
+/** Makes each write reach the WAL before it is acknowledged. */
+final class WriteDurability {
+  private WriteDurability() {}
+
+  /** Must precede {@code preBatchMutate}, by which time HBase has chosen not to sync. */
+  static void upgradeDurability(Mutation mutation, Region region) {
+    Durability durability = getDurability(mutation, region);
+    if (durability == Durability.SKIP_WAL || durability == Durability.ASYNC_WAL) {
+      mutation.setDurability(Durability.SYNC_WAL);
+    }
+  }
+
+  private static Durability getDurability(Mutation mutation, Region region) {
+    return mutation.getDurability() == Durability.USE_DEFAULT
+        ? region.getTableDescriptor().getDurability()
+        : mutation.getDurability();
+  }
+
+  static boolean skipsWal(MiniBatchOperationInProgress<Mutation> batch, Region region) {
+    for (int index = 0; index < batch.size(); index++) {
+      if (batch.getOperationStatus(index).getOperationStatusCode()
+              == HConstants.OperationStatusCode.NOT_RUN
+          && getDurability(batch.getOperation(index), region) == Durability.SKIP_WAL) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
