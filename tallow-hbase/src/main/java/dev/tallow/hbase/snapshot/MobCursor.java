@@ -3,6 +3,7 @@ package dev.tallow.hbase.snapshot;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.hbase.CellConverter;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -68,7 +69,8 @@ final class MobCursor implements CellCursor {
     try (StoreFileScanner scanner = file.getPreadScanner(false, readPoint, 0, false)) {
       org.apache.hadoop.hbase.Cell found = scanner.seek(reference) ? scanner.peek() : null;
       if (found == null || !CellUtil.matchingRowColumn(found, reference)) {
-        throw new IOException("MOB file " + file.getPath() + " has no value for cell " + cell);
+        throw new FileNotFoundException(
+            "MOB file " + file.getPath() + " has no value for cell " + cell);
       }
       return CellUtil.cloneValue(found);
     }

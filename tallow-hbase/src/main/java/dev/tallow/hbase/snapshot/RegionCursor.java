@@ -4,52 +4,113 @@ import com.google.common.io.Closer;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.hbase.CellConverter;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.Set;
 import org.apache.hadoop.hbase.KeyValueUtil;
 import org.apache.hadoop.hbase.regionserver.HStoreFile;
 import org.apache.hadoop.hbase.regionserver.StoreFileScanner;
+import org.apache.hadoop.hbase.shaded.protobuf.ProtobufUtil;
+import org.apache.hadoop.hbase.util.Bytes;
 import org.jspecify.annotations.Nullable;
 
-/** The raw cells of a key range in one snapshot region, with their sequence ids. */
+/**
+ * The raw cells of a key range in one snapshot region, with their sequence ids. It selects and
+ * orders the files as a store does.
+ */
 final class RegionCursor implements CellCursor {
+  /** Increases when equal files give other cells, so that no full shares rows that were misread. */
+  static final int RULES_VERSION = 1;
+
+  /** HBase's order of a store's files. Among equal cells, the one in the last file wins. */
+  private static final Comparator<FileScan> FILE_ORDER =
+      Comparator.comparingLong(
+              (FileScan scan) -> scan.file.getMaxSequenceId() + (scan.entry.isTopHalf() ? 1 : 0))
+          .thenComparingLong(scan -> -scan.file.getReader().length())
+          .thenComparingLong(scan -> scan.file.getBulkLoadTimestamp().orElse(Long.MAX_VALUE))
+          .thenComparing(scan -> scan.entry.name());
+
   private final Closer resources = Closer.create();
   private final PriorityQueue<FileScan> scans =
       new PriorityQueue<>(
           Comparator.comparing((FileScan scan) -> Objects.requireNonNull(scan.cell), Cell.ORDER)
-              .thenComparingLong(scan -> -scan.fileSequenceId));
+              .thenComparing(FILE_ORDER.reversed()));
   private final long readPoint;
   private @Nullable Cell previous;
 
   private static final class FileScan {
+    private final SnapshotFiles.StoreFile entry;
+    private final HStoreFile file;
     private final StoreFileScanner scanner;
     private final KeyRange keys;
-    private final long fileSequenceId;
+    private boolean hasOtherFamily;
     private @Nullable Cell cell;
 
-    FileScan(StoreFileScanner scanner, KeyRange keys, long fileSequenceId) {
+    FileScan(
+        SnapshotFiles.StoreFile entry, HStoreFile file, StoreFileScanner scanner, KeyRange keys) {
+      this.entry = entry;
+      this.file = file;
       this.scanner = scanner;
       this.keys = keys;
-      this.fileSequenceId = fileSequenceId;
     }
 
     boolean advance() throws IOException {
       org.apache.hadoop.hbase.Cell next = scanner.next();
-      cell =
+      Cell converted =
           next == null
               ? null
               : CellConverter.fromHBase(next, Math.max(0, next.getSequenceId()), cell);
       scanner.shipped();
-      if (cell != null && !keys.endsAfter(cell.row())) {
-        cell = null;
-      }
+      cell = converted != null && keys.endsAfter(converted.row()) ? assignFamily(converted) : null;
       return cell != null;
+    }
+
+    /** HBase loads a file that was written for another family, and serves it from this store. */
+    private Cell assignFamily(Cell stored) throws IOException {
+      Cell assigned = stored;
+      if (!Arrays.equals(stored.family(), entry.family())) {
+        hasOtherFamily = true;
+        assigned =
+            new Cell(
+                stored.row(),
+                entry.family(),
+                stored.qualifier(),
+                stored.timestamp(),
+                stored.type(),
+                stored.value(),
+                stored.tags(),
+                stored.commitTime(),
+                stored.sequenceId());
+      }
+      if (hasOtherFamily && cell != null && Cell.compareKeys(cell, assigned) > 0) {
+        throw new CorruptObjectException(
+            file.getPath().toString(),
+            "row %s has cells of several family names, which no copy can hold; delete the row, write it again and run a major compaction"
+                .formatted(Bytes.toStringBinary(stored.row())));
+      }
+      return assigned;
+    }
+
+    /** Returns the names of the files that this one has replaced, as {@code FAMILY/NAME}. */
+    List<String> listCompactedPaths() throws IOException {
+      return ProtobufUtil.toCompactedStoreFiles(
+              file.getMetadataValue(HStoreFile.COMPACTION_EVENT_KEY))
+          .stream()
+          .map(this::formatPath)
+          .toList();
+    }
+
+    String formatPath(String name) {
+      return Bytes.toString(entry.family()) + "/" + name;
     }
   }
 
@@ -65,11 +126,19 @@ final class RegionCursor implements CellCursor {
               .filter(file -> file.keys().overlaps(keys))
               .toList();
       // Each file takes about ten round trips to open and seek.
-      IoFutures.mapAll(
+      List<FileScan> opened =
+          IoFutures.mapAll(
               overlapping,
-              file -> cursor.openScan(files.openFile(file.link()), file.keys().intersect(keys)))
-          .stream()
+              file ->
+                  cursor.openScan(file, files.openFile(file.link()), file.keys().intersect(keys)));
+      // A disabled table's snapshot lists the directory, which may still have a compaction's input.
+      Set<String> compactedPaths = new HashSet<>();
+      for (FileScan scan : opened) {
+        compactedPaths.addAll(scan.listCompactedPaths());
+      }
+      opened.stream()
           .filter(scan -> scan.cell != null)
+          .filter(scan -> !compactedPaths.contains(scan.formatPath(scan.entry.name())))
           .forEach(cursor.scans::add);
       return cursor;
     } catch (IOException | RuntimeException e) {
@@ -78,11 +147,12 @@ final class RegionCursor implements CellCursor {
     }
   }
 
-  private FileScan openScan(HStoreFile file, KeyRange keys) throws IOException {
+  private FileScan openScan(SnapshotFiles.StoreFile entry, HStoreFile file, KeyRange keys)
+      throws IOException {
     registerResource(() -> file.closeStoreFile(false));
     StoreFileScanner scanner = file.getStreamScanner(false, false, false, Long.MAX_VALUE, 0, false);
     registerResource(scanner);
-    FileScan scan = new FileScan(scanner, keys, file.getMaxSequenceId());
+    FileScan scan = new FileScan(entry, file, scanner, keys);
     if (scanner.seek(KeyValueUtil.createFirstOnRow(keys.start()))) {
       scan.advance();
     }

@@ -2,7 +2,6 @@ package dev.tallow.hbase.snapshot;
 
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.KeyRange;
-import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.hbase.SchemaConverter;
 import java.io.FileNotFoundException;
@@ -13,6 +12,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -37,23 +37,31 @@ import org.apache.hadoop.hbase.shaded.protobuf.ProtobufUtil;
 import org.apache.hadoop.hbase.shaded.protobuf.generated.SnapshotProtos.SnapshotRegionManifest;
 import org.apache.hadoop.hbase.snapshot.SnapshotDescriptionUtils;
 import org.apache.hadoop.hbase.snapshot.SnapshotManifest;
+import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.util.HFileArchiveUtil;
+import org.jspecify.annotations.Nullable;
 
 /** The files of one snapshot or one store, wherever compactions have moved them since. */
 final class SnapshotFiles {
   private final Configuration configuration;
   private final FileSystem fileSystem;
   private final TableName table;
-  private final TableSchema schema;
+  private final @Nullable TableSchema schema;
   private final NavigableMap<byte[], Region> regions = new TreeMap<>(Arrays::compareUnsigned);
   private final List<StoreFile> mobFiles = new ArrayList<>();
 
   /** A region that served its rows when the snapshot was taken. */
   record Region(KeyRange keys, List<StoreFile> files) {}
 
-  /** A whole HFile, of which a region uses the rows {@code keys}. */
-  record StoreFile(byte[] family, HFileLink link, KeyRange keys, long size) {}
+  /**
+   * A whole HFile, of which a region uses the rows {@code keys}.
+   *
+   * @param name of the file, link or reference in the store's directory
+   * @param isTopHalf whether it is a reference that the manifest describes as the top half
+   */
+  record StoreFile(
+      byte[] family, String name, HFileLink link, KeyRange keys, long size, boolean isTopHalf) {}
 
   SnapshotFiles(Configuration configuration, String snapshotName) throws IOException {
     this.configuration = configuration;
@@ -89,25 +97,31 @@ final class SnapshotFiles {
     checkCoverage(snapshotName);
   }
 
-  /** The named files of the store that {@code change} concerns. */
+  /** The rows {@code keys} of some files of one region, each named as {@code FAMILY/NAME}. */
   SnapshotFiles(
       Configuration configuration,
+      FileSystem fileSystem,
       TableName table,
       String encodedRegion,
-      List<String> fileNames,
-      Operation.UncoverCells change)
+      KeyRange keys,
+      List<String> paths)
       throws IOException {
     this.configuration = configuration;
-    this.fileSystem = CommonFSUtils.getRootDirFileSystem(configuration);
+    this.fileSystem = fileSystem;
     this.table = table;
-    this.schema = TableSchema.ofFamily(change.after());
+    this.schema = null;
     List<StoreFile> files = new ArrayList<>();
-    for (String name : fileNames) {
+    for (String path : paths) {
+      int separator = path.indexOf('/');
       // The region's own range selects its half of a parent's file.
-      var file = SnapshotRegionManifest.StoreFile.newBuilder().setName(name).build();
-      files.add(resolveFile(encodedRegion, change.after().name(), file, change.range()));
+      var file =
+          SnapshotRegionManifest.StoreFile.newBuilder()
+              .setName(path.substring(separator + 1))
+              .build();
+      files.add(
+          resolveFile(encodedRegion, Bytes.toBytes(path.substring(0, separator)), file, keys));
     }
-    regions.put(change.range().start(), new Region(change.range(), files));
+    regions.put(keys.start(), new Region(keys, files));
   }
 
   TableName getTable() {
@@ -115,7 +129,7 @@ final class SnapshotFiles {
   }
 
   TableSchema getSchema() {
-    return schema;
+    return Objects.requireNonNull(schema, "only a snapshot has a schema");
   }
 
   Collection<Region> getRegions() {
@@ -187,7 +201,7 @@ final class SnapshotFiles {
     List<StoreFile> files = new ArrayList<>();
     for (SnapshotRegionManifest.FamilyFiles store : manifest.getFamilyFilesList()) {
       byte[] family = store.getFamilyName().toByteArray();
-      if (schema.findFamily(family).isPresent()) {
+      if (getSchema().findFamily(family).isPresent()) {
         for (SnapshotRegionManifest.StoreFile file : store.getStoreFilesList()) {
           files.add(resolveFile(region.getEncodedName(), family, file, keys));
         }
@@ -202,23 +216,23 @@ final class SnapshotFiles {
       throws IOException {
     if (!StoreFileInfo.isReference(file.getName())) {
       HFileLink link = createLink(table, encodedRegion, family, file.getName());
-      return new StoreFile(family, link, keys, file.getFileSize());
+      return new StoreFile(family, file.getName(), link, keys, file.getFileSize(), false);
     }
     Path parentFile =
         StoreFileInfo.getReferredToFile(new Path("/table/region/family", file.getName()));
     String parentRegion = parentFile.getParent().getParent().getName();
     HFileLink link = createLink(table, parentRegion, family, parentFile.getName());
     KeyRange half = KeyRange.ALL;
+    boolean isTopHalf = false;
     if (file.hasReference()) {
       Reference reference = Reference.convert(file.getReference());
       byte[] splitRow =
           CellUtil.cloneRow(KeyValueUtil.createKeyValueFromKey(reference.getSplitKey()));
-      half =
-          Reference.isTopFileRegion(reference.getFileRegion())
-              ? new KeyRange(splitRow, Cell.EMPTY)
-              : new KeyRange(Cell.EMPTY, splitRow);
+      isTopHalf = Reference.isTopFileRegion(reference.getFileRegion());
+      half = isTopHalf ? new KeyRange(splitRow, Cell.EMPTY) : new KeyRange(Cell.EMPTY, splitRow);
     }
-    return new StoreFile(family, link, keys.intersect(half), file.getFileSize() / 2);
+    return new StoreFile(
+        family, file.getName(), link, keys.intersect(half), file.getFileSize() / 2, isTopHalf);
   }
 
   private void checkCoverage(String snapshotName) throws IOException {

@@ -133,6 +133,7 @@ final class SnapshotPlanner {
     long id =
         Hashing.sha256()
             .newHasher()
+            .putInt(RegionCursor.RULES_VERSION)
             .putUnencodedChars(
                 constant
                     ? storeFile.link().getArchivePath().getName()

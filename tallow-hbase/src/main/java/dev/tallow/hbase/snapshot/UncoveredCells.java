@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
 
 /** Reads the cells that a store's files held beyond their family's former limits. */
 public final class UncoveredCells {
@@ -21,7 +23,15 @@ public final class UncoveredCells {
       Operation.UncoverCells change,
       long ttlTime)
       throws IOException {
-    SnapshotFiles files = new SnapshotFiles(configuration, table, encodedRegion, fileNames, change);
+    String family = Bytes.toString(change.after().name());
+    SnapshotFiles files =
+        new SnapshotFiles(
+            configuration,
+            CommonFSUtils.getRootDirFileSystem(configuration),
+            table,
+            encodedRegion,
+            change.range(),
+            fileNames.stream().map(name -> family + "/" + name).toList());
     CellCursor raw = RegionCursor.open(files, change.range(), Long.MAX_VALUE);
     return new MobCursor(CellResolver.selectUncovered(raw, change, ttlTime), files, Long.MAX_VALUE);
   }

@@ -1,0 +1,44 @@
+package dev.tallow.hbase.snapshot;
+
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellCursors;
+import dev.tallow.common.model.KeyRange;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.hbase.TableName;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the files of one bulk load by the rules of a full. */
+public final class LoadedCells {
+  private LoadedCells() {}
+
+  /**
+   * Returns the cell that HBase prefers for each key. Throws {@link java.io.FileNotFoundException},
+   * also from the cursor, if a file or a MOB value is missing.
+   *
+   * @param paths each as {@code FAMILY/NAME}
+   */
+  public static CellCursor openCursor(
+      Configuration configuration,
+      FileSystem fileSystem,
+      TableName table,
+      String encodedRegion,
+      List<String> paths)
+      throws IOException {
+    SnapshotFiles files =
+        new SnapshotFiles(configuration, fileSystem, table, encodedRegion, KeyRange.ALL, paths);
+    AtomicReference<@Nullable Cell> previous = new AtomicReference<>();
+    CellCursor distinct =
+        CellCursors.filter(
+            RegionCursor.open(files, KeyRange.ALL, Long.MAX_VALUE),
+            cell -> {
+              Cell last = previous.getAndSet(cell);
+              return last == null || Cell.compareKeys(last, cell) != 0;
+            });
+    return new MobCursor(distinct, files, Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,91 @@
+package dev.tallow.hbase.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Closer;
+import dev.tallow.tests.plugin.LocalFiles;
+import dev.tallow.tests.plugin.LocalRegions;
+import java.io.File;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.KeyValue;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Delete;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.Pair;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Reads the snapshot of a closed region, as a full of a disabled table does. */
+class RegionCursorTest {
+  private static final byte[] FAMILY = Bytes.toBytes("f");
+
+  @TempDir File directory;
+  private final Closer resources = Closer.create();
+  private HRegion region;
+
+  @BeforeEach
+  void createRegion() throws IOException {
+    region =
+        LocalRegions.createRegion(
+            directory.toPath(), ColumnFamilyDescriptorBuilder.newBuilder(FAMILY), resources);
+  }
+
+  @AfterEach
+  void closeRegion() throws IOException {
+    resources.close();
+  }
+
+  @Test
+  void compactedFileThatAScannerKeptInTheDirectoryIsIgnored() throws IOException {
+    for (byte[] row : Bytes.toByteArrays(new String[] {"deleted", "live"})) {
+      region.put(new Put(row).addColumn(FAMILY, FAMILY, 1, row));
+    }
+    region.flush(true);
+    region.delete(new Delete(Bytes.toBytes("deleted")));
+    region.flush(true);
+    resources.register(region.getScanner(new Scan().withStartRow(Bytes.toBytes("live"))));
+    region.compact(true);
+    assertThat(readSnapshot()).containsExactly("live/f:f/1=live");
+  }
+
+  @Test
+  void equalKeysOfOneLoadResolveAsInHBase() throws IOException {
+    List<Pair<byte[], String>> request = new ArrayList<>();
+    for (int fileIndex = 0; fileIndex < 8; fileIndex++) {
+      List<KeyValue> cells = new ArrayList<>();
+      for (byte row = 0; row < 8 - fileIndex / 2; row++) {
+        cells.add(new KeyValue(new byte[] {row}, FAMILY, FAMILY, 1, Bytes.toBytes(fileIndex)));
+      }
+      request.add(writeFile("file" + fileIndex, cells));
+    }
+    region.bulkLoadHFiles(request, true, null);
+    List<String> expected = LocalFiles.scanCells(region, new Scan());
+    assertThat(readSnapshot()).hasSize(8).isEqualTo(expected);
+  }
+
+  @Test
+  void cellsOfAnotherFamilyAreKeptInTheFamilyOfTheirStore() throws IOException {
+    KeyValue cell = new KeyValue(FAMILY, Bytes.toBytes("data"), FAMILY, 1, FAMILY);
+    region.bulkLoadHFiles(List.of(writeFile("file", List.of(cell))), true, null);
+    assertThat(readSnapshot()).containsExactly("f/f:f/1=f");
+  }
+
+  private Pair<byte[], String> writeFile(String name, List<KeyValue> cells) throws IOException {
+    Path path = new Path(new Path(directory.toURI()), name);
+    return new Pair<>(
+        FAMILY, LocalFiles.writeFile(region.getReadOnlyConfiguration(), path, cells).toString());
+  }
+
+  private List<String> readSnapshot() throws IOException {
+    region.close();
+    return LocalFiles.readPuts(LocalSnapshots.readSnapshot(region));
+  }
+}

@@ -1,0 +1,133 @@
+package dev.tallow.hbase.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.Closer;
+import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.tests.plugin.LocalFiles;
+import dev.tallow.tests.plugin.LocalRegions;
+import java.io.File;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.apache.hadoop.fs.FileUtil;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.KeyValue;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.Pair;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Compares the logged cells of a bulk load with what a real region serves after it. */
+class BulkLoadFilesTest {
+  private static final byte[] FAMILY = Bytes.toBytes("f");
+
+  @TempDir File directory;
+  private final Closer resources = Closer.create();
+  private HRegion region;
+
+  @AfterEach
+  void closeRegion() throws IOException {
+    resources.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,3", "3,1", "1,1"})
+  void equalKeysOfTwoFilesResolveAsInHBase(int firstRowStep, int secondRowStep) throws IOException {
+    createRegion(false);
+    List<String> logged =
+        loadFiles(
+            writeFile(createCells("f", firstRowStep, "one")),
+            writeFile(createCells("f", secondRowStep, "two")));
+    assertThat(logged).hasSize(12).isEqualTo(LocalFiles.scanCells(region, new Scan()));
+  }
+
+  @Test
+  void mobReferencesAreLoggedAsTheirValues() throws IOException {
+    createRegion(true);
+    region.put(new Put(FAMILY).addColumn(FAMILY, FAMILY, 1, Bytes.toBytes("large value")));
+    region.flush(true);
+    Path stored = region.getStore(FAMILY).getStorefiles().iterator().next().getPath();
+    Path copy = createPath();
+    var fileSystem = region.getFilesystem();
+    FileUtil.copy(fileSystem, stored, fileSystem, copy, false, region.getReadOnlyConfiguration());
+    assertThat(loadFiles(copy)).containsExactly("f/f:f/1=large value");
+  }
+
+  @Test
+  void cellsOfAnotherFamilyAreLoggedInTheFamilyOfTheirStore() throws IOException {
+    createRegion(false);
+    assertThat(loadFiles(writeFile(createCells("data", 12, "v")))).containsExactly("r11/f:q/1=v");
+  }
+
+  @Test
+  void rowWithSeveralFamiliesInOneFileIsReported() throws IOException {
+    createRegion(false);
+    Path file = writeFile(List.of(createCell("r", "f", "z", "v"), createCell("r", "gg", "a", "v")));
+    assertThatThrownBy(() -> loadFiles(file))
+        .isInstanceOf(CorruptObjectException.class)
+        .hasMessageContaining("row r has cells of several family names");
+  }
+
+  private void createRegion(boolean isMob) throws IOException {
+    region =
+        LocalRegions.createRegion(
+            directory.toPath(),
+            ColumnFamilyDescriptorBuilder.newBuilder(FAMILY)
+                .setMobEnabled(isMob)
+                .setMobThreshold(1),
+            resources);
+  }
+
+  private static List<KeyValue> createCells(String family, int rowStep, String value) {
+    return IntStream.range(0, 12)
+        .filter(index -> (index + 1) % rowStep == 0)
+        .mapToObj(index -> createCell("r%02d".formatted(index), family, "q", value))
+        .toList();
+  }
+
+  private static KeyValue createCell(String row, String family, String qualifier, String value) {
+    return new KeyValue(
+        Bytes.toBytes(row),
+        Bytes.toBytes(family),
+        Bytes.toBytes(qualifier),
+        1,
+        Bytes.toBytes(value));
+  }
+
+  private Path createPath() {
+    return new Path(new Path(directory.toURI()), UUID.randomUUID().toString());
+  }
+
+  private Path writeFile(List<KeyValue> cells) throws IOException {
+    return LocalFiles.writeFile(region.getReadOnlyConfiguration(), createPath(), cells);
+  }
+
+  /** Loads {@code files} with one request, and returns the puts that capture logs. */
+  private List<String> loadFiles(Path... files) throws IOException {
+    List<Pair<byte[], String>> request = new ArrayList<>();
+    for (Path file : files) {
+      request.add(new Pair<>(FAMILY, file.toString()));
+    }
+    List<String> names =
+        region.bulkLoadHFiles(request, true, null).get(FAMILY).stream()
+            .map(path -> "f/" + path.getName())
+            .toList();
+    var info = region.getRegionInfo();
+    try (BulkLoadFiles loads = new BulkLoadFiles(region.getReadOnlyConfiguration())) {
+      return LocalFiles.readPuts(
+          loads.openCursor(
+              new BulkLoadReference(info.getTable(), info.getEncodedName(), 9, names)));
+    }
+  }
+}
