@@ -2,6 +2,10 @@ package dev.tallow.common.model;
 
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
+import java.util.AbstractList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -17,6 +21,24 @@ public final class ColumnResets {
     ByteBuffer value = ByteBuffer.allocate(timestamps.length * Long.BYTES);
     value.asLongBuffer().put(timestamps);
     return value.array();
+  }
+
+  /** Whether {@code reset} lists {@code timestamp}. It lists them in descending order. */
+  public static boolean hasSurvivor(Cell reset, long timestamp) {
+    LongBuffer survivors = ByteBuffer.wrap(reset.value()).asLongBuffer();
+    List<Long> view =
+        new AbstractList<>() {
+          @Override
+          public Long get(int index) {
+            return survivors.get(index);
+          }
+
+          @Override
+          public int size() {
+            return survivors.limit();
+          }
+        };
+    return Collections.binarySearch(view, timestamp, Comparator.reverseOrder()) >= 0;
   }
 
   /** Whether {@code cell}, of the column of {@code reset}, is a tombstone that the source lost. */

@@ -171,9 +171,14 @@ public final class CellResolver implements CellCursor {
         || (reset != null && resolver.isLostTombstone(reset, cell))) {
       return false;
     }
-    return reset != null && cell.type() == CellType.PUT && Cell.compareCommitOrder(cell, reset) < 0
-        ? resolver.acceptBeforeReset(reset, cell)
-        : resolver.accept(cell);
+    if (reset == null || cell.type() != CellType.PUT) {
+      return resolver.accept(cell);
+    }
+    int order = Cell.compareCommitOrder(cell, reset);
+    if (order < 0) {
+      return resolver.acceptBeforeReset(reset, cell);
+    }
+    return order == 0 ? resolver.acceptAtReset(reset, cell) : resolver.accept(cell);
   }
 
   private void trackColumn(Cell cell) {

@@ -2,6 +2,7 @@ package dev.tallow.common.resolve;
 
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.ColumnResets;
 import dev.tallow.common.model.TableSchema;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,6 +29,7 @@ final class CommitOrderResolver implements FamilyResolver {
   private final int maxVersions;
   private final VersionCounter versions;
   private final RangeTombstones<Position> familyTombstones = new RangeTombstones<>();
+  private final EntryFamilyTombstones pendingTombstones = new EntryFamilyTombstones();
   private final Map<Long, TreeSet<Position>> familyVersionTombstones = new TreeMap<>();
   private final TreeSet<Position> versionTombstones = new TreeSet<>();
   private final List<Lifetime> lifetimes = new ArrayList<>();
@@ -40,13 +42,17 @@ final class CommitOrderResolver implements FamilyResolver {
   private long timestamp;
   private int survivorCount;
 
-  /** Within one WAL entry, tombstones follow puts. */
+  /** Within one WAL entry, tombstones follow puts, and share the position of survivors. */
   private record Position(long commitTime, long sequenceId, boolean tombstone)
       implements Comparable<Position> {
     private static final Comparator<Position> ORDER =
         Comparator.comparingLong(Position::commitTime)
             .thenComparingLong(Position::sequenceId)
             .thenComparing(Position::tombstone);
+
+    static Position of(Cell cell, boolean tombstone) {
+      return new Position(cell.commitTime(), cell.sequenceId(), tombstone);
+    }
 
     @Override
     public int compareTo(Position other) {
@@ -67,12 +73,15 @@ final class CommitOrderResolver implements FamilyResolver {
 
   @Override
   public void startRow() {
+    pendingTombstones.clear();
     familyTombstones.clear();
     familyVersionTombstones.clear();
   }
 
   @Override
   public void startColumn() {
+    pendingTombstones.drainTombstones(
+        tombstone -> familyTombstones.add(tombstone.timestamp(), Position.of(tombstone, true)));
     versions.reset();
     versionTombstones.clear();
     lifetimes.clear();
@@ -84,15 +93,24 @@ final class CommitOrderResolver implements FamilyResolver {
 
   @Override
   public boolean accept(Cell cell) {
+    return acceptCell(cell, Position.of(cell, cell.type() != CellType.PUT));
+  }
+
+  /** The reset lists the result of its entry, so that entry's tombstones do not apply again. */
+  @Override
+  public boolean acceptAtReset(Cell reset, Cell put) {
+    return ColumnResets.hasSurvivor(reset, put.timestamp())
+        && acceptCell(put, Position.of(put, true));
+  }
+
+  private boolean acceptCell(Cell cell, Position position) {
     if (cell.timestamp() != timestamp) {
       timestamp = cell.timestamp();
       versionTombstones.clear();
       overwrite = END;
     }
-    Position position =
-        new Position(cell.commitTime(), cell.sequenceId(), cell.type() != CellType.PUT);
     switch (cell.type()) {
-      case DELETE_FAMILY -> familyTombstones.add(timestamp, position);
+      case DELETE_FAMILY -> pendingTombstones.addTombstone(cell);
       case DELETE_FAMILY_VERSION ->
           familyVersionTombstones.computeIfAbsent(timestamp, key -> new TreeSet<>()).add(position);
       case DELETE_COLUMN -> raiseFloor(position);

@@ -25,4 +25,9 @@ interface FamilyResolver {
   default boolean acceptBeforeReset(Cell reset, Cell put) {
     return false;
   }
+
+  /** Whether a put of the same WAL entry as {@code reset} is canonical. */
+  default boolean acceptAtReset(Cell reset, Cell put) {
+    return accept(put);
+  }
 }

@@ -52,6 +52,12 @@ final class KeptDeletesResolver implements FamilyResolver {
     return acceptDeleted(put);
   }
 
+  @Override
+  public boolean acceptAtReset(Cell reset, Cell put) {
+    boolean isVisible = visible.acceptAtReset(reset, put);
+    return acceptDeleted(put) || isVisible;
+  }
+
   private boolean acceptDeleted(Cell cell) {
     Cell tombstone = stored.accept(cell) ? tombstones.findLowestMasking(cell) : null;
     return tombstone != null

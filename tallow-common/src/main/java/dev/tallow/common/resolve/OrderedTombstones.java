@@ -8,22 +8,28 @@ import org.jspecify.annotations.Nullable;
 /** The range tombstones over one column under NEW_VERSION_BEHAVIOR: the last of each timestamp. */
 final class OrderedTombstones {
   private final TreeMap<Long, Cell> family = new TreeMap<>();
+  private final EntryFamilyTombstones pending = new EntryFamilyTombstones();
   private final TreeMap<Long, Cell> column = new TreeMap<>();
 
   void startRow() {
+    pending.clear();
     family.clear();
   }
 
   void startColumn() {
+    pending.drainTombstones(tombstone -> family.putIfAbsent(tombstone.timestamp(), tombstone));
     column.clear();
   }
 
   /** Returns whether {@code cell} is a range tombstone. Cells arrive in {@link Cell#ORDER}. */
   boolean add(Cell cell) {
-    if (cell.type() != CellType.DELETE_FAMILY && cell.type() != CellType.DELETE_COLUMN) {
+    if (cell.type() == CellType.DELETE_FAMILY) {
+      pending.addTombstone(cell);
+    } else if (cell.type() == CellType.DELETE_COLUMN) {
+      column.putIfAbsent(cell.timestamp(), cell);
+    } else {
       return false;
     }
-    (cell.type() == CellType.DELETE_FAMILY ? family : column).putIfAbsent(cell.timestamp(), cell);
     return true;
   }
 

@@ -173,7 +173,11 @@ final class OrderedColumns {
       wholeFamily |= PrivateCellUtil.isDeleteFamilyVersion(cell);
       if (PrivateCellUtil.isDeleteFamily(cell)) {
         wholeFamily = true;
-        deletedTimestamp = Math.max(deletedTimestamp, cell.getTimestamp());
+        // HBase applies only the lowest of one edit's family tombstones.
+        deletedTimestamp =
+            deletedTimestamp < 0
+                ? cell.getTimestamp()
+                : Math.min(deletedTimestamp, cell.getTimestamp());
       }
     }
     ScanQueryMatcher matcher =
