@@ -110,8 +110,15 @@ final class RowChange {
   }
 
   private boolean isDiscarded(Cell cell) {
-    Cell reset = resets.get(cell);
+    Cell reset = findReset(cell);
     return reset != null && cell.type() == CellType.PUT && Cell.compareCommitOrder(cell, reset) < 0;
+  }
+
+  /** A reset omits a put at {@link Long#MAX_VALUE}, as HBase's read of one column does. */
+  private @Nullable Cell findReset(Cell cell) {
+    return cell.type() == CellType.PUT && cell.timestamp() == Long.MAX_VALUE
+        ? null
+        : resets.get(cell);
   }
 
   byte[] getRow() {
@@ -156,7 +163,7 @@ final class RowChange {
   }
 
   boolean resetsColumn(Cell cell) {
-    return resets.containsKey(cell);
+    return findReset(cell) != null;
   }
 
   TombstoneIndex getTombstones() {

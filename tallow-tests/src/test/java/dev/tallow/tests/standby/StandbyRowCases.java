@@ -130,6 +130,18 @@ abstract class StandbyRowCases {
     assertThat(tenant.scanStandby()).containsExactly(formatCell(visible));
   }
 
+  @Test
+  void resetKeepsALoadedPutWithTheGreatestTimestamp() throws Exception {
+    ScriptedTenant tenant = createTenant("greatest");
+    Cell earlier = tenant.logCell(PUT, "r1", "d:a", Long.MAX_VALUE);
+    tenant.applyAndCompare();
+    Cell sameStep = tenant.logCell(PUT, "r1", "d:b", Long.MAX_VALUE);
+    tenant.logVersionDelete("r1", "d:a", 100);
+    tenant.logVersionDelete("r1", "d:b", 100);
+    tenant.applyAndCompare();
+    assertThat(tenant.scanStandby()).contains(formatCell(earlier), formatCell(sameStep));
+  }
+
   /** With {@code callCount} 1, the response to the removal of the tombstone is lost. */
   @ParameterizedTest
   @ValueSource(ints = {-1, 1})
