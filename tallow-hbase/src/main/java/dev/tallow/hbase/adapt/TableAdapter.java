@@ -62,6 +62,7 @@ public final class TableAdapter {
       TableDescriptor current, TableDescriptor original, Purpose purpose) throws IOException {
     TableAttributes table = adaptAttributes(original, purpose);
     StoreFileTrackers.copyTrackers(TableAttributes.of(current), table);
+    MobFamilies.keepReferencesReadable(current, table);
     return maybeDisableSanityChecks(table);
   }
 

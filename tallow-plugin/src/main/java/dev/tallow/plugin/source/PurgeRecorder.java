@@ -39,6 +39,7 @@ final class PurgeRecorder extends ForwardingScanner {
   private long retainedSequenceId = Long.MAX_VALUE;
   private long retainedTimestamp = Long.MAX_VALUE;
   private @Nullable PurgeIntent intent;
+  private volatile boolean flushedBeforeCommit;
 
   PurgeRecorder(
       HStore store,
@@ -133,40 +134,75 @@ final class PurgeRecorder extends ForwardingScanner {
     return !Collections.disjoint(request.getFiles(), other.getFiles());
   }
 
-  /** Logs the purge. The output is complete and has not yet replaced the input files. */
-  void logPurge() {
-    if (intent == null) {
+  /**
+   * Logs the purge. The output is complete and has not yet replaced the input files.
+   *
+   * @param completionListener runs when this purge needs {@link #trackFlush} no longer
+   */
+  void logPurge(Runnable completionListener) {
+    PurgeIntent begun = intent;
+    if (begun == null) {
+      completionListener.run();
       return;
     }
+    Hook afterCommit;
     try {
-      Long ageMillis =
-          firstUncoveredWriteTime == null
-              ? null
-              : System.currentTimeMillis() - firstUncoveredWriteTime;
-      intent.marker().withUncoveredAge(ageMillis).appendTo(store.getHRegion());
+      appendMarker(begun);
+      afterCommit = () -> repeatMarker(begun);
     } catch (IOException e) {
       // Without a WAL, the store keeps its input files until the next opening, which logs the
-      // purge.
-      // One during a pause of this server has deleted the intent.
-      recorder.beginPurge(store.getRegionInfo(), intent);
-      runAfterCommit(
-          () -> {
-            recordLoss("a major compaction could not be logged: " + e);
-            endPurge();
-          });
+      // purge. One during a pause of this server has deleted the intent.
+      recorder.beginPurge(store.getRegionInfo(), begun);
+      afterCommit = () -> recordLoss("a major compaction could not be logged: " + e);
+    }
+    Hook action = afterCommit;
+    runAfterCommit(
+        () -> {
+          completionListener.run();
+          Hook.runGuarded(action, this::recordLoss);
+          endPurge();
+        });
+  }
+
+  /**
+   * Notes a flush, after which a snapshot may list the input files although the purge is logged.
+   */
+  void trackFlush() {
+    if (!isCommitted()) {
+      flushedBeforeCommit = true;
+    }
+  }
+
+  /** A full's log may begin after the first marker. Logging a purge twice is harmless. */
+  private void repeatMarker(PurgeIntent begun) throws IOException {
+    if (!flushedBeforeCommit) {
       return;
     }
-    // Renaming the output into the store already commits it.
-    if (store.getStoreEngine().requireWritingToTmpDirFirst()) {
-      endPurge();
-    } else {
-      runAfterCommit(this::endPurge);
+    HRegion region = store.getHRegion();
+    // No marker may follow the region's close marker.
+    region.startRegionOperation();
+    try {
+      appendMarker(begun);
+    } finally {
+      region.closeRegionOperation();
     }
+  }
+
+  private void appendMarker(PurgeIntent begun) throws IOException {
+    Long ageMillis =
+        firstUncoveredWriteTime == null
+            ? null
+            : System.currentTimeMillis() - firstUncoveredWriteTime;
+    begun.marker().withUncoveredAge(ageMillis).appendTo(store.getHRegion());
+  }
+
+  private boolean isCommitted() {
+    return request.getFiles().stream().anyMatch(file -> ((HStoreFile) file).isCompactedAway());
   }
 
   /** HBase has no hook after the commit. */
   private void runAfterCommit(Runnable action) {
-    if (request.getFiles().stream().anyMatch(file -> ((HStoreFile) file).isCompactedAway())) {
+    if (isCommitted()) {
       action.run();
     } else if (!store.getHRegion().isClosed()) {
       CompletableFuture.delayedExecutor(COMMIT_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS)

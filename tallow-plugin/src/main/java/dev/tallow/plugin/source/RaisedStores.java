@@ -34,9 +34,14 @@ final class RaisedStores {
   /** A raise stays pending while the region's descriptor, which may be outdated, lacks it. */
   private void addRaise(PendingRaises.Raise raise, HStore store) {
     FamilyLimits after = FamilyLimits.of(store.getColumnFamilyDescriptor());
-    // A family with a raise lacked NEW_VERSION_BEHAVIOR before.
     boolean ordered = store.getColumnFamilyDescriptor().isNewVersionBehavior();
-    if (ordered && store.getStorefilesCount() > 0) {
+    if (ordered && after.maxVersions() < raise.before().maxVersions()) {
+      Hook.runGuarded(
+          () -> checkDeletedVersions(store),
+          cause -> recorder.recordLoss(store.getTableName(), cause));
+      raises.add(raise);
+    } else if (ordered && store.getStorefilesCount() > 0) {
+      // With any other raise, the family lacked NEW_VERSION_BEHAVIOR before.
       recorder.recordLoss(
           store.getTableName(),
           "family " + after.family() + " had cells when it gained NEW_VERSION_BEHAVIOR");
@@ -52,6 +57,15 @@ final class RaisedStores {
           new StoreMarker(
               raise.before().intersect(other == null ? after : other.before()), after, fileNames));
       raises.add(raise);
+    }
+  }
+
+  private void checkDeletedVersions(HStore store) throws IOException {
+    if (TombstoneSearch.mayHaveVersionTombstone(store.getStorefiles())) {
+      recorder.recordLoss(
+          store.getTableName(),
+          "family %s has NEW_VERSION_BEHAVIOR, and may count deleted versions against its lowered VERSIONS"
+              .formatted(store.getColumnFamilyName()));
     }
   }
 

@@ -1,7 +1,9 @@
 package dev.tallow.plugin.source;
 
+import dev.tallow.plugin.CompactedFiles;
 import dev.tallow.plugin.CompactionOptions;
 import dev.tallow.plugin.FlushProbe;
+import dev.tallow.plugin.LoadedFamilies;
 import dev.tallow.plugin.VersionLimitObserver;
 import java.io.IOException;
 import java.util.Collections;
@@ -64,6 +66,7 @@ final class RegionHooks extends VersionLimitObserver {
 
   private final StoreFileChanges fileChanges;
   private final OrderedColumns orderedColumns;
+  private final CompactedFiles compactedFiles = new CompactedFiles();
   private final boolean hasMetaFamily;
 
   /** The running compactions that began with the hooks off. Requests are compared by identity. */
@@ -94,6 +97,7 @@ final class RegionHooks extends VersionLimitObserver {
   public void preClose(ObserverContext<RegionCoprocessorEnvironment> context, boolean abort) {
     if (!abort) {
       fileChanges.completeRecovery();
+      runIfEnabled(() -> compactedFiles.beginClose(region));
     }
   }
 
@@ -101,6 +105,7 @@ final class RegionHooks extends VersionLimitObserver {
   public void postClose(ObserverContext<RegionCoprocessorEnvironment> context, boolean abort) {
     if (!abort) {
       Hook.runGuarded(fileChanges::endFailedPurges, this::recordLoss);
+      runIfEnabled(() -> compactedFiles.archiveFiles(region));
     }
   }
 
@@ -234,6 +239,12 @@ final class RegionHooks extends VersionLimitObserver {
     return current == null || !current.isDisabled(namespace);
   }
 
+  @Override
+  public void preFlush(
+      ObserverContext<RegionCoprocessorEnvironment> context, FlushLifeCycleTracker tracker) {
+    Hook.runGuarded(fileChanges::trackFlush, this::recordLoss);
+  }
+
   /** Runs after HBase has synced the flushed entries, and before it writes their file. */
   @Override
   public void preFlushScannerOpen(
@@ -248,6 +259,18 @@ final class RegionHooks extends VersionLimitObserver {
       runIfEnabled(current::recordSyncedLengths);
     }
     super.preFlushScannerOpen(context, store, options, tracker);
+  }
+
+  @Override
+  public void postCompactSelection(
+      ObserverContext<RegionCoprocessorEnvironment> context,
+      Store store,
+      List<? extends StoreFile> selected,
+      CompactionLifeCycleTracker tracker,
+      @Nullable CompactionRequest request) {
+    if (request != null) {
+      Hook.runGuarded(() -> fileChanges.trackSelection(store, request), this::recordLoss);
+    }
   }
 
   @Override
@@ -304,6 +327,7 @@ final class RegionHooks extends VersionLimitObserver {
       Hook.runGuarded(
           () -> {
             fileChanges.logPurge(request);
+            compactedFiles.trackFiles(store, request.getFiles());
             if (unobservedCompactions.remove(request) && isEnabled()) {
               recordLoss("a major compaction began while the plugin's hooks were off");
             }
@@ -318,6 +342,12 @@ final class RegionHooks extends VersionLimitObserver {
       throws DoNotRetryIOException {
     if (!isFailbackLoad()) {
       checkFence();
+    }
+    if (isEnabled()) {
+      Hook.runGuarded(
+          () -> LoadedFamilies.checkFiles(region.getReadOnlyConfiguration(), files),
+          DoNotRetryIOException.class,
+          this::recordLoss);
     }
     runIfEnabled(fileChanges::beginLoad);
   }

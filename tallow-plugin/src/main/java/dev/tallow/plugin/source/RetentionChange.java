@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Classifies a schema change. When a family starts to keep more, the cells that become visible are
  * those that no flush or compaction happened to discard, so an agent must read the family's files.
  *
- * @param raisedFamilies the former limits of each family that keeps more, or is empty and gains
- *     NEW_VERSION_BEHAVIOR; empty with {@code invalidation}
+ * @param raisedFamilies the former limits of each family that keeps more, is empty and gains
+ *     NEW_VERSION_BEHAVIOR, or has that and keeps fewer versions; empty with {@code invalidation}
  * @param invalidation why the log will not reproduce the change; null if it will
  */
 record RetentionChange(List<FamilyLimits> raisedFamilies, @Nullable String invalidation) {
@@ -43,11 +43,13 @@ record RetentionChange(List<FamilyLimits> raisedFamilies, @Nullable String inval
       ColumnFamilyDescriptor before = previous.getColumnFamily(after.getName());
       if (before != null
           && ordersEmptyFamily(current.getTableName(), before, after, configuration)) {
-        raised.add(FamilyLimits.of(before));
+        raised.add(FamilyLimits.of(before).intersect(FamilyLimits.of(after)));
       } else if (before != null && !isReproducible(before, after)) {
         return invalidateTable(
             "family " + after.getNameAsString() + " now keeps cells that HBase may have discarded");
-      } else if (before != null && FamilyLimits.of(after).exceeds(FamilyLimits.of(before))) {
+      } else if (before != null
+          && (FamilyLimits.of(after).exceeds(FamilyLimits.of(before))
+              || lowersOrderedVersions(before, after))) {
         raised.add(FamilyLimits.of(before));
       }
     }
@@ -84,6 +86,15 @@ record RetentionChange(List<FamilyLimits> raisedFamilies, @Nullable String inval
     return !before.isNewVersionBehavior()
         && after.isNewVersionBehavior()
         && measureFiles(table, List.of(FamilyLimits.of(before)), configuration) == 0;
+  }
+
+  /**
+   * HBase counts each stored, deleted version against the lower limit, and copies lack those
+   * versions. {@link RaisedStores} checks whether a store has any.
+   */
+  private static boolean lowersOrderedVersions(
+      ColumnFamilyDescriptor before, ColumnFamilyDescriptor after) {
+    return after.isNewVersionBehavior() && after.getMaxVersions() < before.getMaxVersions();
   }
 
   /**

@@ -1,11 +1,13 @@
 package dev.tallow.plugin.source;
 
 import dev.tallow.plugin.source.ServerRecords.LoadIntent;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +20,7 @@ import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.InternalScanner;
 import org.apache.hadoop.hbase.regionserver.RegionServerServices;
+import org.apache.hadoop.hbase.regionserver.Store;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequest;
 import org.apache.hadoop.hbase.util.Pair;
 import org.apache.hadoop.hbase.wal.WALEdit;
@@ -38,6 +41,12 @@ final class StoreFileChanges {
 
   private final Map<CompactionRequest, PurgeRecorder> purges =
       Collections.synchronizedMap(new IdentityHashMap<>());
+
+  /** Each store's smallest read point when its last compaction of all files was selected. */
+  private final Map<String, Long> selectionReadPoints = new ConcurrentHashMap<>();
+
+  /** The purges that are logged and have not yet replaced their input files. */
+  private final Set<PurgeRecorder> committingPurges = ConcurrentHashMap.newKeySet();
 
   /** At least the sequence id of every finished load's marker in this epoch. */
   private volatile long loadSequenceId;
@@ -155,11 +164,19 @@ final class StoreFileChanges {
     recorder.get().endLoad(load.getIntents());
   }
 
+  /** HBase takes a compaction's read point after this, and before {@link #beginCompaction}. */
+  void trackSelection(Store store, CompactionRequest request) {
+    if (request.isAllFiles()) {
+      selectionReadPoints.put(store.getColumnFamilyName(), store.getSmallestReadPoint());
+    }
+  }
+
   /**
    * Returns whether the compaction may drop tombstones. It may not while a load's marker lies above
-   * the purge's limit: the log would then show the loaded cells that those tombstones mask.
+   * the purge's limit: the log would then show the loaded cells that those tombstones mask. Nor may
+   * it if it would retain some of them for a scanner.
    */
-  boolean beginCompaction(HStore store, @Nullable CompactionRequest request) {
+  boolean beginCompaction(HStore store, @Nullable CompactionRequest request) throws IOException {
     completeRecovery();
     if (request == null) {
       return !PurgeRecorder.mustKeepTombstones(store);
@@ -170,6 +187,15 @@ final class StoreFileChanges {
     }
     long limit = PurgeRecorder.computePurgeLimit(store, request);
     if (!loads.isEmpty() || limit < Math.max(loadSequenceId, region.getOpenSeqNum())) {
+      return false;
+    }
+    long readPoint =
+        Math.min(
+            store.getSmallestReadPoint(),
+            selectionReadPoints.getOrDefault(store.getColumnFamilyName(), Long.MAX_VALUE));
+    // No marker describes that purge: at a masked put, HBase also drops the column's older
+    // tombstones that the scanner cannot see yet, and may have done so in an earlier flush.
+    if (TombstoneSearch.mayHaveTombstoneAbove(request.getFiles(), readPoint)) {
       return false;
     }
     purgeLimits.put(request, limit);
@@ -191,8 +217,14 @@ final class StoreFileChanges {
   void logPurge(CompactionRequest request) {
     PurgeRecorder purge = purges.remove(request);
     if (purge != null) {
-      purge.logPurge();
+      committingPurges.add(purge);
+      purge.logPurge(() -> committingPurges.remove(purge));
     }
+  }
+
+  /** Every snapshot of a region that can compact begins with a flush. */
+  void trackFlush() {
+    committingPurges.forEach(PurgeRecorder::trackFlush);
   }
 
   /** Deletes the intents of the closed region's compactions that never reached their commit. */

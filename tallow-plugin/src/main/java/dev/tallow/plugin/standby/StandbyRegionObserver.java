@@ -1,10 +1,13 @@
 package dev.tallow.plugin.standby;
 
+import dev.tallow.plugin.CompactedFiles;
 import dev.tallow.plugin.CompactionOptions;
 import dev.tallow.plugin.FlushProbe;
+import dev.tallow.plugin.LoadedFamilies;
 import dev.tallow.plugin.PluginLinkage;
 import dev.tallow.plugin.VersionLimitObserver;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,6 +44,7 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
 
   private final RegionGate gate = new RegionGate();
   private final CutPin cut = new CutPin();
+  private final CompactedFiles compactedFiles = new CompactedFiles();
   private final Optional<RegionObserver> observer =
       Optional.of(
           GuardedObserver.wrapObserver(
@@ -75,6 +79,11 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
   public void preBulkLoadHFile(
       ObserverContext<RegionCoprocessorEnvironment> context, List<Pair<byte[], String>> files)
       throws IOException {
+    // A promoted copy has a fence too, and gets fulls.
+    if (Fence.findCallerSession() == null && gate.getFence(context.getEnvironment()) != null) {
+      LoadedFamilies.checkFiles(
+          context.getEnvironment().getRegion().getReadOnlyConfiguration(), files);
+    }
     gate.beginWrite(context.getEnvironment());
     cut.beginBulkLoad(context.getEnvironment().getRegion());
   }
@@ -153,8 +162,20 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
   }
 
   @Override
+  public void preClose(ObserverContext<RegionCoprocessorEnvironment> context, boolean aborted) {
+    compactedFiles.beginClose((HRegion) context.getEnvironment().getRegion());
+  }
+
+  @Override
   public void postClose(ObserverContext<RegionCoprocessorEnvironment> context, boolean aborted) {
     cut.releaseAnyCut();
+    if (!aborted) {
+      try {
+        compactedFiles.archiveFiles((HRegion) context.getEnvironment().getRegion());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   @Override
@@ -193,6 +214,9 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
       StoreFile output,
       CompactionLifeCycleTracker tracker,
       @Nullable CompactionRequest request) {
+    if (request != null) {
+      compactedFiles.trackFiles(store, request.getFiles());
+    }
     cut.getLedger()
         .addCompaction(
             context.getEnvironment().getRegion(),

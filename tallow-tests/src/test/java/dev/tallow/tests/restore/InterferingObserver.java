@@ -47,7 +47,8 @@ public final class InterferingObserver
     FIRST_LOAD,
     LOAD_FAILURE,
     LOAD_COMMIT,
-    COMPACTION_COMMIT;
+    COMPACTION_COMMIT,
+    LOGGED_COMPACTION;
 
     Path getFile(Configuration configuration, TableName table) throws IOException {
       String name = table.getNameAsString().replace(':', '.') + "." + this;
@@ -57,6 +58,25 @@ public final class InterferingObserver
     /** Returns the file that appears once the hook blocks. */
     Path getBlockedFile(Configuration configuration, TableName table) throws IOException {
       return getFile(configuration, table).suffix(".blocked");
+    }
+  }
+
+  /** A table's coprocessor, whose hooks follow Tallow's. */
+  public static final class TableObserver implements RegionCoprocessor, RegionObserver {
+    @Override
+    public Optional<RegionObserver> getRegionObserver() {
+      return Optional.of(this);
+    }
+
+    @Override
+    public void postCompact(
+        ObserverContext<RegionCoprocessorEnvironment> context,
+        Store store,
+        StoreFile output,
+        CompactionLifeCycleTracker tracker,
+        CompactionRequest request)
+        throws IOException {
+      blockHook(context, Hook.LOGGED_COMPACTION);
     }
   }
 

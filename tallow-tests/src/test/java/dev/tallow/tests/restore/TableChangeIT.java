@@ -62,7 +62,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Snapshot operations, schema changes and interrupted changes of one table, through to restores and
  * the standby. The source has compressed WALs and multiwal.
  */
-class TableChangeIT extends BulkLoadCases {
+class TableChangeIT extends StoreFileCases {
   private static final byte TAG_TYPE = 70;
   private static final String SERVER = "source-regionserver-1";
 
@@ -96,7 +96,7 @@ class TableChangeIT extends BulkLoadCases {
     TENANTS.put("snapshots", new ComparedTenant(source, client, "snapshots", "t", "other"));
     TENANTS.put("switched", new ComparedTenant(source, client, "switched", "t"));
     TENANTS.put("unmasked", new ComparedTenant(source, client, "unmasked", "t"));
-    createLoadTenants();
+    createStoreFileTenants();
     for (String name :
         List.of("altered", "refused", "loaded", "crashed", "purged", "configured", "labelled")) {
       TENANTS.put(name, new ComparedTenant(source, client, name, "t"));

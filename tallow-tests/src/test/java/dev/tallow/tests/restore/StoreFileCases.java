@@ -1,0 +1,196 @@
+package dev.tallow.tests.restore;
+
+import static dev.tallow.tests.restore.BlockedHooks.endInterference;
+import static dev.tallow.tests.restore.BlockedHooks.startBlocked;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.tallow.tests.Compactions;
+import dev.tallow.tests.plugin.LocalFiles;
+import dev.tallow.tests.restore.InterferingObserver.Hook;
+import java.io.IOException;
+import java.util.List;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.KeyValue;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Delete;
+import org.apache.hadoop.hbase.client.ResultScanner;
+import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.tool.BulkLoadHFiles;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Compactions that meet scanners, splits and fulls, files of another family, and changes of how a
+ * family stores its cells. They share {@link TableChangeIT}'s cluster.
+ */
+abstract class StoreFileCases extends BulkLoadCases {
+  private static final byte[] FAMILY = Bytes.toBytes("a");
+  private static final byte[] QUALIFIER = Bytes.toBytes("q");
+  private static final List<String> ORDERED_TABLES = List.of("deleted", "plain");
+
+  static void createStoreFileTenants() throws IOException {
+    createLoadTenants();
+    for (String name : List.of("split", "scanned", "renamed", "committing", "inlined")) {
+      TENANTS.put(name, new ComparedTenant(source, client, name, "t"));
+    }
+    TENANTS.put("lowered", new ComparedTenant(source, client, "lowered"));
+    for (String table : ORDERED_TABLES) {
+      admin.createTable(
+          TableDescriptorBuilder.newBuilder(TableName.valueOf("lowered", table))
+              .setColumnFamily(createOrderedFamily(3))
+              .build());
+    }
+  }
+
+  @Test
+  void splitDuringAScanRevivesNoCompactedFile() throws Exception {
+    ComparedTenant tenant = TENANTS.get("split");
+    TableName table = tenant.getTable("t");
+    for (String row : List.of("deleted", "live1", "live2", "live3")) {
+      tenant.putCell("t", row, "a", 1);
+    }
+    admin.flush(table);
+    deleteColumn(table, "deleted", 1);
+    admin.flush(table);
+    try (ResultScanner scanner = openScanner(table)) {
+      assertThat(scanner.next()).isNotNull();
+      compactWithoutFlush(table);
+      admin.split(table, Bytes.toBytes("live2"));
+      await().atMost(RestoreClient.TIMEOUT).until(() -> admin.getRegions(table).size() == 2);
+    }
+    assertThat(tenant.recordCut().tables().get("t")).hasSize(3);
+    tenant.assertCopiesEqualSource();
+    tenant.assertNoRebaseline();
+  }
+
+  @Test
+  void compactionDuringAScanLeavesTheTombstonesThatTheCopiesHave() throws Exception {
+    ComparedTenant tenant = TENANTS.get("scanned");
+    TableName table = tenant.getTable("t");
+    for (String row : List.of("covered", "live1", "live2", "live3")) {
+      tenant.putCell("t", row, "a", 50);
+    }
+    deleteColumn(table, "covered", 100);
+    try (ResultScanner scanner = openScanner(table)) {
+      assertThat(scanner.next()).isNotNull();
+      deleteColumn(table, "other", 100);
+      deleteColumn(table, "covered", 40);
+      admin.flush(table);
+      compactWithoutFlush(table);
+    }
+    tenant.putCell("t", "covered", "a", 30);
+    tenant.assertCopiesEqualSource();
+
+    admin.flush(table);
+    compactWithoutFlush(table);
+    tenant.putCell("t", "covered", "a", 20);
+    assertThat(tenant.recordCut().tables().get("t")).hasSize(4);
+    tenant.assertCopiesEqualSource();
+    tenant.assertNoRebaseline();
+  }
+
+  @Test
+  void fullBetweenAPurgeMarkerAndItsCommitLosesNoLaterPut() throws Exception {
+    ComparedTenant tenant = TENANTS.get("committing");
+    TableName table = tenant.getTable("t");
+    admin.modifyTable(
+        TableDescriptorBuilder.newBuilder(admin.getDescriptor(table))
+            .setCoprocessor(InterferingObserver.TableObserver.class.getName())
+            .build());
+    tenant.putCell("t", "live", "a", 50);
+    tenant.putCell("t", "purged", "a", 50);
+    deleteColumn(table, "purged", 100);
+    admin.flush(table);
+    startBlocked(Hook.LOGGED_COMPACTION, table, () -> admin.majorCompact(table, FAMILY)).get();
+    tenant.waitUntilCurrent();
+    TableChangeIT.FIXTURE.runJson("backup", "start", "committing", "--full", "--wait");
+    endInterference(Hook.LOGGED_COMPACTION, table);
+    Compactions.waitUntilIdle(admin, table);
+    tenant.putCell("t", "purged", "a", 50);
+    assertThat(tenant.recordCut().tables().get("t")).hasSize(2);
+    tenant.assertCopiesEqualSource();
+    assertThat(tenant.listEventTypes()).doesNotContain("capture_loss", "chain_mismatch");
+  }
+
+  @Test
+  void fileOfAnotherFamilyIsRefusedAndStaysInPlace() throws Exception {
+    ComparedTenant tenant = TENANTS.get("renamed");
+    tenant.putCell("t", "live", "a", 1);
+    Path directory = getRootPath(".interference/renamed");
+    Path file =
+        LocalFiles.writeFile(
+            source.getConfiguration(),
+            new Path(directory, "a/0"),
+            List.of(new KeyValue(QUALIFIER, Bytes.toBytes("data"), QUALIFIER, 1, QUALIFIER)));
+    BulkLoadHFiles loader = BulkLoadHFiles.create(source.getConfiguration());
+    assertThatThrownBy(() -> loader.bulkLoad(tenant.getTable("t"), directory))
+        .hasStackTraceContaining("has cells of family 'data'");
+    assertThat(fileSystem.exists(file)).isTrue();
+    tenant.loadRows("t", "loaded", 1, "a");
+    tenant.assertCopiesEqualSource();
+    tenant.assertNoRebaseline();
+  }
+
+  @Test
+  void standbyKeepsItsValuesWhenAFamilyLeavesMob() throws Exception {
+    ComparedTenant tenant = TENANTS.get("inlined");
+    TableName table = tenant.getTable("t");
+    tenant.putCell("t", "large", "m", 1);
+    tenant.recordSyncedCut();
+    try (Admin remote = client.getSite().getConnection().getAdmin()) {
+      remote.flush(table);
+    }
+    ColumnFamilyDescriptorBuilder family = RandomHistory.createFamily("m", 1);
+    admin.modifyColumnFamily(table, family.setMobEnabled(true).setMobThreshold(1000).build());
+    Compactions.compactTable(admin, table);
+    Compactions.compactTable(admin, table);
+    admin.modifyColumnFamily(table, family.setMobEnabled(false).build());
+    assertThat(tenant.recordCut().tables().get("t")).containsExactly("large/m:q/1=put large");
+    tenant.assertCopiesEqualSource();
+    tenant.assertNoRebaseline();
+  }
+
+  @Test
+  void lowerLimitUnderNewVersionBehaviorInvalidatesOnlyATableWithDeletedVersions()
+      throws Exception {
+    ComparedTenant tenant = TENANTS.get("lowered");
+    for (String table : ORDERED_TABLES) {
+      tenant.putCell(table, "row", "a", 1);
+      tenant.putCell(table, "row", "a", 2);
+      admin.flush(tenant.getTable(table));
+    }
+    try (Table writer = source.getConnection().getTable(tenant.getTable("deleted"))) {
+      writer.delete(new Delete(Bytes.toBytes("row")).addColumn(FAMILY, QUALIFIER, 2));
+    }
+    for (String table : ORDERED_TABLES) {
+      admin.modifyColumnFamily(tenant.getTable(table), createOrderedFamily(1));
+    }
+    tenant.assertCopiesEqualSource();
+    tenant.assertRebaselinedTables("deleted");
+  }
+
+  private static ColumnFamilyDescriptor createOrderedFamily(int maxVersions) {
+    return RandomHistory.createFamily("a", maxVersions).setNewVersionBehavior(true).build();
+  }
+
+  /** The scan's rows overlap no file that has only deleted rows. */
+  private static ResultScanner openScanner(TableName table) throws IOException {
+    return source
+        .getConnection()
+        .getTable(table)
+        .getScanner(new Scan().withStartRow(Bytes.toBytes("live")).setCaching(1));
+  }
+
+  private static void deleteColumn(TableName table, String row, long timestamp) throws IOException {
+    try (Table writer = source.getConnection().getTable(table)) {
+      writer.delete(new Delete(Bytes.toBytes(row)).addColumns(FAMILY, QUALIFIER, timestamp));
+    }
+  }
+}
