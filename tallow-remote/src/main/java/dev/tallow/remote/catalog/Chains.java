@@ -58,11 +58,14 @@ public final class Chains {
       return netSegments.stream().anyMatch(Segment::lacksProof);
     }
 
-    /** Lists the ranges of cuts at which every table is restorable. */
-    private List<Window> listWindows() {
+    /**
+     * Lists the ranges of cuts at which the tables that {@code selection} accepts are restorable.
+     */
+    private List<Window> listWindows(Predicate<String> selection) {
       List<Window> windows = new ArrayList<>();
       long from = window.from();
-      for (TableGap gap : tableGaps) {
+      for (TableGap gap :
+          tableGaps.stream().filter(other -> selection.test(other.table())).toList()) {
         if (from < gap.from()) {
           windows.add(new Window(from, gap.from() - 1));
         }
@@ -123,7 +126,7 @@ public final class Chains {
     List<Window> windows = new ArrayList<>();
     for (Window window :
         chains.stream()
-            .flatMap(chain -> chain.listWindows().stream())
+            .flatMap(chain -> chain.listWindows(table -> true).stream())
             .sorted(Comparator.comparingLong(Window::from))
             .toList()) {
       int last = windows.size() - 1;
@@ -230,14 +233,8 @@ public final class Chains {
   public static RestorePlan planLatestTable(TenantId tenant, CatalogState state, String table) {
     long cut =
         listChains(state).stream()
-            .mapToLong(
-                chain ->
-                    chain.tableGaps().stream()
-                        .filter(
-                            gap -> gap.table().equals(table) && gap.contains(chain.window().to()))
-                        .mapToLong(gap -> gap.from() - 1)
-                        .min()
-                        .orElse(chain.window().to()))
+            .flatMap(chain -> chain.listWindows(table::equals).stream())
+            .mapToLong(Window::to)
             .max()
             .orElse(state.logEnd());
     return planRestore(tenant, state, cut, table::equals);

@@ -201,6 +201,10 @@ class NetSegmentsTest {
         .hasMessageContaining("not yet restorable");
     assertThatThrownBy(() -> Chains.planRestore(TENANT, fixture.catalog.refresh(), segment.to()))
         .isInstanceOf(RefusedException.class);
+    assertThat(
+            Chains.planLatestTable(TENANT, fixture.catalog.refresh(), RepositoryFixture.TABLE)
+                .cut())
+        .isEqualTo(segment.from());
   }
 
   @ParameterizedTest
