@@ -6,4 +6,4 @@
 - **Fix.** Loads are read through `RegionCursor`, as fulls are, and it has HBase's order. HBase's own choice can still change without a write, when a split or a minor compaction treats the two files differently.
 - **Cost.** A load's reader opens two streams for each file instead of one.
 - **Test.** `BulkLoadFilesTest.equalKeysOfTwoFilesResolveAsInHBase` and `RegionCursorTest.equalKeysOfOneLoadResolveAsInHBase`. It failed without the fix.
-- **The tester's case** has not been run again yet.
+- **The tester's case** passed on a cluster, in one run.

@@ -6,4 +6,4 @@
 - **Fix.** `LoadedCells` resolves them with the `MobCursor` of fulls. A missing value invalidates the table.
 - **Cost.** One read of a MOB file for each loaded reference.
 - **Test.** `BulkLoadFilesTest.mobReferencesAreLoggedAsTheirValues`. It failed without the fix.
-- **The tester's case** has not been run again yet.
+- **The tester's case** passed on a cluster, in one run.

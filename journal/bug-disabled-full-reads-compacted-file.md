@@ -6,4 +6,4 @@
 - **Fix.** `RegionCursor` applies that rule. The plugin also archives such files when a region closes.
 - **Cost.** The ids of a full's source files changed, so that no re-baseline shares misread rows. The first re-baseline after the upgrade reads every row.
 - **Test.** `RegionCursorTest.compactedFileThatAScannerKeptInTheDirectoryIsIgnored`. It failed without the fix.
-- **The tester's case** has not been run again yet.
+- **The tester's case** passed on a cluster, in one run.

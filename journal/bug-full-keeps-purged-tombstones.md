@@ -6,4 +6,4 @@
 - **Fix.** A snapshot begins with a flush. If one arrives between the marker and the commit, `PurgeRecorder` logs the purge again after the commit. The intent now stays until then, so a crash repeats it too.
 - **Cost.** One more marker in that case. If the region closes in the 50 ms before that marker, the table is invalidated.
 - **Test.** `StoreFileCases.fullBetweenAPurgeMarkerAndItsCommitLosesNoLaterPut`. It failed without the fix.
-- **The tester's case** has not been run again yet.
+- **The tester's case** passed on a cluster, in one run.

@@ -6,4 +6,4 @@
 - **Fix.** A family of an existing copy that has `IS_MOB` keeps it, with the greatest threshold (`MobFamilies`). The override is recorded in the descriptor, so restores and failbacks undo it.
 - **Cost.** The standby's descriptor differs from the source's in those two attributes, also after a promotion.
 - **Test.** `StoreFileCases.standbyKeepsItsValuesWhenAFamilyLeavesMob`. It failed without the fix.
-- **The tester's case** has not been run again yet.
+- **The tester's case** passed on a cluster, in one run.

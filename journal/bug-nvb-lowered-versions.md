@@ -6,4 +6,4 @@
 - **Fix.** As each region reopens, `RaisedStores` searches that store for a version tombstone, and invalidates the table if it finds one.
 - **Cost.** A table full in that case, if a search exceeds 5 s, or beyond the bounds of a raised limit. The search delays the opening.
 - **Test.** `StoreFileCases.lowerLimitUnderNewVersionBehaviorInvalidatesOnlyATableWithDeletedVersions`. It failed without the fix.
-- **The tester's case** has not been run again yet.
+- **The tester's case** passed on a cluster, in one run.

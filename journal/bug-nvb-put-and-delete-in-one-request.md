@@ -6,4 +6,4 @@
 - **Fix.** `CommitOrderResolver.acceptAtReset` takes the reset's list as the result of its WAL entry. That also corrects restores from log that is already stored.
 - **Cost.** None.
 - **Test.** `OrderedRequestsTest`, which compares random requests with a real region. It failed without the fix.
-- **The tester's case** has not been run again yet.
+- **The tester's case** passed on a cluster, in one run.

@@ -6,4 +6,4 @@
 - **Fix.** The resolvers select family tombstones as HBase does (`EntryFamilyTombstones`), and the plugin's resets list the versions above the lowest one.
 - **Cost.** None.
 - **Test.** `OrderedRequestsTest`, for the log and for a full. It failed without the fix.
-- **The tester's case** has not been run again yet.
+- **The tester's case** passed on a cluster, in one run.

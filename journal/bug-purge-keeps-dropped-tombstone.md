@@ -6,4 +6,4 @@
 - **Fix.** A major compaction that would retain a tombstone for a scanner now keeps all tombstones, and logs no purge. A dropped tombstone thus always ends together with the one that covers it. Describing the dropped ones instead needs a new marker, and a second implementation of masking in every compaction.
 - **Cost.** In that case the tenant's older tombstones stay until the next major compaction, so they still hide backdated puts, which stock HBase would show. While a scanner is older than an input file, the compaction first reads that file for at most 5 s.
 - **Test.** `StoreFileCases.compactionDuringAScanLeavesTheTombstonesThatTheCopiesHave`. It failed without the fix.
-- **The tester's case** has not been run again yet.
+- **The tester's case** passed on a cluster, in one run.

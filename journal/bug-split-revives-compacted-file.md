@@ -6,4 +6,4 @@
 - **Fix.** `CompactedFiles` archives those files when the region closes, at both sites. That also covers merges and clones. After a crash, HBase opens the region again before a split, which removes them.
 - **Cost.** One NameNode call for each file that is compacted and not yet archived when a region begins to close.
 - **Test.** `StoreFileCases.splitDuringAScanRevivesNoCompactedFile`. It failed without the fix.
-- **The tester's case** has not been run again yet.
+- **The tester's case** passed on a cluster, in one run.

@@ -6,4 +6,4 @@
 - **Fix.** `RowChange` applies no reset to such a put, as the resolver of restores already did.
 - **Cost.** None.
 - **Test.** `StandbyRowCases.resetKeepsALoadedPutWithTheGreatestTimestamp`. It failed without the fix.
-- **The tester's case** has not been run again yet.
+- **The tester's case** passed on a cluster, in one run.
