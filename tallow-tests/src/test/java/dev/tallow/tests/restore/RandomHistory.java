@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import com.google.common.io.Closer;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.hbase.HBaseSite;
@@ -29,6 +30,7 @@ import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
@@ -122,20 +124,45 @@ final class RandomHistory {
 
   /** Applies one mutation to each row and family, {@code roundCount} times. */
   void mutate(int roundCount) throws IOException, InterruptedException {
+    mutate(roundCount, 1);
+  }
+
+  /** Sends {@code mutationCount} mutations of each row and family in one request. */
+  void mutate(int roundCount, int mutationCount) throws IOException, InterruptedException {
     try (Table table = connection.getTable(name)) {
       for (int round = 0; round < roundCount; round++) {
         for (ColumnFamilyDescriptor family : table.getDescriptor().getColumnFamilies()) {
           List<Mutation> batch = new ArrayList<>();
           for (int row = 0; row < ROW_COUNT; row++) {
             if (!unstableStores.contains(formatRow(row) + "/" + family.getNameAsString())) {
-              batch.add(createMutation(formatRow(row), family));
+              for (int index = 0; index < mutationCount; index++) {
+                batch.add(createMutation(formatRow(row), family));
+              }
             }
           }
           table.batch(batch, new Object[batch.size()]);
         }
       }
     }
+    if (mutationCount > 1) {
+      recordStep("(requests of " + mutationCount + ")");
+    }
     recordWrite();
+  }
+
+  /** Mutates, flushes and compacts while each region has a scanner from before those mutations. */
+  void compactDuringScans(Admin admin) throws IOException, InterruptedException {
+    try (Closer resources = Closer.create()) {
+      Table table = resources.register(connection.getTable(name));
+      for (RegionInfo region : admin.getRegions(name)) {
+        Scan scan = new Scan().withStartRow(region.getStartKey()).setCaching(1);
+        resources.register(table.getScanner(scan)).next();
+      }
+      recordStep("SCAN");
+      mutate(3);
+      flush(admin);
+      compact(admin);
+    }
   }
 
   /** Bulk-loads one put into some rows of {@code family}. */

@@ -137,6 +137,17 @@ class RestoreDifferentialIT {
     history.truncate(admin);
     history.mutate(3);
     recordCut("truncated");
+
+    history.mutate(3, 3);
+    recordCut("batched");
+    history.flush(admin);
+    history.compactDuringScans(admin);
+    history.mutate(2, 2);
+    recordCut("scanned");
+    history.flush(admin);
+    history.compact(admin);
+    history.mutate(2, 3);
+    recordCut("purged");
   }
 
   /** Scans the quiescent source, and compares the standby once it has reached that time. */
