@@ -94,19 +94,20 @@ public final class TenantQueue implements TenantSpool {
   @Override
   public SpoolState register(OptionalLong recordedIncarnation) throws IOException {
     return commit(
-        state ->
-            state.tenant() != null
-                ? List.of()
-                : List.of(
-                    new SpoolChange.Register(
-                        new TenantId(
-                            name,
-                            recordedIncarnation.orElse(0) > state.lastIncarnation()
-                                ? recordedIncarnation.getAsLong()
-                                : Longs.max(
-                                    clock.millis(),
-                                    state.sealedTo(),
-                                    state.lastIncarnation() + 1)))));
+        state -> {
+          if (state.tenant() != null) {
+            return List.of();
+          }
+          long incarnation =
+              recordedIncarnation.orElse(0) > state.lastIncarnation()
+                  ? recordedIncarnation.getAsLong()
+                  : Longs.max(clock.millis(), state.sealedTo(), state.lastIncarnation() + 1);
+          SpoolChange register = new SpoolChange.Register(new TenantId(name, incarnation));
+          // A mode that was set after a drop belongs to the dropped tenant.
+          return state.lastIncarnation() == 0 || state.mode() == SpoolState.Mode.ACTIVE
+              ? List.of(register)
+              : List.of(register, new SpoolChange.SetMode(SpoolState.Mode.ACTIVE));
+        });
   }
 
   @Override

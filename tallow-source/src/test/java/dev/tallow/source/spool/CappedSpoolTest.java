@@ -7,8 +7,10 @@ import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.model.TimedOperation;
 import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.ObjectStore;
@@ -35,6 +37,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CappedSpoolTest {
@@ -372,5 +375,27 @@ class CappedSpoolTest {
     assertThat(state.queue())
         .extracting(queued -> queued.segment().dropsNamespace())
         .containsExactly(false, true, false);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REMOVED", "PAUSED"})
+  void recreatedNamespaceDoesNotInheritAModeThatWasSetAfterTheDrop(SpoolState.Mode mode)
+      throws IOException {
+    TenantSpool queue = spool.open("acme");
+    long from = queue.register().sealedTo();
+    long to = time.addAndGet(10);
+    queue.append(
+        new Segment(
+            from,
+            to,
+            List.of(),
+            List.of(new TimedOperation(to, new Operation.DropNamespace())),
+            null));
+    queue.setMode(mode);
+    seal(queue);
+
+    SpoolState state = newAgent().open("acme").refresh();
+    assertThat(state.mode()).isEqualTo(SpoolState.Mode.ACTIVE);
+    assertThat(state.getRetainedBytes()).isPositive();
   }
 }
