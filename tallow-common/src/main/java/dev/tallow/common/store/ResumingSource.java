@@ -1,11 +1,10 @@
-package dev.tallow.remote.image;
+package dev.tallow.common.store;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.KeyRange;
-import dev.tallow.common.store.SortedRun;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;

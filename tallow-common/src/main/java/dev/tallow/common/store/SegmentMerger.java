@@ -2,7 +2,6 @@ package dev.tallow.common.store;
 
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
-import dev.tallow.common.model.CellCursors;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Segment;
@@ -16,6 +15,9 @@ import java.util.TreeMap;
 
 /** Merges consecutive segments into one, whose parts have disjoint key ranges. Keeps every cell. */
 public final class SegmentMerger {
+  private static final long DEFAULT_MAX_OPEN_BYTES = 100L << 20;
+
+  private final long maxOpenBytes;
   private final ObjectStore store;
   private final String directory;
   private final RunFormat format;
@@ -28,6 +30,14 @@ public final class SegmentMerger {
 
   /** Reads the segments' parts from {@code directory}. */
   public SegmentMerger(ObjectStore store, String directory, RunFormat format) {
+    this(store, directory, format, DEFAULT_MAX_OPEN_BYTES);
+  }
+
+  /**
+   * Runs whose open blocks would exceed {@code maxOpenBytes} raw bytes are merged on disk first.
+   */
+  public SegmentMerger(ObjectStore store, String directory, RunFormat format, long maxOpenBytes) {
+    this.maxOpenBytes = maxOpenBytes;
     this.store = store;
     this.directory = directory;
     this.format = format;
@@ -43,17 +53,17 @@ public final class SegmentMerger {
   }
 
   /**
-   * Returns the longest prefix of {@code segments} whose merge has blocks of at most {@code
-   * maxRawBytes} open at once, but at least two segments. A merge decodes one block of each run.
+   * Returns the longest prefix of {@code segments} whose merge needs no disk, but at least two
+   * segments. A merge decodes one block of each run.
    */
-  public List<Segment> selectPrefix(List<Segment> segments, long maxRawBytes) throws IOException {
+  public List<Segment> selectPrefix(List<Segment> segments) throws IOException {
     Map<String, Long> openBytesByTable = new HashMap<>();
     for (int index = 0; index < segments.size(); index++) {
       for (Map.Entry<String, List<LogPart>> table :
           listPartsByTable(segments.subList(index, index + 1)).entrySet()) {
         long openBytes =
             openBytesByTable.merge(table.getKey(), computeOpenBytes(table.getValue()), Long::sum);
-        if (openBytes > maxRawBytes && index >= 2) {
+        if (openBytes > maxOpenBytes && index >= 2) {
           return segments.subList(0, index);
         }
       }
@@ -62,12 +72,7 @@ public final class SegmentMerger {
   }
 
   private static long computeOpenBytes(List<LogPart> parts) {
-    long blockBytes =
-        parts.stream()
-            .flatMap(part -> part.blocks().stream())
-            .mapToLong(RunFormat.Block::rawBytes)
-            .max()
-            .orElse(0);
+    long blockBytes = parts.stream().mapToLong(LogPart::maxBlockBytes).max().orElse(0);
     return blockBytes * arrangeRuns(parts).size();
   }
 
@@ -84,11 +89,16 @@ public final class SegmentMerger {
   /** Passes every cell of {@code segments} to {@code sink}. */
   public void readCells(List<Segment> segments, CellSink sink) throws IOException {
     for (Map.Entry<String, List<LogPart>> table : listPartsByTable(segments).entrySet()) {
-      List<CellCursor> cursors = new ArrayList<>();
-      for (SortedRun run : arrangeRuns(table.getValue())) {
-        cursors.add(run.read(KeyRange.ALL));
-      }
-      try (CellCursor cells = CellCursors.merge(cursors)) {
+      try (SpillFile spill = new SpillFile();
+          CellCursor cells =
+              new TableLog(
+                      table.getValue(),
+                      KeyRange.ALL,
+                      format,
+                      spill,
+                      maxOpenBytes,
+                      Integer.MAX_VALUE)
+                  .read(KeyRange.ALL)) {
         for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
           sink.accept(table.getKey(), cell);
         }

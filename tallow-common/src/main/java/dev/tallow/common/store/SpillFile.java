@@ -1,7 +1,6 @@
-package dev.tallow.remote.image;
+package dev.tallow.common.store;
 
 import com.google.common.io.Closer;
-import dev.tallow.common.store.ObjectStore;
 import java.io.Closeable;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Temporary objects in one local file. The file is unlinked as soon as it is open, so a killed
  * process leaves nothing behind.
  */
-final class SpillFile implements ObjectStore, Closeable {
+public final class SpillFile implements ObjectStore, Closeable {
   private final Map<String, Extent> extents = new HashMap<>();
   private @Nullable RandomAccessFile file;
 
@@ -26,7 +25,7 @@ final class SpillFile implements ObjectStore, Closeable {
   private record Extent(long offset, int length) {}
 
   /** Returns another file, which may be closed earlier and is closed with this one. */
-  synchronized SpillFile createChild() {
+  public synchronized SpillFile createChild() {
     SpillFile child = new SpillFile();
     children.register(child);
     return child;

@@ -1,12 +1,9 @@
-package dev.tallow.remote.image;
+package dev.tallow.common.store;
 
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellCursors;
 import dev.tallow.common.model.KeyRange;
-import dev.tallow.common.store.LogPart;
-import dev.tallow.common.store.RunFormat;
-import dev.tallow.common.store.SortedRun;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,11 +20,11 @@ import org.jspecify.annotations.Nullable;
  * each. The smallest runs beyond that are merged once, into a spill file. Threads that read at the
  * same time share that work.
  */
-final class TableLog {
+public final class TableLog {
   /** A small part has one block, which every key range would decode again. */
   private static final int MAX_FAN_IN = 32;
 
-  /** A larger block is one huge cell, which no merge shrinks, or stands for a whole part. */
+  /** A larger block is one huge cell, which no merge shrinks. */
   private static final long MAX_BLOCK_BYTES = 4 << 20;
 
   private static final long SPILL_BLOCK_BYTES = 256 << 10;
@@ -40,12 +37,23 @@ final class TableLog {
   private final List<Node> roots;
   private final ResumingSource resumingSource;
 
-  /** A cursor or a merge holds blocks of at most {@code maxBlockBytes} raw bytes in all. */
-  TableLog(
+  /** A cursor or a merge holds two blocks, or more of at most {@code maxBlockBytes} raw bytes. */
+  public TableLog(
       List<LogPart> parts, KeyRange span, RunFormat format, SpillFile spill, long maxBlockBytes) {
+    this(parts, span, format, spill, maxBlockBytes, MAX_FAN_IN);
+  }
+
+  /** A log that is read only once needs no limit on {@code maxFanIn}, the number of open runs. */
+  TableLog(
+      List<LogPart> parts,
+      KeyRange span,
+      RunFormat format,
+      SpillFile spill,
+      long maxBlockBytes,
+      int maxFanIn) {
     this.format = format;
     this.spill = spill;
-    roots = planMerges(arrangeParts(parts, span), maxBlockBytes);
+    roots = planMerges(arrangeParts(parts, span), maxBlockBytes, maxFanIn);
     resumingSource = new ResumingSource(this::read);
   }
 
@@ -58,8 +66,7 @@ final class TableLog {
       if (whole.range().overlaps(span)) {
         SortedRun.Piece piece = whole.restrict(span);
         pieces.add(piece);
-        blockSizes.put(
-            piece, part.blocks().stream().mapToLong(RunFormat.Block::rawBytes).max().orElseThrow());
+        blockSizes.put(piece, part.maxBlockBytes());
       }
     }
     return SortedRun.arrange(pieces).stream()
@@ -69,45 +76,47 @@ final class TableLog {
                 new Node(
                     List.of(),
                     run,
-                    Math.min(
-                        MAX_BLOCK_BYTES,
-                        run.pieces().stream()
-                            .mapToLong(piece -> blockSizes.getOrDefault(piece, 0L))
-                            .max()
-                            .orElseThrow())))
+                    run.pieces().stream()
+                        .mapToLong(piece -> blockSizes.getOrDefault(piece, 0L))
+                        .max()
+                        .orElseThrow()))
         .toList();
   }
 
   /** Merges the first nodes until the others fit. A merged run joins the end of the queue. */
-  private List<Node> planMerges(List<Node> runs, long maxBlockBytes) {
+  private List<Node> planMerges(List<Node> runs, long maxBlockBytes, int maxFanIn) {
     Deque<Node> nodes = new ArrayDeque<>(runs);
     long excessBytes = runs.stream().mapToLong(node -> node.blockBytes).sum() - maxBlockBytes;
-    int excessCount = runs.size() - MAX_FAN_IN;
+    long excessCount = (long) runs.size() - maxFanIn;
     while (nodes.size() > 1 && (excessBytes > 0 || excessCount > 0)) {
       List<Node> group = new ArrayList<>();
       long groupBytes = 0;
-      excessBytes += SPILL_BLOCK_BYTES;
+      long mergedBlockBytes = SPILL_BLOCK_BYTES;
       while (group.size() < 2
           || (!nodes.isEmpty()
-              && group.size() < MAX_FAN_IN
+              && group.size() < maxFanIn
               && groupBytes + nodes.element().blockBytes <= maxBlockBytes
-              && (groupBytes < excessBytes || excessCount > 0))) {
-        groupBytes += nodes.element().blockBytes;
-        group.add(nodes.remove());
+              && (groupBytes < excessBytes + mergedBlockBytes || excessCount > 0))) {
+        Node node = nodes.remove();
+        group.add(node);
+        groupBytes += node.blockBytes;
+        if (node.blockBytes > MAX_BLOCK_BYTES) {
+          mergedBlockBytes = Math.max(mergedBlockBytes, node.blockBytes);
+        }
       }
-      nodes.add(new Node(group, null, SPILL_BLOCK_BYTES));
-      excessBytes -= groupBytes;
+      nodes.add(new Node(group, null, mergedBlockBytes));
+      excessBytes -= groupBytes - mergedBlockBytes;
       excessCount -= group.size();
     }
     return List.copyOf(nodes);
   }
 
-  CellCursor read(KeyRange range) throws IOException {
+  public CellCursor read(KeyRange range) throws IOException {
     return mergeNodes(roots, range);
   }
 
   /** As {@link #read}, for a caller that will probably read the following rows next. */
-  CellCursor readSequentially(KeyRange range) throws IOException {
+  public CellCursor readSequentially(KeyRange range) throws IOException {
     return resumingSource.read(range);
   }
 

@@ -82,14 +82,15 @@ public final class LogCompactor {
     }
     Storage storage = catalog.getStorage();
     SegmentMerger merger =
-        new SegmentMerger(storage.objects(), catalog.getDirectory(), storage.getRunFormat(tenant));
+        new SegmentMerger(
+            storage.objects(),
+            catalog.getDirectory(),
+            storage.getRunFormat(tenant),
+            heapBytes / HEAP_DIVISOR / settings.get().get(CatalogSettings.COMPACTION_THREADS));
     List<Segment> group;
     Segment merged;
     try {
-      group =
-          merger.selectPrefix(
-              tier,
-              heapBytes / HEAP_DIVISOR / settings.get().get(CatalogSettings.COMPACTION_THREADS));
+      group = merger.selectPrefix(tier);
       merged =
           merger.merge(
               group,

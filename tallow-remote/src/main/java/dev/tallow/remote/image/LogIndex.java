@@ -77,7 +77,7 @@ final class LogIndex {
       return parts;
     }
     List<RunFormat.Block> summaries = parts.stream().map(LogIndex::summarizeBlocks).toList();
-    return LogPart.splitByTable(
+    RunFormat.Reader reader =
         new RunFormat.Reader() {
           @Override
           public List<RunFormat.Block> getBlocks() {
@@ -88,9 +88,12 @@ final class LogIndex {
           public CellCursor read(String table, KeyRange range) throws IOException {
             return opener.open(directory, object).read(table, range);
           }
-        },
-        from,
-        to);
+        };
+    return parts.stream()
+        .map(
+            part ->
+                new LogPart(reader, List.of(summarizeBlocks(part)), part.maxBlockBytes(), from, to))
+        .toList();
   }
 
   private static RunFormat.Block summarizeBlocks(LogPart part) {

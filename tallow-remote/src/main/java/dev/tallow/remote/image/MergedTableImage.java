@@ -11,6 +11,8 @@ import dev.tallow.common.model.SourceFile;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.resolve.MaskedCells;
 import dev.tallow.common.store.LogPart;
+import dev.tallow.common.store.SpillFile;
+import dev.tallow.common.store.TableLog;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -7,6 +7,7 @@ import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TimedOperation;
 import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.SpillFile;
 import dev.tallow.common.store.Storage;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.RestorePlan;
