@@ -1,7 +1,6 @@
 package dev.tallow.cli;
 
 import dev.tallow.common.config.ConfigException;
-import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.operations.access.Actor;
 import dev.tallow.operations.access.Tokens;
@@ -9,9 +8,7 @@ import dev.tallow.rpc.api.ApiClient;
 import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.TokenView;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -102,27 +99,9 @@ final class TokenCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      String path = ApiClient.formatPath("/v1/tokens/%s/revoke", name);
-      List<TokenView> revoked = new ArrayList<>();
-      List<String> failures = new ArrayList<>();
-      for (ApiClient site : List.of(getRemoteApi(), getSourceApi())) {
-        try {
-          revoked.add(site.post(path, Map.of(), ApiClient.DEFAULT_TIMEOUT, TokenView.class));
-        } catch (IOException | ApiException e) {
-          if (!(e instanceof ApiException api && api.getStatusCode() == ApiException.NOT_FOUND)) {
-            failures.add(e.getMessage());
-          }
-        }
-      }
-      if (!failures.isEmpty()) {
-        throw new IOException(
-            "token %s may still be valid at %d of 2 sites: %s. Repeat the command"
-                .formatted(name, failures.size(), String.join("; ", failures)));
-      }
-      if (revoked.isEmpty()) {
-        throw new RefusedException("unknown token " + name + "; run 'tallow token list'");
-      }
-      print(revoked.get(0), () -> formatTokens(revoked.get(0)));
+      TokenView revoked =
+          new TokenRevocation(name).revokeAt(List.of(getRemoteApi(), getSourceApi()));
+      print(revoked, () -> formatTokens(revoked));
       return 0;
     }
   }

@@ -9,6 +9,8 @@ import dev.tallow.common.config.Settings;
 import dev.tallow.common.link.LinkStatus;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.RefusedException;
+import dev.tallow.hbase.SourceRevocations;
+import dev.tallow.operations.access.TokenStore;
 import dev.tallow.operations.access.Tokens;
 import dev.tallow.operations.monitor.AlertSource;
 import dev.tallow.operations.monitor.Metrics;
@@ -28,6 +30,7 @@ import dev.tallow.source.sequence.ModeRecord;
 import dev.tallow.source.spool.SpoolState;
 import dev.tallow.source.spool.TenantSpool;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -75,6 +78,14 @@ public final class AgentApi {
                       request.getParameter("tenant"), action, request.isSet("dry_run")),
               "dry_run"));
     }
+    TokenStore tokens =
+        new TokenStore(
+            context.storage(),
+            new SourceRevocations(context.site().getConfiguration()),
+            context.clock());
+    context
+        .tasks()
+        .repeat("token-revocations", () -> Duration.ofMinutes(1), tokens::reconcileRevocations);
     return site.start(
         () -> reporter.publish(context.ownership()),
         new AlertSource.Source(reporter, settings),
@@ -85,7 +96,7 @@ public final class AgentApi {
                     settings.get(), Tokens.readFile(settings.get(), ApiSettings.SOURCE_TOKEN_FILE)),
                 settings.get()),
         routes,
-        AccessControl.ofAgent(settings, context.storage(), context.clock()));
+        AccessControl.ofAgent(settings, context.storage(), tokens, context.clock()));
   }
 
   private Content readMetrics(SourceReporter reporter) throws IOException, InterruptedException {

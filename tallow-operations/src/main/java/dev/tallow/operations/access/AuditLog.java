@@ -1,6 +1,7 @@
 package dev.tallow.operations.access;
 
 import com.google.common.collect.Lists;
+import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record AuditLog(Storage storage) {
   private static final String DIRECTORY = "access/audit";
   private static final String OUTCOME_SUFFIX = ".outcome";
+  private static final int MAX_LISTED_CHARS = 32 << 20;
 
   /**
    * One request.
@@ -51,6 +53,7 @@ public record AuditLog(Storage storage) {
   /** Lists the newest {@code limit} entries at or before {@code until}, oldest first. */
   public List<Entry> listEntries(long until, int limit) throws IOException {
     List<Entry> entries = new ArrayList<>();
+    long charCount = 0;
     for (String day : listNames(DIRECTORY).descendingSet()) {
       String directory = DIRECTORY + "/" + day;
       TreeSet<String> names = listNames(directory);
@@ -59,7 +62,14 @@ public record AuditLog(Storage storage) {
           return Lists.reverse(entries);
         }
         if (!name.endsWith(OUTCOME_SUFFIX)) {
-          entries.add(readEntry(directory + "/" + name, names.contains(name + OUTCOME_SUFFIX)));
+          Entry entry = readEntry(directory + "/" + name, names.contains(name + OUTCOME_SUFFIX));
+          charCount += entry.request().length() + entry.body().length();
+          if (charCount > MAX_LISTED_CHARS) {
+            throw new ConfigException(
+                "limit=%d selects over %d characters; expected a limit of at most %d"
+                    .formatted(limit, MAX_LISTED_CHARS, entries.size()));
+          }
+          entries.add(entry);
         }
       }
     }

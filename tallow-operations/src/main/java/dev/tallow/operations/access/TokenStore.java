@@ -11,6 +11,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -23,18 +24,43 @@ public final class TokenStore {
 
   private final InstantSource clock;
   private final CommitLog<State, Token> log;
+  private final RevocationRecord revocations;
   private final CachedValue<State> state;
 
   /** An issued token. As a change, it replaces the token of the same name. */
-  public record Token(Actor actor, String hash, long created, @Nullable Long revoked) {}
+  public record Token(Actor actor, String hash, long created, @Nullable Long revoked) {
+    Token revokeAt(long time) {
+      return revoked == null ? new Token(actor, hash, created, time) : this;
+    }
+  }
 
   /** The tokens by name, revoked ones included. */
   public record State(Map<String, Token> tokens) {}
 
-  public TokenStore(Storage storage, InstantSource clock) {
+  public TokenStore(Storage storage, RevocationRecord revocations, InstantSource clock) {
+    this.revocations = revocations;
     this.clock = clock;
     this.log = storage.logs().open("access/tokens", new Machine());
-    this.state = new CachedValue<>(clock, Duration.ofSeconds(1), () -> log.refresh().state());
+    this.state = new CachedValue<>(clock, Duration.ofSeconds(1), this::loadState);
+  }
+
+  /** A token that an older copy of the log has as valid is revoked if the record names it. */
+  private State loadState() throws IOException {
+    Map<String, Token> tokens = new TreeMap<>(log.refresh().state().tokens());
+    for (String name : revocations.listNames()) {
+      tokens.computeIfPresent(name, (key, token) -> token.revokeAt(clock.millis()));
+    }
+    return new State(tokens);
+  }
+
+  /** Adds the log's revocations to the record, and the record's to the log. */
+  public void reconcileRevocations() throws IOException {
+    Set<String> recorded = revocations.listNames();
+    for (Token token : log.refresh().state().tokens().values()) {
+      if ((token.revoked() != null) != recorded.contains(token.actor().name())) {
+        revokeToken(token.actor().name());
+      }
+    }
   }
 
   /** Returns the actor of the token with {@code hash}, unless it is unknown or revoked. */
@@ -64,9 +90,10 @@ public final class TokenStore {
       throw new ConfigException("the hash of token " + name + " must be 64 hexadecimal digits");
     }
     Token token = new Token(actor, hash, clock.millis(), null);
+    boolean wasRevoked = revocations.listNames().contains(name);
     log.commit(
         current -> {
-          if (current.tokens().containsKey(name)) {
+          if (wasRevoked || current.tokens().containsKey(name)) {
             throw new RefusedException(
                 "token name " + name + " is in use or was revoked; choose another name");
           }
@@ -78,12 +105,16 @@ public final class TokenStore {
 
   /** Revokes a token; returns empty if there is none of that name. Repeating it changes nothing. */
   public Optional<Token> revokeToken(String name) throws IOException {
+    if (!log.refresh().state().tokens().containsKey(name)) {
+      return Optional.empty();
+    }
+    revocations.addName(name);
     long now = clock.millis();
     log.commit(
         current ->
             Stream.ofNullable(current.tokens().get(name))
                 .filter(token -> token.revoked() == null)
-                .map(token -> new Token(token.actor(), token.hash(), token.created(), now))
+                .map(token -> token.revokeAt(now))
                 .toList());
     return Optional.ofNullable(state.refresh().tokens().get(name));
   }

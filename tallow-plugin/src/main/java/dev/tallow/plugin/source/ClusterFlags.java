@@ -23,6 +23,7 @@ public final class ClusterFlags {
   private static final String FENCES = "fences";
   private static final String REPLACEABLE = "replaceable/";
 
+  private static final String REVOKED_TOKENS = "revoked-tokens";
   private static final String SELECTION = "selection.";
 
   private final RecordDirectory records;
@@ -71,6 +72,14 @@ public final class ClusterFlags {
   /** Allows or forbids a failback to drop the namespace's tables. */
   public void setReplaceable(String namespace, boolean replaceable) throws IOException {
     setMarker(REPLACEABLE + namespace, replaceable);
+  }
+
+  public Set<String> listRevokedTokens() throws IOException {
+    return records.listNames(REVOKED_TOKENS);
+  }
+
+  public void markTokenRevoked(String name) throws IOException {
+    setMarker(REVOKED_TOKENS + "/" + name, true);
   }
 
   private void setMarker(String name, boolean present) throws IOException {

@@ -12,6 +12,7 @@ import dev.tallow.common.store.Storage;
 import dev.tallow.operations.access.AccessDeniedException;
 import dev.tallow.operations.access.Actor;
 import dev.tallow.operations.access.AuditLog;
+import dev.tallow.operations.access.RevocationRecord;
 import dev.tallow.operations.access.TokenStore;
 import dev.tallow.operations.access.Tokens;
 import java.io.IOException;
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class AccessControl {
   private static final Logger LOG = LoggerFactory.getLogger(AccessControl.class);
   private static final String SCHEME = "Bearer ";
-  private static final int MAX_AUDITED_CHARS = 2048;
+  private static final int MAX_AUDITED_DENIAL_CHARS = 2048;
   private static final int MAX_AUDITED_DENIALS_PER_HOUR = 100;
 
   private final boolean isRemoteSite;
@@ -48,13 +49,14 @@ public final class AccessControl {
       Setting<String> tokenFile,
       Supplier<Settings> settings,
       Storage storage,
+      TokenStore tokens,
       InstantSource clock) {
     this.isRemoteSite = tokenFile.equals(ApiSettings.TOKEN_FILE);
     this.clock = clock;
     this.ownToken =
         new CachedValue<>(
             clock, Duration.ofSeconds(1), () -> Tokens.readFile(settings.get(), tokenFile));
-    this.tokens = new TokenStore(storage, clock);
+    this.tokens = tokens;
     this.audit = new AuditLog(storage);
     if (Tokens.isSourceForm(Tokens.readFile(settings.get(), tokenFile)) == isRemoteSite) {
       throw new ConfigException(
@@ -64,13 +66,18 @@ public final class AccessControl {
   }
 
   public static AccessControl ofAgent(
-      Supplier<Settings> settings, Storage spool, InstantSource clock) {
-    return new AccessControl(ApiSettings.SOURCE_TOKEN_FILE, settings, spool, clock);
+      Supplier<Settings> settings, Storage spool, TokenStore tokens, InstantSource clock) {
+    return new AccessControl(ApiSettings.SOURCE_TOKEN_FILE, settings, spool, tokens, clock);
   }
 
   public static AccessControl ofServer(
       Supplier<Settings> settings, Storage repository, InstantSource clock) {
-    return new AccessControl(ApiSettings.TOKEN_FILE, settings, repository, clock);
+    return new AccessControl(
+        ApiSettings.TOKEN_FILE,
+        settings,
+        repository,
+        new TokenStore(repository, RevocationRecord.NONE, clock),
+        clock);
   }
 
   List<Route> listRoutes() {
@@ -144,18 +151,13 @@ public final class AccessControl {
     AtomicInteger count =
         denialCounts.asMap().computeIfAbsent(actor.name(), name -> new AtomicInteger());
     if (count.incrementAndGet() <= MAX_AUDITED_DENIALS_PER_HOUR) {
-      audit.recordRequest(newEntry(actor, address, request, "", ApiException.FORBIDDEN));
+      String prefix = Ascii.truncate(request, MAX_AUDITED_DENIAL_CHARS, "...");
+      audit.recordRequest(newEntry(actor, address, prefix, "", ApiException.FORBIDDEN));
     }
   }
 
   private AuditLog.Entry newEntry(
       Actor actor, String address, String request, String body, @Nullable Integer statusCode) {
-    return new AuditLog.Entry(
-        clock.millis(),
-        actor,
-        address,
-        Ascii.truncate(request, MAX_AUDITED_CHARS, "..."),
-        Ascii.truncate(body, MAX_AUDITED_CHARS, "..."),
-        statusCode);
+    return new AuditLog.Entry(clock.millis(), actor, address, request, body, statusCode);
   }
 }

@@ -22,7 +22,7 @@ record AccessRoutes(TokenStore tokens, AuditLog audit, String site, InstantSourc
         Route.ofGet(
                 "/v1/tokens", request -> tokens.listTokens().stream().map(TokenView::of).toList())
             .withAccess(Route.Access.OPERATOR),
-        Route.ofPost("/v1/tokens", this::addToken),
+        Route.ofPost("/v1/tokens", this::addToken).withBody(),
         Route.ofPost("/v1/tokens/{name}/revoke", this::revokeToken),
         Route.ofGet("/v1/audit", this::listAuditEntries, "until", "limit")
             .withAccess(Route.Access.OPERATOR));

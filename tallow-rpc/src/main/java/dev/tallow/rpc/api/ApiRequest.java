@@ -1,6 +1,7 @@
 package dev.tallow.rpc.api;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.Units;
@@ -8,6 +9,7 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.operations.status.Times;
 import java.io.CharConversionException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
@@ -66,6 +68,19 @@ public final class ApiRequest {
     return parseParameter(name, Units::parseBoolean, false);
   }
 
+  /** Refuses a body other than none or {@code {}}, because the handler would ignore it. */
+  void requireEmptyBody() throws IOException {
+    if (!new String(body, StandardCharsets.UTF_8).isBlank()) {
+      Map<?, ?> fields = parseBody(Map.class);
+      if (!fields.isEmpty()) {
+        throw new ApiException(
+            ApiException.BAD_REQUEST,
+            "unknown body fields %s; this route takes its parameters in the query"
+                .formatted(fields.keySet()));
+      }
+    }
+  }
+
   /** Parses the body, in which an unknown field is an error. */
   public <T> T parseBody(Class<T> type) throws IOException {
     try {
@@ -73,6 +88,8 @@ public final class ApiRequest {
           ApiJson.MAPPER
               .readerFor(type)
               .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+              .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+              .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
               .readValue(body);
       if (value == null) {
         throw new ApiException(

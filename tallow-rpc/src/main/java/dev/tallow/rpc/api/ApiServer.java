@@ -206,17 +206,25 @@ public final class ApiServer implements Closeable {
     byte[] body = route.isChange() ? readBody(exchange) : new byte[0];
     ApiRequest request = new ApiRequest(parameters, body, credential);
     if (!route.isChange() || request.isSet("dry_run")) {
-      return route.handler().handle(request);
+      return callHandler(route, request);
     }
     String auditEntry = access.recordRequest(actor, address, requestLine, body);
     try {
-      Object response = route.handler().handle(request);
+      Object response = callHandler(route, request);
       access.recordOutcome(auditEntry, 200);
       return response;
     } catch (IOException | InterruptedException | RuntimeException e) {
       access.recordOutcome(auditEntry, getStatusCode(e));
       throw e;
     }
+  }
+
+  private static Object callHandler(Route route, ApiRequest request)
+      throws IOException, InterruptedException {
+    if (!route.hasBody()) {
+      request.requireEmptyBody();
+    }
+    return route.handler().handle(request);
   }
 
   private static byte[] readBody(HttpExchange exchange) throws IOException {
@@ -247,7 +255,10 @@ public final class ApiServer implements Closeable {
                 + "; expected any of "
                 + new TreeSet<>(route.queryParameters()));
       }
-      parameters.put(name, parts.length == 1 ? "true" : decode(parts[1]));
+      if (parameters.put(name, parts.length == 1 ? "true" : decode(parts[1])) != null) {
+        throw new ApiException(
+            ApiException.BAD_REQUEST, "query parameter " + name + " is given more than once");
+      }
     }
     return parameters;
   }

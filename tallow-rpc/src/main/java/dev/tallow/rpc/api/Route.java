@@ -13,9 +13,15 @@ import java.util.Set;
  * @param path its segments of the form {@code {name}} are parameters
  * @param queryParameters any other query parameter is refused, so a misspelt {@code dry_run} has no
  *     effect
+ * @param hasBody whether the handler parses the body; otherwise any field in it is refused
  */
 public record Route(
-    String method, String path, Set<String> queryParameters, Access access, Handler handler) {
+    String method,
+    String path,
+    Set<String> queryParameters,
+    boolean hasBody,
+    Access access,
+    Handler handler) {
   /** Who may call a route. Only operators and tenants ever make changes. */
   public enum Access {
     /** Anyone, without a token. */
@@ -36,15 +42,19 @@ public record Route(
   }
 
   public static Route ofGet(String path, Handler handler, String... queryParameters) {
-    return new Route("GET", path, Set.of(queryParameters), Access.VIEWER, handler);
+    return new Route("GET", path, Set.of(queryParameters), false, Access.VIEWER, handler);
   }
 
   public static Route ofPost(String path, Handler handler, String... queryParameters) {
-    return new Route("POST", path, Set.of(queryParameters), Access.OPERATOR, handler);
+    return new Route("POST", path, Set.of(queryParameters), false, Access.OPERATOR, handler);
   }
 
   public Route withAccess(Access newAccess) {
-    return new Route(method, path, queryParameters, newAccess, handler);
+    return new Route(method, path, queryParameters, hasBody, newAccess, handler);
+  }
+
+  public Route withBody() {
+    return new Route(method, path, queryParameters, true, access, handler);
   }
 
   boolean isChange() {

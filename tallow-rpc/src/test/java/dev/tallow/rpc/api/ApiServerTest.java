@@ -63,13 +63,15 @@ class ApiServerTest {
                   throw new RefusedException("not now");
                 }),
             Route.ofPost(
-                "/v1/change",
-                request -> {
-                  Change change = request.parseBody(Change.class);
-                  changeCount.incrementAndGet();
-                  return change;
-                },
-                "dry_run"));
+                    "/v1/change",
+                    request -> {
+                      Change change = request.parseBody(Change.class);
+                      changeCount.incrementAndGet();
+                      return change;
+                    },
+                    "dry_run")
+                .withBody(),
+            Route.ofPost("/v1/erase", request -> changeCount.incrementAndGet(), "dry_run"));
     Tokens.generateFiles(directory.resolve("token"), directory.resolve("source"));
     configuration.put("api.listen", "127.0.0.1:0");
     configuration.put("api.token-file", directory.resolve("token").toString());
@@ -187,6 +189,29 @@ class ApiServerTest {
     assertThat(post("/v1/change", "text/plain", "{}")).isEqualTo(415);
     assertThat(post("/v1/change", "application/json", " ".repeat(70_000))).isEqualTo(413);
     assertThat(changeCount).hasValue(0);
+  }
+
+  @Test
+  void bodyThatTheRouteWouldIgnoreIsRefused() throws Exception {
+    for (String body : List.of("{\"dry_run\":true}", "dry_run=true", "[]", "{} {\"a\":1}")) {
+      assertThat(post("/v1/erase", "application/json", body)).as(body).isEqualTo(400);
+    }
+    assertThat(post("/v1/erase?dry_run&dry_run=false", "application/json", "")).isEqualTo(400);
+    assertThat(changeCount).hasValue(0);
+
+    assertThat(post("/v1/erase", "application/json", "")).isEqualTo(200);
+    assertThat(post("/v1/erase", "application/json", "{ }")).isEqualTo(200);
+  }
+
+  @Test
+  void auditLogHasTheParametersOfAPaddedRequest() throws Exception {
+    String path = "/v1/change?" + "&".repeat(3000) + "dry_run=false";
+    String body = " ".repeat(3000) + "{\"tenant_name\":\"acme\"}";
+    assertThat(post(path, "application/json", body)).isEqualTo(200);
+
+    AuditView entry = newClient(url).get("/v1/audit", AuditView[].class)[0];
+    assertThat(entry.request()).endsWith("dry_run=false");
+    assertThat(entry.body()).contains("acme");
   }
 
   @Test

@@ -48,7 +48,7 @@ record BackupRoutes(
     return List.of(
         Route.ofGet("/v1/tenants/{tenant}/backups", this::listBackups, "type", "limit")
             .withAccess(Route.Access.TENANT),
-        Route.ofPost("/v1/tenants/{tenant}/backups", this::startBackup, "timeout"),
+        Route.ofPost("/v1/tenants/{tenant}/backups", this::startBackup, "timeout").withBody(),
         Route.ofPost("/v1/tenants/{tenant}/seal", this::requestSeal),
         Route.ofPost("/v1/tenants/{tenant}/verify", this::verifyTenant, "deep"),
         Route.ofPost("/v1/tenants/{tenant}/seed-key", this::getSeedKey),

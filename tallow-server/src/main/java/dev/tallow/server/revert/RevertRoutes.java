@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 record RevertRoutes(Reverts reverts) {
   List<Route> listRoutes() {
     return Stream.of(
-            Route.ofPost("/v1/reverts", this::startRevert),
+            Route.ofPost("/v1/reverts", this::startRevert).withBody(),
             Route.ofGet(
                 "/v1/reverts", request -> reverts.listJobs().stream().map(RevertView::of).toList()),
             Route.ofGet(
