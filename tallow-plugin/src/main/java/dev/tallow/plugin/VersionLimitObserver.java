@@ -6,7 +6,6 @@ import org.apache.hadoop.hbase.KeepDeletedCells;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.coprocessor.ObserverContext;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
-import org.apache.hadoop.hbase.coprocessor.RegionObserver;
 import org.apache.hadoop.hbase.regionserver.FlushLifeCycleTracker;
 import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.InternalScanner;
@@ -25,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * HBase's limits, and applies them in a {@link VersionLimitScanner}. A subclass calls {@link
  * #liftLimits} and {@link #applyLimits} from its compaction hooks.
  */
-public abstract class VersionLimitObserver implements RegionObserver {
+public abstract class VersionLimitObserver implements OriginalTtlObserver {
   /** Differs from the value that other coprocessors set to keep every version. */
   private static final int UNLIMITED = Integer.MAX_VALUE - 1;
 

@@ -13,6 +13,7 @@ import org.apache.hadoop.hbase.client.CheckAndMutate;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Row;
 import org.apache.hadoop.hbase.client.RowMutations;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.filter.FilterList;
@@ -25,7 +26,7 @@ final class ConditionalWrites {
 
   private ConditionalWrites() {}
 
-  static CheckAndMutate createWrite(RowRevert row, TableDescriptor table) throws IOException {
+  static Row createWrite(RowRevert row, TableDescriptor table) throws IOException {
     List<ColumnRevert> columns = row.columns().stream().filter(ColumnRevert::hasWrites).toList();
     Put put = new Put(row.row());
     Delete delete = new Delete(row.row());
@@ -37,10 +38,15 @@ final class ConditionalWrites {
           .deletedTimestamps()
           .forEach(timestamp -> delete.addColumn(column.family(), column.qualifier(), timestamp));
     }
-    return createCondition(row.row(), columns, table)
-        .build(
-            RowMutations.of(
-                Stream.<Mutation>of(delete, put).filter(mutation -> !mutation.isEmpty()).toList()));
+    RowMutations mutations =
+        RowMutations.of(
+            Stream.<Mutation>of(delete, put).filter(mutation -> !mutation.isEmpty()).toList());
+    // Deleting versions below a later write is right whatever the newest value has become.
+    List<ColumnRevert> conditional =
+        columns.stream().filter(column -> !column.outcome().isConflict()).toList();
+    return conditional.isEmpty()
+        ? mutations
+        : createCondition(row.row(), conditional, table).build(mutations);
   }
 
   /**

@@ -33,11 +33,11 @@ import org.apache.hadoop.hbase.CompoundConfiguration;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
-import org.apache.hadoop.hbase.client.CheckAndMutate;
 import org.apache.hadoop.hbase.client.CheckAndMutateResult;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
+import org.apache.hadoop.hbase.client.Row;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
@@ -55,6 +55,9 @@ import org.apache.hadoop.hbase.util.Bytes;
 public final class HBaseRevertTarget implements RevertTarget {
   /** What HBase's size check adds to {@link Cell#rawSize} at most. */
   private static final int CELL_OVERHEAD_BYTES = 6;
+
+  /** Marks a table whose READONLY the revert has cleared, and sets again at its end. */
+  private static final String SUSPENDED_READ_ONLY_KEY = "tallow.revert.readonly";
 
   private final HBaseSite site;
   private final TableName name;
@@ -124,8 +127,8 @@ public final class HBaseRevertTarget implements RevertTarget {
           .filter(family -> !current.hasColumnFamily(family))
           .map(earlier::getColumnFamily)
           .forEach(builder::setColumnFamily);
-      if (earlier.isReadOnly()) {
-        builder.setReadOnly(false);
+      if (earlier.isReadOnly() && current.isReadOnly()) {
+        builder.setReadOnly(false).setValue(SUSPENDED_READ_ONLY_KEY, "true");
       }
       if (!builder.build().equals(current)) {
         admin.modifyTable(builder.build());
@@ -137,11 +140,15 @@ public final class HBaseRevertTarget implements RevertTarget {
   }
 
   @Override
-  public List<String> finishTable(TableSchema schema) throws IOException {
+  public List<String> finishTable() throws IOException {
     try (Admin admin = site.getConnection().getAdmin()) {
       TableDescriptor current = admin.getDescriptor(name);
-      if (SchemaConverter.toHBase(schema, name).isReadOnly()) {
-        admin.modifyTable(TableDescriptorBuilder.newBuilder(current).setReadOnly(true).build());
+      if (current.getValue(SUSPENDED_READ_ONLY_KEY) != null) {
+        admin.modifyTable(
+            TableDescriptorBuilder.newBuilder(current)
+                .setReadOnly(true)
+                .removeValue(SUSPENDED_READ_ONLY_KEY)
+                .build());
       }
       return TableAdapter.listWarnings(current);
     }
@@ -214,25 +221,31 @@ public final class HBaseRevertTarget implements RevertTarget {
   }
 
   @Override
+  public void reserveBytes(long byteCount) throws IOException {
+    budget.acquireBytes(byteCount);
+  }
+
+  @Override
   public List<Boolean> writeRows(List<RowRevert> rows) throws IOException {
     if (rows.isEmpty()) {
       return List.of();
     }
-    budget.acquireBytes(rows.stream().mapToLong(RowRevert::getRawBytes).sum());
     try (Table table = site.getConnection().getTable(name)) {
       TableDescriptor descriptor = table.getDescriptor();
       if (descriptor.isReadOnly()) {
         throw new RefusedException(
             "table %s has READONLY=true; make it writable first".formatted(name));
       }
-      List<CheckAndMutate> writes = new ArrayList<>();
+      List<Row> writes = new ArrayList<>();
       for (RowRevert row : rows) {
         writes.add(ConditionalWrites.createWrite(row, descriptor));
       }
       // Table.checkAndMutate sends a list of one write without its cells' tags.
       Object[] results = new Object[writes.size()];
       table.batch(writes, results);
-      return Stream.of(results).map(result -> ((CheckAndMutateResult) result).isSuccess()).toList();
+      return Stream.of(results)
+          .map(result -> !(result instanceof CheckAndMutateResult checked) || checked.isSuccess())
+          .toList();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while writing to table " + name);

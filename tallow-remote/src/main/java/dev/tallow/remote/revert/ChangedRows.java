@@ -27,6 +27,8 @@ import java.util.stream.Stream;
 final class ChangedRows implements Closeable {
   private static final int BATCH_ROW_COUNT = 1000;
   private static final long BATCH_BYTES = 4 << 20;
+  private static final int BATCH_CELL_COUNT = 50_000;
+  private static final long MAX_LATEST_MILLIS = 20_000;
   private static final long PROGRESS_RANGE_BYTES = 4 << 20;
   private static final long TABLE_PROGRESS_RANGE_BYTES = 64 << 20;
 
@@ -48,6 +50,16 @@ final class ChangedRows implements Closeable {
 
   private Closer recentResources = Closer.create();
 
+  /** The log after {@code recentEnd}, which is opened again at each extension. */
+  private RowReader latest;
+
+  private Closer latestResources = Closer.create();
+  private long recentEnd;
+  private long logEnd;
+  private final List<RowCells> batch = new ArrayList<>();
+
+  private record RowCells(byte[] row, List<Cell> earlier, List<Cell> reverted, List<Cell> later) {}
+
   /**
    * Reads {@code rows}; {@code table} is the content before the range, and {@code state} is pinned.
    */
@@ -65,28 +77,54 @@ final class ChangedRows implements Closeable {
     this.table = table;
     this.clearedFamilies = clearedFamilies;
     initialLogEnd = state.logEnd();
+    recentEnd = initialLogEnd;
+    logEnd = initialLogEnd;
     revertedLog = new LogRange(storage, catalog, state, spec.from(), spec.to());
     earlier =
         resources.register(
-            new RowReader(range -> readVisibleCells(table, range, context.clock().millis()), rows));
+            new RowReader(range -> readVisibleCells(table, range, spec.from()), rows));
     reverted = openLog(revertedLog, resources);
     later = openLog(new LogRange(storage, catalog, state, spec.to(), initialLogEnd), resources);
     recent = new RowReader(range -> CellCursor.of(List.of()), rows);
+    latest = recent;
   }
 
-  /** Adds the log that has arrived since this object was created. */
+  /** Returns the time up to which the rows have their later log. */
+  long getLogEnd() {
+    return logEnd;
+  }
+
+  /** Adds the log that has arrived since the last call, also to the current batch. */
   void extendLog(CatalogState state) throws IOException {
-    recentResources.close();
-    recentResources = Closer.create();
-    recent =
-        openLog(
-            new LogRange(storage, catalog, state, initialLogEnd, state.logEnd()), recentResources);
+    if (state.logEnd() <= logEnd) {
+      return;
+    }
+    try (Closer owner = Closer.create()) {
+      RowReader added =
+          openLog(new LogRange(storage, catalog, state, logEnd, state.logEnd()), owner);
+      for (RowCells cells : batch) {
+        cells.later().addAll(added.readRow(cells.row()));
+      }
+    }
+    logEnd = state.logEnd();
+    if (logEnd - recentEnd > MAX_LATEST_MILLIS) {
+      recentResources.close();
+      recentResources = Closer.create();
+      recent =
+          openLog(new LogRange(storage, catalog, state, initialLogEnd, logEnd), recentResources);
+      recentEnd = logEnd;
+    }
+    latestResources.close();
+    latestResources = Closer.create();
+    latest = openLog(new LogRange(storage, catalog, state, recentEnd, logEnd), latestResources);
   }
 
-  /** Returns the next rows, some of which may have no changed column; none at the end. */
-  List<RowHistory> readBatch() throws IOException {
-    List<RowHistory> batch = new ArrayList<>();
-    for (long bytes = 0; batch.size() < BATCH_ROW_COUNT && bytes < BATCH_BYTES; ) {
+  /** Moves to the next rows, and returns their number; zero at the end. */
+  int readBatch() throws IOException {
+    batch.clear();
+    long bytes = 0;
+    long cellCount = 0;
+    while (batch.size() < BATCH_ROW_COUNT && bytes < BATCH_BYTES && cellCount < BATCH_CELL_COUNT) {
       Optional<byte[]> clearedRow =
           clearedFamilies.isEmpty() ? Optional.empty() : earlier.findNextRow();
       byte[] row =
@@ -96,18 +134,32 @@ final class ChangedRows implements Closeable {
       if (row == null) {
         break;
       }
-      List<Cell> earlierCells = earlier.readRow(row);
-      List<Cell> revertedCells = reverted.readRow(row);
       List<Cell> laterCells = new ArrayList<>(later.readRow(row));
       laterCells.addAll(recent.readRow(row));
-      batch.add(RowHistory.of(row, earlierCells, revertedCells, laterCells, clearedFamilies));
-      bytes +=
-          Stream.of(earlierCells, revertedCells, laterCells)
-              .flatMap(List::stream)
-              .mapToLong(Cell::rawSize)
-              .sum();
+      laterCells.addAll(latest.readRow(row));
+      RowCells cells = new RowCells(row, earlier.readRow(row), reverted.readRow(row), laterCells);
+      batch.add(cells);
+      for (List<Cell> list : List.of(cells.earlier(), cells.reverted(), laterCells)) {
+        bytes += list.stream().mapToLong(Cell::rawSize).sum();
+        cellCount += list.size();
+      }
     }
-    return batch;
+    return batch.size();
+  }
+
+  byte[] getLastRow() {
+    return batch.get(batch.size() - 1).row();
+  }
+
+  /** Returns the row at {@code index} of the batch, which may have no changed column. */
+  RowHistory getHistory(int index, RevertRange range) {
+    RowCells cells = batch.get(index);
+    return RowHistory.of(
+        cells.row(),
+        cells.earlier(),
+        cells.reverted(),
+        cells.later().stream().filter(cell -> !range.isUncovered(cell)).toList(),
+        clearedFamilies);
   }
 
   /** Divides the job's rows into ranges of about equal work. */
@@ -151,6 +203,7 @@ final class ChangedRows implements Closeable {
   @Override
   public void close() throws IOException {
     resources.register(recentResources);
+    resources.register(latestResources);
     resources.close();
   }
 }

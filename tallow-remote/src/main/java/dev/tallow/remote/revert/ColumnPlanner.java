@@ -1,6 +1,7 @@
 package dev.tallow.remote.revert;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
 import com.google.common.collect.Sets;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
@@ -35,8 +36,9 @@ final class ColumnPlanner {
    * What is common to all columns.
    *
    * @param rangeEnd the end of the reverted range
+   * @param logEnd the columns' later logs have every change up to this time
    */
-  record Bounds(long rangeEnd, long now, long maxCellBytes) {}
+  record Bounds(long rangeEnd, long logEnd, long now, long maxCellBytes) {}
 
   private ColumnPlanner(
       RowHistory.Column history,
@@ -76,22 +78,68 @@ final class ColumnPlanner {
 
   private Optional<ColumnRevert> planColumn() {
     List<Cell> laterTombstones = listLaterTombstones();
-    List<Cell> expected =
-        history.earlier().stream()
-            .filter(put -> !isMasked(put.timestamp(), laterTombstones))
-            .toList();
-    if (listValues(expected).equals(listValues(visible))) {
+    List<Cell> expected = listExpectedVersions(laterTombstones);
+    if (listContents(expected).equals(listContents(visible))) {
       return Optional.empty();
     }
-    ColumnRevert plan = hasLaterWrite() ? planBelowLaterWrite() : planVersions(expected);
+    ColumnRevert plan =
+        hasLaterWrite() || wasEmptiedByVersionDelete(laterTombstones)
+            ? planBelowLaterWrite()
+            : planVersions(expected);
     boolean breaksReads =
-        family.newVersionBehavior()
-            && history.qualifier().length == 0
-            && !plan.deletedTimestamps().isEmpty();
+        !canDeleteVersions(family, history.qualifier()) && !plan.deletedTimestamps().isEmpty();
     return Optional.of(
         breaksReads || plan.puts().stream().anyMatch(put -> put.rawSize() > bounds.maxCellBytes())
             ? createPlan(ColumnRevert.Outcome.UNWRITABLE, List.of(), Set.of())
             : plan);
+  }
+
+  /** Under NEW_VERSION_BEHAVIOR, HBase cannot read a version tombstone of the empty qualifier. */
+  static boolean canDeleteVersions(TableSchema.Family family, byte[] qualifier) {
+    return !family.newVersionBehavior() || qualifier.length > 0;
+  }
+
+  /** Returns the earlier versions that later deletes and the family's current rules leave. */
+  private List<Cell> listExpectedVersions(List<Cell> laterTombstones) {
+    long minTimestamp =
+        family.ttlSeconds() == Integer.MAX_VALUE
+            ? Long.MIN_VALUE
+            : bounds.now() - family.ttlSeconds() * 1000L;
+    List<Cell> versions = new ArrayList<>();
+    for (Cell put : history.earlier()) {
+      if (!isMasked(put.timestamp(), laterTombstones)
+          && !CellTtl.isExpired(put, bounds.now())
+          && versions.size()
+              < (put.timestamp() < minTimestamp ? family.minVersions() : family.maxVersions())) {
+        versions.add(put);
+      }
+    }
+    return versions;
+  }
+
+  /**
+   * HBase gives a version delete without a timestamp that of the newest version, or the current
+   * time if the column is empty. Without the range, it would have deleted an earlier version.
+   */
+  private boolean wasEmptiedByVersionDelete(List<Cell> laterTombstones) {
+    Set<Long> revertedTimestamps = listPutTimestamps(history.revertedLog());
+    Set<Long> unrelatedTimestamps = listPutTimestamps(history.earlier());
+    for (Cell put : history.laterLog()) {
+      // A later put that displaces no earlier version, and is not a revert's copy of one.
+      if (put.type() == CellType.PUT
+          && family.maxVersions() > history.earlier().size()
+          && history.earlier().stream().noneMatch(old -> Arrays.equals(old.value(), put.value()))) {
+        unrelatedTimestamps.add(put.timestamp());
+      }
+    }
+    return visible.isEmpty()
+        && laterTombstones.stream()
+            .filter(tombstone -> tombstone.type() == CellType.DELETE_VERSION)
+            .anyMatch(
+                tombstone ->
+                    revertedTimestamps.contains(tombstone.timestamp())
+                        || (tombstone.commitTime() > bounds.rangeEnd()
+                            && !unrelatedTimestamps.contains(tombstone.timestamp())));
   }
 
   /** Includes the deletes that the source stores and that have not reached the repository. */
@@ -99,11 +147,14 @@ final class ColumnPlanner {
     Set<Cell> reverted = new TreeSet<>(Cell::compareKeys);
     reverted.addAll(listTombstones(history.revertedLog()));
     // Under NEW_VERSION_BEHAVIOR, a tombstone from before the range may lie above a visible put.
-    long minTimestamp = family.newVersionBehavior() ? bounds.rangeEnd() + 1 : 0;
+    Range<Long> timestamps =
+        family.newVersionBehavior()
+            ? Range.openClosed(Math.min(bounds.logEnd(), bounds.now()), bounds.now())
+            : Range.all();
     return Stream.concat(
             listTombstones(history.laterLog()).stream(),
             listTombstones(stored).stream()
-                .filter(cell -> cell.timestamp() >= minTimestamp && !reverted.contains(cell)))
+                .filter(cell -> timestamps.contains(cell.timestamp()) && !reverted.contains(cell)))
         .toList();
   }
 
@@ -161,7 +212,12 @@ final class ColumnPlanner {
     List<Cell> puts = new ArrayList<>();
     long floor = -1;
     for (Cell version : Lists.reverse(expected)) {
-      if (version.timestamp() > floor && hasVersion(visible, version)) {
+      if (version.timestamp() > floor
+          && visible.stream()
+              .anyMatch(
+                  put ->
+                      put.timestamp() == version.timestamp()
+                          && getContent(put).equals(getContent(version)))) {
         floor = version.timestamp();
       } else {
         floor = raiseFloor(Math.max(floor, version.timestamp() - 1), tombstones);
@@ -233,8 +289,15 @@ final class ColumnPlanner {
         .toList();
   }
 
-  private static List<ByteBuffer> listValues(List<Cell> puts) {
-    return puts.stream().map(put -> ByteBuffer.wrap(put.value())).toList();
+  /** What a revert restores of a version. */
+  private record Content(ByteBuffer value, long expiryTime) {}
+
+  private Content getContent(Cell put) {
+    return new Content(ByteBuffer.wrap(put.value()), CellTtl.computeExpiryTime(put, family));
+  }
+
+  private List<Content> listContents(List<Cell> puts) {
+    return puts.stream().map(this::getContent).toList();
   }
 
   private static boolean hasVersion(List<Cell> cells, Cell put) {

@@ -1,10 +1,8 @@
 package dev.tallow.remote.revert;
 
-import com.google.common.collect.Streams;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.RefusedException;
-import dev.tallow.common.model.TableSchema;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.PinLease;
 import dev.tallow.remote.catalog.TenantCatalog;
@@ -12,21 +10,14 @@ import dev.tallow.remote.image.TenantImage;
 import dev.tallow.remote.image.TenantImages;
 import dev.tallow.remote.restore.JobDeadlines;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 
 /** One server's run of a revert, from its next row until it ends, fails or changes its owner. */
 final class RevertAttempt {
-  private static final int MAX_WRITE_ATTEMPTS = 10;
-
-  /** The source shows a later delete only until a major compaction; the log shows it for good. */
-  private static final Duration LOG_REFRESH_INTERVAL = Duration.ofSeconds(20);
-
+  private final LogWait logWait;
   private final RevertContext context;
   private final RevertSpec spec;
   private final PinLease pin;
@@ -36,8 +27,9 @@ final class RevertAttempt {
   private RevertJob job;
 
   RevertAttempt(
-      RevertContext context, RevertSpec spec, RevertJob job, PinLease pin, JobDeadlines deadlines) {
-    this.context = context;
+      LogWait logWait, RevertSpec spec, RevertJob job, PinLease pin, JobDeadlines deadlines) {
+    this.logWait = logWait;
+    this.context = logWait.context();
     this.spec = spec;
     this.job = job;
     this.pin = pin;
@@ -70,7 +62,7 @@ final class RevertAttempt {
       }
       if (revertRows(state, table, range)) {
         if (changesSchema) {
-          warnings.addAll(target.finishTable(table.getSchema()));
+          warnings.addAll(target.finishTable());
           if (range.dropsTable()) {
             warnings.addAll(target.applyQuotasAndGrants(image.getSettings()));
           }
@@ -83,7 +75,8 @@ final class RevertAttempt {
                 job.totals(),
                 context.clock().millis(),
                 warnings,
-                null));
+                null,
+                false));
       }
     }
   }
@@ -95,16 +88,6 @@ final class RevertAttempt {
     if (!remaining.overlaps(spec.rows())) {
       return true;
     }
-    // Only a dry run finds the table missing.
-    RevertTarget.CurrentTable current =
-        target
-            .findTable()
-            .orElseGet(
-                () ->
-                    new RevertTarget.CurrentTable(
-                        new TableSchema(spec.table(), Cell.EMPTY, List.of()), Long.MAX_VALUE));
-    TableSchema families = range.selectFamilies(table.getSchema(), current.schema());
-    long refreshTime = context.clock().millis();
     try (ChangedRows rows =
         new ChangedRows(
             context,
@@ -114,13 +97,19 @@ final class RevertAttempt {
             range.clearedFamilies(),
             spec.rows().intersect(remaining))) {
       List<KeyRange> shares = rows.divideRows();
-      for (List<RowHistory> batch = rows.readBatch(); !batch.isEmpty(); batch = rows.readBatch()) {
+      BatchReverter reverter =
+          new BatchReverter(logWait, spec, target, rows, table.getSchema(), range);
+      for (int rowCount = rows.readBatch(); rowCount > 0; rowCount = rows.readBatch()) {
         // The job may have been cancelled, or continued elsewhere while this server was paused.
         if (!context.ownership().owns(spec.id()) || !context.store().readJob(spec).continues(job)) {
           return false;
         }
-        RevertTotals totals = revertBatch(batch, current, families);
-        byte[] lastRow = batch.get(batch.size() - 1).row();
+        RevertTotals totals =
+            reverter.revertBatch(rowCount, job.totals(), this::beginWrite).orElse(null);
+        if (totals == null) {
+          return false;
+        }
+        byte[] lastRow = rows.getLastRow();
         double progress =
             shares.stream().filter(share -> !share.endsAfter(lastRow)).count()
                 / (double) shares.size();
@@ -133,62 +122,22 @@ final class RevertAttempt {
                 totals,
                 now,
                 List.of(),
-                null));
+                null,
+                false));
         deadlines.recordStep(spec.id(), RevertRunner.describeStep(spec, job));
         pin.maybeRenew();
-        if (now - refreshTime >= LOG_REFRESH_INTERVAL.toMillis()) {
-          CatalogState newer = catalog.refresh();
-          families =
-              RevertRange.analyzeLog(spec, newer, table.getSchema())
-                  .selectFamilies(table.getSchema(), current.schema());
-          rows.extendLog(newer);
-          refreshTime = now;
-        }
       }
     }
     return true;
   }
 
-  private RevertTotals revertBatch(
-      List<RowHistory> batch, RevertTarget.CurrentTable table, TableSchema families)
-      throws IOException {
-    RevertTotals totals = job.totals();
-    List<RowHistory> pending = batch;
-    for (int attemptCount = 0; !pending.isEmpty(); attemptCount++) {
-      if (attemptCount == MAX_WRITE_ATTEMPTS) {
-        throw new IOException(
-            "%d rows of table %s changed during each of %d attempts to revert them"
-                .formatted(pending.size(), spec.table(), attemptCount));
-      }
-      List<RevertTarget.CurrentRow> current =
-          table.schema().families().isEmpty()
-              ? Collections.nCopies(pending.size(), RevertTarget.CurrentRow.EMPTY)
-              : target.readRows(pending, table.schema());
-      var bounds =
-          new ColumnPlanner.Bounds(spec.to(), context.clock().millis(), table.maxCellBytes());
-      List<RowRevert> plans =
-          Streams.zip(
-                  pending.stream(),
-                  current.stream(),
-                  (history, row) -> ColumnPlanner.planRow(history, row, families, bounds))
-              .toList();
-      Iterator<Boolean> written =
-          target.writeRows(plans.stream().filter(this::needsWrite).toList()).iterator();
-      List<RowHistory> changedMeanwhile = new ArrayList<>();
-      for (int index = 0; index < plans.size(); index++) {
-        if (!needsWrite(plans.get(index)) || written.next()) {
-          totals = totals.addRow(plans.get(index));
-        } else {
-          changedMeanwhile.add(pending.get(index));
-        }
-      }
-      pending = changedMeanwhile;
-    }
-    return totals;
-  }
-
-  private boolean needsWrite(RowRevert row) {
-    return spec.mode() == RevertSpec.Mode.APPLY && row.hasWrites();
+  /** Records that a write follows, so that a cancellation either prevents it or waits for it. */
+  private boolean beginWrite() throws IOException {
+    return context.ownership().owns(spec.id())
+        && context
+            .store()
+            .commitIf(spec, current -> current.continues(job), current -> current.withWriting(true))
+            .continues(job);
   }
 
   /** If the commit is stale, the check before the next batch ends this attempt. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param progress the finished share of the work, from 0 to 1
  * @param time of the last progress or change of state; zero before the first
  * @param error why the job failed
+ * @param writing whether writes of the current batch may be in flight
  */
 public record RevertJob(
     State state,
@@ -23,7 +24,8 @@ public record RevertJob(
     RevertTotals totals,
     long time,
     List<String> warnings,
-    @Nullable String error) {
+    @Nullable String error,
+    boolean writing) {
   static final CommitLog.StateMachine<RevertJob, RevertJob> MACHINE = new Machine();
 
   /** The life cycle of a revert; {@link #TRANSITIONS} has its legal changes. */
@@ -34,12 +36,15 @@ public record RevertJob(
     CANCELLED
   }
 
-  /** A batch of rows keeps a job RUNNING, and an operator resumes a FAILED or CANCELLED one. */
+  /**
+   * A batch of rows keeps a job RUNNING, and an operator resumes a FAILED or CANCELLED one. A
+   * CANCELLED job records the end of its last write.
+   */
   private static final Map<State, Set<State>> TRANSITIONS =
       Map.of(
           State.RUNNING, Set.of(State.RUNNING, State.COMPLETE, State.FAILED, State.CANCELLED),
           State.FAILED, Set.of(State.RUNNING),
-          State.CANCELLED, Set.of(State.RUNNING));
+          State.CANCELLED, Set.of(State.RUNNING, State.CANCELLED));
 
   boolean canBecome(State next) {
     return TRANSITIONS.getOrDefault(state, Set.of()).contains(next);
@@ -51,7 +56,17 @@ public record RevertJob(
   }
 
   RevertJob withState(State next, long now, @Nullable String newError) {
-    return new RevertJob(next, nextRow, progress, totals, now, warnings, newError);
+    return new RevertJob(
+        next, nextRow, progress, totals, now, warnings, newError, writing && next != State.FAILED);
+  }
+
+  RevertJob withWriting(boolean newWriting) {
+    return new RevertJob(state, nextRow, progress, totals, time, warnings, error, newWriting);
+  }
+
+  /** A cancelled job is shown as running until its last write has ended. */
+  public State getVisibleState() {
+    return writing ? State.RUNNING : state;
   }
 
   private static final class Machine implements CommitLog.StateMachine<RevertJob, RevertJob> {
@@ -67,7 +82,8 @@ public record RevertJob(
 
     @Override
     public RevertJob getInitialState() {
-      return new RevertJob(State.RUNNING, Cell.EMPTY, 0, RevertTotals.NONE, 0, List.of(), null);
+      return new RevertJob(
+          State.RUNNING, Cell.EMPTY, 0, RevertTotals.NONE, 0, List.of(), null, false);
     }
 
     @Override

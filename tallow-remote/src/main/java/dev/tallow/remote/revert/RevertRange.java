@@ -1,6 +1,7 @@
 package dev.tallow.remote.revert;
 
 import com.google.common.collect.Sets;
+import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
@@ -24,11 +25,13 @@ import java.util.stream.Stream;
  *
  * @param clearedFamilies the families whose cells a drop or truncation in the range removed
  * @param excludedFamilies the families that were dropped after the range, and stay as they are
+ * @param uncoveredStores the raised limits after the range, which log old cells again
  * @param dropsTable whether the range dropped the table
  */
 record RevertRange(
     Set<byte[]> clearedFamilies,
     Set<byte[]> excludedFamilies,
+    List<TimedOperation> uncoveredStores,
     boolean dropsTable,
     List<String> warnings) {
   /** Plans the table's content before the range, or refuses. */
@@ -73,6 +76,7 @@ record RevertRange(
     Set<byte[]> excluded = new TreeSet<>(Arrays::compareUnsigned);
     Set<byte[]> familiesAtEnd = listFamilies(schema);
     Set<String> warnings = new TreeSet<>();
+    List<TimedOperation> uncoveredStores = new ArrayList<>();
     boolean dropsTable = false;
     for (TimedOperation timed : listOperations(spec, state)) {
       Operation operation = timed.operation();
@@ -91,6 +95,8 @@ record RevertRange(
           dropsTable = true;
           familiesAtEnd.clear();
         }
+      } else if (operation instanceof Operation.UncoverCells && !isReverted) {
+        uncoveredStores.add(timed);
       } else if (operation instanceof Operation.CreateTable create && isReverted) {
         familiesAtEnd = listFamilies(create.schema());
       } else if (operation instanceof Operation.AlterTable alter) {
@@ -106,7 +112,29 @@ record RevertRange(
       }
     }
     excluded.forEach(cleared::remove);
-    return new RevertRange(cleared, excluded, dropsTable, List.copyOf(warnings));
+    return new RevertRange(cleared, excluded, uncoveredStores, dropsTable, List.copyOf(warnings));
+  }
+
+  /** Whether {@code cell} is an old one that a raised limit logged again, and not a write. */
+  boolean isUncovered(Cell cell) {
+    return uncoveredStores.stream()
+        .anyMatch(
+            timed ->
+                timed.commitTime() == cell.commitTime()
+                    && timed.operation() instanceof Operation.UncoverCells store
+                    && store.contains(cell));
+  }
+
+  /** Whether the log has a drop or truncation of the table after {@code time}. */
+  static boolean clearsTableAfter(RevertSpec spec, CatalogState state, long time) {
+    return state.listSegments(time, state.logEnd()).stream()
+        .flatMap(segment -> segment.operations().stream())
+        .filter(timed -> timed.commitTime() > time)
+        .map(TimedOperation::operation)
+        .anyMatch(
+            operation ->
+                operation.equals(new Operation.DropTable(spec.table()))
+                    || operation.equals(new Operation.TruncateTable(spec.table())));
   }
 
   /** Returns the families to revert, with the rules that they have or will have at the source. */

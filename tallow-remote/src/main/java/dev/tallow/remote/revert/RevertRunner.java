@@ -1,6 +1,5 @@
 package dev.tallow.remote.revert;
 
-import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.RestoreSettings;
 import dev.tallow.common.model.Event;
@@ -8,7 +7,6 @@ import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.work.Failures;
 import dev.tallow.common.work.Stall;
-import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.PinLease;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.restore.JobDeadlines;
@@ -27,7 +25,7 @@ import java.util.function.Consumer;
 public final class RevertRunner {
   private final RevertContext context;
   private final RevertStore store;
-  private final Consumer<String> sealRequester;
+  private final LogWait logWait;
   private final JobDeadlines deadlines;
   private final Map<String, Long> firstFailureTimes = new ConcurrentHashMap<>();
 
@@ -35,7 +33,7 @@ public final class RevertRunner {
   public RevertRunner(RevertContext context, Consumer<String> sealRequester) {
     this.context = context;
     this.store = context.store();
-    this.sealRequester = sealRequester;
+    this.logWait = new LogWait(context, sealRequester);
     this.deadlines = new JobDeadlines("revert", context.clock());
   }
 
@@ -67,8 +65,9 @@ public final class RevertRunner {
     if (job.state() == RevertJob.State.RUNNING) {
       deadlines.recordStep(id, describeStep(spec, job));
       try {
-        if (hasLogOfRange(spec, catalog.refresh())) {
-          new RevertAttempt(context, spec, job, pin, deadlines).runJob();
+        // Log that is overdue counts as a failed attempt.
+        if (logWait.hasLog(spec, catalog.refresh(), Math.max(spec.to(), spec.started()))) {
+          new RevertAttempt(logWait, spec, job, pin, deadlines).runJob();
         }
       } catch (IOException | RuntimeException e) {
         if (!maybeFailJob(spec, e)) {
@@ -79,6 +78,13 @@ public final class RevertRunner {
     }
     if (job.state() == RevertJob.State.RUNNING) {
       return false;
+    }
+    if (job.writing()) {
+      long now = context.clock().millis();
+      store.commitIf(
+          spec,
+          current -> current.state() == RevertJob.State.CANCELLED,
+          current -> current.withState(RevertJob.State.CANCELLED, now, null).withWriting(false));
     }
     pin.close();
     if (spec.mode() == RevertSpec.Mode.APPLY) {
@@ -104,27 +110,6 @@ public final class RevertRunner {
             spec.tenant().name(),
             spec.table(),
             Instant.ofEpochMilli(Math.max(spec.started(), job.time())));
-  }
-
-  /** Log that is overdue counts as a failed attempt. */
-  private boolean hasLogOfRange(RevertSpec spec, CatalogState state) throws IOException {
-    RevertRange.requireSourceTenant(spec.tenant(), state);
-    // Up to the request, the log also holds the later writes that compactions have since removed.
-    long requiredEnd = Math.max(spec.to(), spec.started());
-    if (state.logEnd() >= requiredEnd) {
-      return true;
-    }
-    sealRequester.accept(spec.tenant().name());
-    if (context.clock().millis() - requiredEnd
-        > 2 * context.settings().get().get(CaptureSettings.SEAL_INTERVAL).toMillis()) {
-      throw new IOException(
-          "the log of tenant %s ends at %s and has not reached %s; run 'tallow explain %1$s'"
-              .formatted(
-                  spec.tenant().name(),
-                  Instant.ofEpochMilli(state.logEnd()),
-                  Instant.ofEpochMilli(requiredEnd)));
-    }
-    return false;
   }
 
   /** Ends the job if {@code failure} is permanent or has lasted for the retry timeout. */

@@ -31,7 +31,7 @@ public interface RevertTarget {
       throws IOException;
 
   /** Undoes what {@link #prepareTable} changed only for the revert's writes; returns warnings. */
-  List<String> finishTable(TableSchema schema) throws IOException;
+  List<String> finishTable() throws IOException;
 
   /** Gives the table its quotas and grants in {@code settings}; returns warnings. */
   List<String> applyQuotasAndGrants(NamespaceSettings settings) throws IOException;
@@ -39,8 +39,11 @@ public interface RevertTarget {
   /** Reads the changed columns of {@code rows}, which are in ascending order. */
   List<CurrentRow> readRows(List<RowHistory> rows, TableSchema currentSchema) throws IOException;
 
+  /** Blocks until writes of {@code byteCount} bytes fit the link's budget. */
+  void reserveBytes(long byteCount) throws IOException;
+
   /**
-   * Changes each row atomically, if the columns that it writes still have their {@link
+   * Changes each row atomically, if the columns that it restores or empties still have their {@link
    * ColumnRevert#currentValue}. Returns for each row whether it was changed.
    */
   List<Boolean> writeRows(List<RowRevert> rows) throws IOException;

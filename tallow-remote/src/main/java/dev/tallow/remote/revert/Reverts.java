@@ -24,6 +24,9 @@ public record Reverts(RevertContext context) {
   /** A client's "now" may be ahead of the server's. */
   private static final Duration MAX_CLOCK_LEAD = Duration.ofSeconds(30);
 
+  private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(20);
+  private static final long CANCEL_POLL_MILLIS = 100;
+
   /** What to undo: {@code (from, to]}, where a null {@code to} is the time of the request. */
   public record Request(
       String tenant,
@@ -90,11 +93,24 @@ public record Reverts(RevertContext context) {
     return jobs;
   }
 
-  /** Stops a job after its current batch. The rows that it has reverted stay reverted. */
-  public Status cancelJob(String id) throws IOException {
+  /**
+   * Stops a job, and waits until its last write has ended. The rows that it has reverted stay
+   * reverted.
+   */
+  public Status cancelJob(String id) throws IOException, InterruptedException {
     Status status = changeState(requireSpec(id), RevertJob.State.CANCELLED);
     if (status.job().state() != RevertJob.State.CANCELLED) {
       throw new RefusedException("revert %s has ended and cannot be cancelled".formatted(id));
+    }
+    long deadline = context.clock().millis() + CANCEL_TIMEOUT.toMillis();
+    while (status.job().writing()) {
+      if (context.clock().millis() > deadline) {
+        throw new IOException(
+            "revert %s is cancelled, but its last batch has not ended; it is shown as running until then"
+                .formatted(id));
+      }
+      Thread.sleep(CANCEL_POLL_MILLIS);
+      status = getJob(id);
     }
     return status;
   }

@@ -12,7 +12,8 @@ public record RowHistory(byte[] row, List<Column> columns) {
   /**
    * One column. Its logs include the tombstones of its family.
    *
-   * @param earlier the versions that were visible before the range and have not expired since
+   * @param earlier the versions that were visible before the range, whether or not they have
+   *     expired since
    */
   public record Column(
       byte[] family,

@@ -22,6 +22,9 @@ final class RowReader implements Closeable {
 
   private static final long MAX_ROW_BYTES = 64 << 20;
 
+  /** Planning a column takes about 1 KB of heap, however small its cells are. */
+  private static final int MAX_ROW_CELL_COUNT = 200_000;
+
   private final SortedRun.Source source;
   private final KeyRange rows;
   private @Nullable CellCursor cursor;
@@ -56,12 +59,13 @@ final class RowReader implements Closeable {
     for (; nextCell != null && Arrays.equals(nextCell.row(), row); nextCell = input.next()) {
       cells.add(nextCell);
       rowBytes += nextCell.rawSize();
-      if (rowBytes > MAX_ROW_BYTES) {
+      if (rowBytes > MAX_ROW_BYTES || cells.size() > MAX_ROW_CELL_COUNT) {
         throw new RefusedException(
-            "row %s has over %s of cells or log, which is a revert's limit; leave it out with --start-row and --stop-row"
+            "row %s has over %s or %d cells, or as much log, which is a revert's limit; leave it out with --start-row and --stop-row"
                 .formatted(
                     HexFormat.of().withPrefix("\\x").withUpperCase().formatHex(row),
-                    Units.formatSize(MAX_ROW_BYTES)));
+                    Units.formatSize(MAX_ROW_BYTES),
+                    MAX_ROW_CELL_COUNT));
       }
     }
     return cells;

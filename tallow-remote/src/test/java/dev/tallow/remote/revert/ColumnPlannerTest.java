@@ -1,15 +1,23 @@
 package dev.tallow.remote.revert;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TableSchema;
+import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ColumnPlannerTest {
@@ -18,7 +26,7 @@ class ColumnPlannerTest {
       TableSchema.ofFamily(
           new TableSchema.Family(
               NAME, 2, 0, Integer.MAX_VALUE, TableSchema.KeepDeleted.FALSE, false));
-  private static final ColumnPlanner.Bounds BOUNDS = new ColumnPlanner.Bounds(100, 200, 50);
+  private static final ColumnPlanner.Bounds BOUNDS = new ColumnPlanner.Bounds(100, 120, 200, 50);
 
   @Test
   void maskedVersionsMoveAboveEveryTombstoneInTheirOrder() {
@@ -75,6 +83,33 @@ class ColumnPlannerTest {
 
     assertThat(plan.outcome()).isEqualTo(ColumnRevert.Outcome.UNWRITABLE);
     assertThat(plan.hasWrites()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"130, 1", "150, 0"})
+  void putThatArrivedAfterAnUnplannedDeleteIsDeletedAgain(long deleteTime, int expectedCount) {
+    List<Cell> earlier = List.of(createPut(10, 1));
+    List<Cell> reverted = List.of(createTombstone(CellType.DELETE_COLUMN, 60));
+    RowRevert written = new RowRevert(NAME, planColumn(earlier, reverted, List.of(), reverted));
+    List<Cell> laterLog =
+        List.of(
+            createTombstone(CellType.DELETE_FAMILY, deleteTime).withPosition(deleteTime, 1),
+            createPut(61, 1).withPosition(140, 1));
+    RowHistory history = RowHistory.of(NAME, earlier, reverted, laterLog, Set.of());
+
+    assertThat(OvertakenPuts.planDeletion(written, history, BOUNDS.logEnd(), SCHEMA).columns())
+        .hasSize(expectedCount)
+        .allMatch(column -> column.deletedTimestamps().equals(Set.of(61L)));
+  }
+
+  @Test
+  void rowOfManySmallCellsIsRefusedByName() throws IOException {
+    List<Cell> cells = Collections.nCopies(1_500_000, createPut(10, 1));
+    try (RowReader reader = new RowReader(range -> CellCursor.of(cells), KeyRange.ALL)) {
+      assertThatThrownBy(() -> reader.readRow(NAME))
+          .isInstanceOf(RefusedException.class)
+          .hasMessageContaining("row \\x78");
+    }
   }
 
   private static List<ColumnRevert> planColumn(

@@ -75,7 +75,7 @@ public record RevertView(
         Instant.ofEpochMilli(spec.from()),
         Instant.ofEpochMilli(spec.to()),
         spec.mode() == RevertSpec.Mode.DRY_RUN,
-        job.state(),
+        job.getVisibleState(),
         totals.rowCount(),
         totals.restoredCellCount(),
         totals.deletedCellCount(),
@@ -84,7 +84,7 @@ public record RevertView(
         totals.samples().stream().map(Sample::of).toList(),
         job.progress(),
         Instant.ofEpochMilli(spec.started()),
-        job.state() == RevertJob.State.RUNNING ? null : Instant.ofEpochMilli(job.time()),
+        job.getVisibleState() == RevertJob.State.RUNNING ? null : Instant.ofEpochMilli(job.time()),
         job.warnings(),
         job.error());
   }

@@ -25,7 +25,7 @@ record RestoreRoutes(RestoreService restores, Catalog catalog) {
 
   List<Route> listRoutes() {
     return Stream.of(
-            Route.ofPost("/v1/restores", this::startRestore),
+            Route.ofPost("/v1/restores", this::startRestore).withBody(),
             Route.ofGet(
                 "/v1/restores",
                 request ->

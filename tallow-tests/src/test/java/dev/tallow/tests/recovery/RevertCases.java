@@ -52,7 +52,7 @@ import org.apache.hadoop.hbase.util.Bytes;
 
 /** Reverts through the command, on tables of one tenant. */
 final class RevertCases {
-  private static final String TENANT = "undo";
+  static final String TENANT = "undo";
   private static final byte[] FAMILY = toBytes("d");
   private static final byte[] QUALIFIER = toBytes("q");
   private static final Duration TIMEOUT = Duration.ofMinutes(4);
@@ -237,9 +237,7 @@ final class RevertCases {
       table.delete(new Delete(formatRow(0)));
       requireRevert(table, from, markTime(), "--yes");
 
-      Configuration configuration = fixture.getCluster().loadConfiguration(Site.SOURCE);
-      configuration.set(HConstants.RPC_CODEC_CONF_KEY, KeyValueCodecWithTags.class.getName());
-      try (Connection tagged = ConnectionFactory.createConnection(configuration);
+      try (Connection tagged = connectWithTags();
           ResultScanner scanner = tagged.getTable(table.getName()).getScanner(new Scan())) {
         assertThat(scanner.next().listCells())
             .extracting(
@@ -251,7 +249,13 @@ final class RevertCases {
     }
   }
 
-  private int countRevertedRows(String id) throws Exception {
+  Connection connectWithTags() throws IOException {
+    Configuration configuration = fixture.getCluster().loadConfiguration(Site.SOURCE);
+    configuration.set(HConstants.RPC_CODEC_CONF_KEY, KeyValueCodecWithTags.class.getName());
+    return ConnectionFactory.createConnection(configuration);
+  }
+
+  int countRevertedRows(String id) throws Exception {
     return fixture.runCommand("reverts", "show", id).parseJson().path("row_count").asInt();
   }
 
@@ -345,8 +349,7 @@ final class RevertCases {
     return time;
   }
 
-  private JsonNode requireRevert(Table table, long from, long to, String... options)
-      throws Exception {
+  JsonNode requireRevert(Table table, long from, long to, String... options) throws Exception {
     CommandResult result = runRevert(table, from, to, options);
     assertThat(result.exitCode()).as("%s", result).isZero();
     return result.parseJson();
@@ -369,8 +372,7 @@ final class RevertCases {
             .toArray(String[]::new));
   }
 
-  private Table createTable(String name, ColumnFamilyDescriptorBuilder... families)
-      throws IOException {
+  Table createTable(String name, ColumnFamilyDescriptorBuilder... families) throws IOException {
     TableName table = TableName.valueOf(TENANT, name);
     try (Admin admin = source.getAdmin()) {
       admin.createTable(
@@ -416,14 +418,14 @@ final class RevertCases {
   }
 
   /** Returns a time after every earlier write and before every later one. */
-  private static long markTime() throws InterruptedException {
+  static long markTime() throws InterruptedException {
     Thread.sleep(3);
     long time = System.currentTimeMillis();
     Thread.sleep(3);
     return time;
   }
 
-  private static byte[] formatRow(int index) {
+  static byte[] formatRow(int index) {
     return toBytes("row%05d".formatted(index));
   }
 }

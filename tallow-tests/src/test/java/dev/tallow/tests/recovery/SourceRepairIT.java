@@ -93,6 +93,24 @@ class SourceRepairIT {
   }
 
   @Test
+  @Order(5)
+  void revertFollowsLaterDeletesAndSchemaChanges() throws Exception {
+    new LaterChangeCases(FIXTURE, reverts).checkChangesBeforeTheJob();
+  }
+
+  @Test
+  @Order(5)
+  void revertOfATruncationKeepsTheCurrentReadOnlyFlag() throws Exception {
+    new LaterChangeCases(FIXTURE, reverts).checkTableThatBecameWritable();
+  }
+
+  @Test
+  @Order(5)
+  void runningRevertObservesDeletesTruncationAndCancellation() throws Exception {
+    new LaterChangeCases(FIXTURE, reverts).checkChangesDuringTheJob();
+  }
+
+  @Test
   @Order(6)
   void restoreIntoAnotherTenantNeedsAFlag() throws Exception {
     waitUntilCurrent(TENANT);

@@ -1,0 +1,170 @@
+package dev.tallow.remote.revert;
+
+import com.google.common.collect.Streams;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.TableSchema;
+import dev.tallow.remote.catalog.CatalogState;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Reverts the batches of {@link ChangedRows}, one at a time.
+ *
+ * <p>The source shows a later delete only until a major compaction; the log shows it for good. So a
+ * write is planned from log that was current just before it, and is checked against the log that
+ * includes it.
+ */
+final class BatchReverter {
+  private static final int MAX_WRITE_ATTEMPTS = 10;
+  private static final long MAX_LOG_AGE_MILLIS = 1000;
+
+  private final RevertContext context;
+  private final RevertSpec spec;
+  private final RevertTarget target;
+  private final LogWait logWait;
+  private final ChangedRows rows;
+  private final TableSchema earlierSchema;
+  private RevertRange range;
+  private RevertTarget.CurrentTable table;
+  private long refreshTime;
+
+  /** Decides whether the job may still write. */
+  @FunctionalInterface
+  interface WriteGuard {
+    boolean beginWrite() throws IOException;
+  }
+
+  BatchReverter(
+      LogWait logWait,
+      RevertSpec spec,
+      RevertTarget target,
+      ChangedRows rows,
+      TableSchema earlierSchema,
+      RevertRange range)
+      throws IOException {
+    this.context = logWait.context();
+    this.spec = spec;
+    this.target = target;
+    this.logWait = logWait;
+    this.rows = rows;
+    this.earlierSchema = earlierSchema;
+    this.range = range;
+    this.table = readTable(spec, target);
+  }
+
+  private static RevertTarget.CurrentTable readTable(RevertSpec spec, RevertTarget target)
+      throws IOException {
+    Optional<RevertTarget.CurrentTable> found = target.findTable();
+    if (found.isEmpty() && spec.mode() == RevertSpec.Mode.APPLY) {
+      throw new RefusedException("table %s was dropped during the revert".formatted(spec.table()));
+    }
+    return found.orElseGet(
+        () ->
+            new RevertTarget.CurrentTable(
+                new TableSchema(spec.table(), Cell.EMPTY, List.of()), Long.MAX_VALUE));
+  }
+
+  /** Adds the current batch to {@code previous}; empty if {@code guard} has stopped the job. */
+  Optional<RevertTotals> revertBatch(int rowCount, RevertTotals previous, WriteGuard guard)
+      throws IOException {
+    RevertTotals totals = previous;
+    List<Integer> pending = IntStream.range(0, rowCount).boxed().toList();
+    for (int attemptCount = 0; !pending.isEmpty(); attemptCount++) {
+      if (attemptCount == MAX_WRITE_ATTEMPTS) {
+        throw new IOException(
+            "%d rows of table %s changed during each of %d attempts to revert them"
+                .formatted(pending.size(), spec.table(), attemptCount));
+      }
+      List<RowRevert> plans = planRows(pending);
+      if (plans.stream().anyMatch(this::needsWrite)) {
+        target.reserveBytes(plans.stream().mapToLong(RowRevert::getRawBytes).sum());
+        if (context.clock().millis() - refreshTime > MAX_LOG_AGE_MILLIS) {
+          applyState(logWait.waitForCurrentLog(spec));
+          plans = planRows(pending);
+        }
+        if (!guard.beginWrite()) {
+          return Optional.empty();
+        }
+      }
+      Iterator<Boolean> results =
+          target.writeRows(plans.stream().filter(this::needsWrite).toList()).iterator();
+      Map<Integer, RowRevert> written = new TreeMap<>();
+      List<Integer> changedMeanwhile = new ArrayList<>();
+      for (int index = 0; index < plans.size(); index++) {
+        RowRevert plan = plans.get(index);
+        if (needsWrite(plan) && !results.next()) {
+          changedMeanwhile.add(pending.get(index));
+          continue;
+        }
+        totals = totals.addRow(plan);
+        if (needsWrite(plan)) {
+          written.put(pending.get(index), plan);
+        }
+      }
+      if (!written.isEmpty()) {
+        checkWrites(written);
+      }
+      pending = changedMeanwhile;
+    }
+    return Optional.of(totals);
+  }
+
+  private List<RowRevert> planRows(List<Integer> indexes) throws IOException {
+    List<RowHistory> histories =
+        indexes.stream().map(index -> rows.getHistory(index, range)).toList();
+    List<RevertTarget.CurrentRow> current =
+        table.schema().families().isEmpty()
+            ? Collections.nCopies(histories.size(), RevertTarget.CurrentRow.EMPTY)
+            : target.readRows(histories, table.schema());
+    var bounds =
+        new ColumnPlanner.Bounds(
+            spec.to(), rows.getLogEnd(), context.clock().millis(), table.maxCellBytes());
+    TableSchema families = range.selectFamilies(earlierSchema, table.schema());
+    return Streams.zip(
+            histories.stream(),
+            current.stream(),
+            (history, row) -> ColumnPlanner.planRow(history, row, families, bounds))
+        .toList();
+  }
+
+  /** Deletes the puts that a client's delete or truncation preceded. The keys are row indexes. */
+  private void checkWrites(Map<Integer, RowRevert> written) throws IOException {
+    long plannedEnd = rows.getLogEnd();
+    CatalogState state = logWait.waitForCurrentLog(spec);
+    rows.extendLog(state);
+    boolean isCleared = RevertRange.clearsTableAfter(spec, state, plannedEnd);
+    List<RowRevert> deletions = new ArrayList<>();
+    written.forEach(
+        (index, row) ->
+            deletions.add(
+                isCleared
+                    ? OvertakenPuts.planDeletionOfAll(row, table.schema())
+                    : OvertakenPuts.planDeletion(
+                        row, rows.getHistory(index, range), plannedEnd, table.schema())));
+    deletions.removeIf(row -> !row.hasWrites());
+    if (!deletions.isEmpty() && target.findTable().isPresent()) {
+      target.writeRows(deletions);
+    }
+    applyState(state);
+  }
+
+  /** Continues with the log of {@code state} and the table's current schema, or refuses. */
+  private void applyState(CatalogState state) throws IOException {
+    range = RevertRange.analyzeLog(spec, state, earlierSchema);
+    rows.extendLog(state);
+    table = readTable(spec, target);
+    refreshTime = context.clock().millis();
+  }
+
+  private boolean needsWrite(RowRevert row) {
+    return spec.mode() == RevertSpec.Mode.APPLY && row.hasWrites();
+  }
+}

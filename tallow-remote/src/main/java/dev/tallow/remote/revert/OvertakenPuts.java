@@ -1,0 +1,83 @@
+package dev.tallow.remote.revert;
+
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Finds a revert's puts that arrived after a client's delete of which its plan did not know.
+ *
+ * <p>No condition of a write sees a tombstone. It masks such a put only until a major compaction,
+ * and never under NEW_VERSION_BEHAVIOR, so the revert deletes the put itself.
+ */
+final class OvertakenPuts {
+  private OvertakenPuts() {}
+
+  /**
+   * {@code written} was planned from the log up to {@code plannedEnd}; {@code history} has more.
+   */
+  static RowRevert planDeletion(
+      RowRevert written, RowHistory history, long plannedEnd, TableSchema schema) {
+    Map<Cell, List<Cell>> logs = new TreeMap<>(ColumnIndex.COLUMN_ORDER);
+    for (RowHistory.Column column : history.columns()) {
+      if (!column.earlier().isEmpty()) {
+        logs.put(column.earlier().get(0), column.laterLog());
+      }
+    }
+    return planDeletion(
+        written, schema, put -> followsDelete(put, logs.getOrDefault(put, List.of()), plannedEnd));
+  }
+
+  /** Deletes every put of {@code written}, because its table was truncated meanwhile. */
+  static RowRevert planDeletionOfAll(RowRevert written, TableSchema schema) {
+    return planDeletion(written, schema, put -> true);
+  }
+
+  private static RowRevert planDeletion(
+      RowRevert written, TableSchema schema, Predicate<Cell> isOvertaken) {
+    List<ColumnRevert> columns = new ArrayList<>();
+    for (ColumnRevert column : written.columns()) {
+      Set<Long> timestamps =
+          column.puts().stream()
+              .filter(isOvertaken)
+              .map(Cell::timestamp)
+              .collect(Collectors.toSet());
+      if (!timestamps.isEmpty()
+          && ColumnPlanner.canDeleteVersions(
+              schema.findFamily(column.family()).orElseThrow(), column.qualifier())) {
+        columns.add(
+            new ColumnRevert(
+                column.family(),
+                column.qualifier(),
+                ColumnRevert.Outcome.LATER_WRITE,
+                null,
+                column.earlierValue(),
+                List.of(),
+                timestamps));
+      }
+    }
+    return new RowRevert(written.row(), columns);
+  }
+
+  private static boolean followsDelete(Cell put, List<Cell> log, long plannedEnd) {
+    List<Cell> unplanned = log.stream().filter(cell -> cell.commitTime() > plannedEnd).toList();
+    Optional<Cell> logged =
+        unplanned.stream()
+            .filter(cell -> cell.type() == CellType.PUT && cell.timestamp() == put.timestamp())
+            .min(Cell::compareCommitOrder);
+    return unplanned.stream()
+        .filter(
+            cell -> cell.type() == CellType.DELETE_FAMILY || cell.type() == CellType.DELETE_COLUMN)
+        .filter(tombstone -> tombstone.timestamp() >= put.timestamp())
+        .anyMatch(
+            tombstone -> logged.isEmpty() || Cell.compareCommitOrder(tombstone, logged.get()) < 0);
+  }
+}
