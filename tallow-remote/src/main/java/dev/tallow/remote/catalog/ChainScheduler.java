@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts a tenant's fulls and commits its incrementals when its policy makes them due. */
 public final class ChainScheduler {
+  /** How far another server's clock may lead this one's. */
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
+
   private static final Backoff FULL_BACKOFF =
       new Backoff(Duration.ofSeconds(2), Duration.ofSeconds(512));
 
@@ -110,7 +113,8 @@ public final class ChainScheduler {
       TenantRepository catalog, CatalogUpdate update, Chains.@Nullable Chain chain) {
     CatalogState state = update.getState();
     String name = catalog.getTenant().name();
-    if (state.findRunningFull().isPresent() || update.getTime() < getRetryTime(state, name)) {
+    if (state.findRunningFull().isPresent()
+        || update.getTime() < getRetryTime(state, name, update.getTime())) {
       return;
     }
     if (chain == null || NetSegments.hasLoss(chain)) {
@@ -127,6 +131,7 @@ public final class ChainScheduler {
             .filter(backup -> backup.isFull() && !backup.isTableFull())
             .filter(backup -> backup.state() != Backup.State.FAILED)
             .mapToLong(Backup::started)
+            .filter(started -> !isInFuture(started, update.getTime()))
             .max()
             .orElse(0);
     if (isSlotDue(name, interval, lastStart, update.getTime())) {
@@ -136,18 +141,24 @@ public final class ChainScheduler {
 
   /**
    * Whether the slot that {@code key} has in each {@code interval} has passed since {@code
-   * lastStart}. A slot that follows {@code lastStart} closely is skipped.
+   * lastStart}. A slot that follows {@code lastStart} closely is skipped. A {@code lastStart} in
+   * the future is from a wrong clock, and counts as none.
    */
   public static boolean isSlotDue(String key, Duration interval, long lastStart, long now) {
     long offset = Hashing.murmur3_128().hashUnencodedChars(key).asLong() >>> 2;
-    return now - Math.floorMod(now - offset, interval.toMillis())
-        > lastStart + interval.toMillis() / 4;
+    return isInFuture(lastStart, now)
+        || now - Math.floorMod(now - offset, interval.toMillis())
+            > lastStart + interval.toMillis() / 4;
+  }
+
+  private static boolean isInFuture(long time, long now) {
+    return time - now > MAX_CLOCK_SKEW.toMillis();
   }
 
   /**
    * Backs off exponentially after failed fulls, and for one incremental interval after a cancel.
    */
-  private long getRetryTime(CatalogState state, String name) {
+  private long getRetryTime(CatalogState state, String name, long now) {
     long retryTime = 0;
     int failureCount = 0;
     for (Backup backup : state.backups()) {
@@ -160,10 +171,10 @@ public final class ChainScheduler {
                   settings.get().get(PolicySettings.INCREMENTAL_INTERVAL, name).toMillis();
               default -> 0;
             };
-        retryTime =
-            delay == 0
-                ? 0
-                : Objects.requireNonNullElse(backup.completed(), backup.started()) + delay;
+        long endTime = Objects.requireNonNullElse(backup.completed(), backup.started());
+        if (!isInFuture(endTime, now)) {
+          retryTime = delay == 0 ? 0 : endTime + delay;
+        }
       }
     }
     return retryTime;

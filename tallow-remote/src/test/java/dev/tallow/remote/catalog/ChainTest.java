@@ -13,6 +13,7 @@ import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TimedOperation;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -181,6 +182,26 @@ class ChainTest {
     assertThat(catalog.refresh().backups()).filteredOn(backup -> !backup.isFull()).hasSize(6);
     assertThat(catalog.refresh().findRunningFull().orElseThrow().full().reason())
         .isEqualTo(Backup.Reason.SCHEDULED);
+  }
+
+  @Test
+  void startTimesFromAClockThatWasAheadDelayNoFull() throws IOException {
+    fixture.completeFull();
+    long offset = 12 * 3_600_000;
+    fixture.time.addAndGet(offset);
+    String cancelledId = catalog.startFull(Backup.Reason.SCHEDULED, false).id();
+    catalog.abortFull(cancelledId, Backup.State.CANCELLED, "an operator cancelled it");
+    fixture.time.addAndGet(30_000 - offset);
+    Settings settings = new Settings(Map.of("policy.full-interval", "20s"));
+    ChainScheduler scheduler = new ChainScheduler(fixture.repository, () -> settings);
+
+    scheduler.runOnce(TENANT);
+    assertThat(catalog.refresh().findRunningFull()).isPresent();
+
+    fixture.completeFull();
+    scheduler.runOnce(TENANT);
+    assertThat(catalog.refresh().findRunningFull()).as("a second full in the slot").isEmpty();
+    assertThat(ChainScheduler.isSlotDue("drill", Duration.ofDays(7), offset, 0)).isTrue();
   }
 
   @Test
