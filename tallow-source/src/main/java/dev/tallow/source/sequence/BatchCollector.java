@@ -215,7 +215,13 @@ public final class BatchCollector {
         // Read first: a later registration's baseline then holds every change up to this time.
         long resolvedTime = shards.getView().getProgress(tenant).time();
         SpoolState state = queue.refresh();
-        return new SealedTime(state.sealedTo(), state.tenant() == null ? resolvedTime : 0);
+        if (state.tenant() != null) {
+          return new SealedTime(state.sealedTo(), 0);
+        }
+        // A registration would continue the recorded id's chain, so it must find the removal.
+        return new SealedTime(
+            hasRecordedId(tenant) ? Math.max(state.sealedTo(), resolvedTime) : state.sealedTo(),
+            resolvedTime);
       }
       long knownTime = queue.getSealedTime();
       Stall known =
@@ -244,6 +250,11 @@ public final class BatchCollector {
       LOG.warn("cannot read how far tenant {} is sealed: {}", tenant, e.toString());
       return SealedTime.UNKNOWN;
     }
+  }
+
+  /** Whether the namespace was a tenant before the spool was emptied, as by an uninstall. */
+  private boolean hasRecordedId(String tenant) throws IOException {
+    return TenantIdentity.findIncarnation(source, tenant).isPresent();
   }
 
   /** Whether the tenant's owner should have sealed one of {@code slices} after {@code sealedTo}. */

@@ -41,6 +41,10 @@ final class TenantIdentity {
 
   /** Returns the incarnation that was recorded for the namespace that exists now. */
   OptionalLong findIncarnation() throws IOException {
+    return findIncarnation(source, name);
+  }
+
+  static OptionalLong findIncarnation(WalSource source, String name) throws IOException {
     OptionalLong namespaceId = source.findNamespaceId(name);
     return namespaceId.isEmpty()
         ? namespaceId

@@ -2,17 +2,21 @@ package dev.tallow.source.sequence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.Storage;
+import dev.tallow.source.capture.Progress;
 import dev.tallow.source.capture.Shard;
 import dev.tallow.source.capture.ShardCapture;
 import dev.tallow.source.capture.ShardChange;
 import dev.tallow.source.capture.Shards;
 import dev.tallow.source.capture.Slice;
+import dev.tallow.source.capture.WalSource;
 import dev.tallow.source.spool.CappedSpool;
 import dev.tallow.source.spool.Spool;
 import dev.tallow.source.spool.TenantSpool;
@@ -21,10 +25,13 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchCollectorTest {
   private static final Settings SETTINGS = new Settings(Map.of("log.cap", "10GB"));
@@ -72,5 +79,35 @@ class BatchCollectorTest {
 
     collectSlices(storage, shards, newer);
     assertThat(shard.getState().slices()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void removalOfAnExcludedLossIsRecordedForAFormerTenant(boolean hasId, @TempDir Path directory)
+      throws IOException {
+    Settings settings = new Settings(Map.of("log.cap", "40MB", "namespaces.include", "default"));
+    Storage storage = Storages.open(new FileObjectStore(directory));
+    Shards shards = Shards.open(storage, () -> settings);
+    Shard shard = shards.listShards().get(0);
+    var range = new Slice.LostRange(1, 100, new Gap(Gap.Cause.CAPTURE_LOSS, "reinstalled"));
+    Slice loss = new Slice("0.0", "acme", List.of(), List.of(), null, range);
+    shard.commit(
+        shard.getState(),
+        new ShardChange.Capture(
+            200, new Progress(200, 1, 1, null), Map.of(), Map.of(), Map.of(), List.of(loss), 0));
+    shards.refresh();
+    // Answers findNamespaceId and findIncarnation.
+    WalSource source =
+        Reflection.newProxy(
+            WalSource.class,
+            (proxy, method, arguments) -> hasId ? OptionalLong.of(7) : OptionalLong.empty());
+    Spool spool = new CappedSpool(storage, () -> settings, CLOCK);
+
+    new BatchCollector(
+            shards, shard, storage.objects(), spool, source, () -> settings, CLOCK, Runnable::run)
+        .runOnce(ShardCapture.Outcome.WAITING);
+
+    assertThat(shard.getState().slices()).isEmpty();
+    assertThat(shards.refresh().getCollectedTo("acme")).isEqualTo(hasId ? 200 : 0);
   }
 }
