@@ -36,6 +36,7 @@ final class FullCoordinator {
   /** The server that stored a range's last chunk has this long to index it. */
   private static final Duration INDEX_TIMEOUT = Duration.ofSeconds(30);
 
+  private final FullContext context;
   private final Storage storage;
   private final TenantCatalog catalog;
   private final Backup backup;
@@ -46,6 +47,7 @@ final class FullCoordinator {
   private final LongAccumulator indexDeadline = new LongAccumulator(Math::min, Long.MAX_VALUE);
 
   FullCoordinator(FullContext context) {
+    this.context = context;
     storage = context.storage();
     catalog = context.catalog();
     backup = context.backup();
@@ -189,6 +191,13 @@ final class FullCoordinator {
       }
     }
     if (indexed) {
+      Set<String> differing =
+          backup.isTableFull()
+              ? Set.of()
+              : TableSetComparison.listDifferingTables(context, state, plan);
+      if (!differing.isEmpty()) {
+        catalog.reportMismatch(backup.id(), "the existence of tables " + differing);
+      }
       store(state, plan);
       if (!backup.isTableFull()) {
         new Seeds(storage, catalog).deleteSeeds();

@@ -189,6 +189,26 @@ class FullSimulationTest extends FullSimulationTestBase {
         .hasMessageContaining("is suspect");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWholeTableThatTheLogLacksIsReported(boolean created) throws Exception {
+    start(1, Map.of());
+    putRows(table, 10, 1, 50);
+    if (!created) {
+      putRows(simulation.source.getTable("acme", "other"), 10, 1, 50);
+    }
+    simulation.runFull(catalog);
+    if (created) {
+      putRows(simulation.source.getTable("acme", "other"), 10, 1, 50);
+    } else {
+      simulation.source.tenants.get("acme").remove("other");
+    }
+
+    assertRestores(simulation.runFull(catalog));
+
+    assertThat(listEventTypes()).containsOnlyOnce("chain_mismatch");
+  }
+
   @Test
   void versionThatAnExpiredPutDisplacedWithdrawsNothing() throws Exception {
     start(1, Map.of());
