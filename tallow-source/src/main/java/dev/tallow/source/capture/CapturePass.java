@@ -66,7 +66,9 @@ final class CapturePass {
     List<String> unfinished =
         servers.stream().filter(server -> !base.getServer(server).finished()).toList();
     samples = calls.callEach("sample", unfinished, SAMPLE_TIMEOUT, source::sample);
-    latestTime = Math.max(sampleTime, clock.millis());
+    long now = clock.millis();
+    source.verifyTime(now);
+    latestTime = Math.max(sampleTime, now);
     Map<StreamId, WalPosition> ends = Maps.toMap(listUnreadStreams(), this::getEnd);
     PassReader reader =
         new PassReader(

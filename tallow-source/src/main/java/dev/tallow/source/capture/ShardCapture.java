@@ -88,9 +88,12 @@ public final class ShardCapture {
       return Outcome.WAITING;
     }
     base = acquired.get();
+    // Sample times never decrease, so a wrong one would outlast the correction of the clock.
+    long now = clock.millis();
+    source.verifyTime(now);
     // Following the newest shard keeps the shards together when one agent's clock is wrong.
     long sampleTime =
-        Math.max(Math.max(clock.millis(), base.sampleTime() + 1), shards.getView().getSampleTime());
+        Math.max(Math.max(now, base.sampleTime() + 1), shards.getView().getSampleTime());
     if (rolledBack) {
       // The spool has gone back, but snapshots and watermarks of its lost times may still exist.
       long unusedTime =

@@ -63,6 +63,13 @@ public interface WalSource {
    */
   Sample sample(String server) throws IOException;
 
+  /**
+   * Compares {@code time}, which the caller has just read from its clock, with the site's clocks.
+   *
+   * @throws IOException if they contradict it, so that it must not become a commit time
+   */
+  default void verifyTime(long time) throws IOException {}
+
   /** Lists the tenants that may have had a region on the server before this call. */
   Set<String> listTenantsOn(String server) throws IOException;
 

@@ -1,6 +1,7 @@
 package dev.tallow.source.spool;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Cell;
@@ -35,11 +36,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardSpaceTest {
   private static final int VALUE_BYTES = 1000;
@@ -191,6 +195,42 @@ class ShardSpaceTest {
 
     capture.runOnce();
     assertThat(shard.getState().pass()).as("3 fences and 2 passes").isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusedTimeDoesNotOutlastTheCorrectionOfTheClock(boolean stepsDuringPass) throws Exception {
+    Settings settings = new Settings(Map.of("log.cap", "40MB"));
+    Shards shards = Shards.open(Storages.open(new FileObjectStore(directory)), () -> settings);
+    Shard shard = shards.listShards().get(0);
+    AtomicLong offset = new AtomicLong(7_200_000);
+    AtomicBoolean stepped = new AtomicBoolean(!stepsDuringPass);
+    InstantSource clock =
+        () -> Instant.ofEpochMilli(ENTRY_COUNT + (stepped.get() ? offset.get() : 0));
+    WalSource source =
+        new Backlog() {
+          @Override
+          public Sample sample(String server) {
+            stepped.set(true);
+            return super.sample(server);
+          }
+
+          @Override
+          public void verifyTime(long time) throws IOException {
+            if (time != ENTRY_COUNT) {
+              throw new IOException("the site contradicts time " + time);
+            }
+          }
+        };
+    ShardCapture capture =
+        new ShardCapture(
+            shards, shard, source, new SingleMember(), clock, new Stalls(clock), Runnable::run);
+
+    assertThatThrownBy(capture::runOnce).hasMessageContaining("contradicts");
+    offset.set(0);
+    capture.runOnce();
+
+    assertThat(shard.getState().sampleTime()).isEqualTo(ENTRY_COUNT);
   }
 
   private static Shard findServerShard(Shards shards) throws Exception {
