@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.apache.hadoop.hbase.ServerName;
 
 /** Derives the final sample of a dead RegionServer from its records. */
 record DeadServerSampler(SourceCluster cluster, ServerRegistry registry) {
@@ -70,6 +71,13 @@ record DeadServerSampler(SourceCluster cluster, ServerRegistry registry) {
         cluster.control().claimArchivedWal(file, cluster.wals().getLastWriteBound(file));
       }
       registry.claimArchivedWals();
+      // Without links, the WALs that remain do not tell which tenants wrote to it.
+      if (!records.listWalFiles().isEmpty()
+          && cluster.flags().getWalLinks(server).listLinks().isEmpty()
+          && !cluster.processes().hasStart(ServerName.valueOf(server))
+          && !records.isRetired()) {
+        losses.add(createLoss(server, "plugin", "ran without the plugin"));
+      }
     }
     // Links come last and take precedence, because a cleaner also holds the file of a failed roll.
     List<WalFileName> files = new ArrayList<>(new TreeSet<>(records.listWalFiles()));

@@ -1,5 +1,6 @@
 package dev.tallow.hbase.wal;
 
+import com.google.common.base.Ticker;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -13,6 +14,7 @@ import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.snapshot.UncoveredCells;
 import dev.tallow.plugin.source.LossRecord;
+import dev.tallow.plugin.source.NameNodeClock;
 import dev.tallow.plugin.source.SampleService;
 import dev.tallow.plugin.source.ServerRecords;
 import dev.tallow.plugin.source.ServerSample;
@@ -39,6 +41,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.hadoop.hbase.NamespaceNotFoundException;
+import org.apache.hadoop.hbase.ServerName;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +63,7 @@ public final class HBaseWalSource implements WalSource, Closeable {
   private final JournalReader journal;
   private final LoadingCache<WalFileName, StreamReader> readers;
   private final ServerRegistry registry;
+  private final ClockVerifier clockVerifier;
   private final Map<String, ServerCache> caches = new ConcurrentHashMap<>();
 
   /**
@@ -76,6 +80,15 @@ public final class HBaseWalSource implements WalSource, Closeable {
     this.cluster = SourceCluster.open(site.getConfiguration(), spool);
     this.registry = new ServerRegistry(cluster);
     this.client = new SampleClient(site.getConfiguration());
+    this.clockVerifier =
+        new ClockVerifier(
+            List.of(
+                new ClockVerifier.ReferenceClock(
+                    "the NameNode", new NameNodeClock(site.getConfiguration())::readTime),
+                new ClockVerifier.ReferenceClock(
+                    "the master",
+                    () -> client.sampleMaster(SampleService.Purpose.COVERAGE).time())),
+            Ticker.systemTicker());
     this.journal = new JournalReader(cluster, this::readNamespaceSettings);
     this.readers =
         CacheBuilder.newBuilder()
@@ -169,6 +182,11 @@ public final class HBaseWalSource implements WalSource, Closeable {
   @Override
   public Set<String> listTenantsOn(String server) throws IOException {
     return server.equals(JOURNAL_SERVER) ? listTenants() : cluster.listTenantsOn(server);
+  }
+
+  @Override
+  public void verifyTime(long time) throws IOException {
+    clockVerifier.verifyTime(time);
   }
 
   @Override
@@ -270,6 +288,7 @@ public final class HBaseWalSource implements WalSource, Closeable {
   public void retire(String server) throws IOException {
     cluster.control().getServer(server).retire();
     cluster.flags().retireServer(server);
+    cluster.processes().removeStart(ServerName.valueOf(server));
     readers.asMap().keySet().removeIf(stream -> stream.server().equals(server));
   }
 

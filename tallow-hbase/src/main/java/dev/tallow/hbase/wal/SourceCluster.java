@@ -6,6 +6,7 @@ import dev.tallow.plugin.source.ClusterFlags;
 import dev.tallow.plugin.source.ControlDirectory;
 import dev.tallow.plugin.source.LossRecord;
 import dev.tallow.plugin.source.NamespaceDirectories;
+import dev.tallow.plugin.source.ProcessMarkers;
 import dev.tallow.plugin.source.ServerRecords;
 import dev.tallow.plugin.source.SpoolContinuity;
 import dev.tallow.plugin.source.StoreMarker;
@@ -24,6 +25,7 @@ record SourceCluster(
     Configuration configuration,
     ControlDirectory control,
     ClusterFlags flags,
+    ProcessMarkers processes,
     NamespaceDirectories namespaces,
     WalDirectories wals,
     BulkLoadFiles loads) {
@@ -33,6 +35,7 @@ record SourceCluster(
         configuration,
         new ControlDirectory(spool, configuration),
         new ClusterFlags(configuration),
+        new ProcessMarkers(configuration),
         new NamespaceDirectories(configuration),
         new WalDirectories(configuration),
         new BulkLoadFiles(configuration));

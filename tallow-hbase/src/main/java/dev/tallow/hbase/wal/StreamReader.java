@@ -372,7 +372,7 @@ final class StreamReader implements Closeable {
     RegionEventDescriptor event = WALEdit.getRegionEventDescriptor(marker);
     if (event != null && event.getEventType() == RegionEventDescriptor.EventType.REGION_OPEN) {
       refreshEpochs(batch);
-      addEntry(batch, key, epoch -> new WalEntry.RegionOpen());
+      convertOpening(batch, key, event.getLogSequenceNumber());
     }
     BulkLoadDescriptor load = WALEdit.getBulkLoadDescriptor(marker);
     if (load != null) {
@@ -395,6 +395,19 @@ final class StreamReader implements Closeable {
                       new Operation.RetainedTombstones(
                           purge.get().retainedSequenceId(), purge.get().retainedTimestamp()),
                       purge.get().uncoveredAgeMillis())));
+    }
+  }
+
+  /** An opening without a presence record finds the epoch of the region's previous opening. */
+  private void convertOpening(Batch batch, WALKey key, long openSequenceId) {
+    String region = Bytes.toString(key.getEncodedRegionName());
+    RegionEpoch epoch = epochs.findEpoch(region, batch.position);
+    if (epoch != null && epoch.openSequenceId() != openSequenceId) {
+      String id = batch.position.file() + "/" + batch.position.offset();
+      String message = "region " + region + " reopened on " + server + " without the plugin";
+      batch.addLoss(SourceCluster.createTableLoss(id, key.getTableName(), message));
+    } else {
+      addEntry(batch, key, ignored -> new WalEntry.RegionOpen());
     }
   }
 

@@ -15,6 +15,8 @@ import org.apache.hadoop.hbase.TableName;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SourceClusterTest {
   private static final TableName TABLE = TableName.valueOf("a:t");
@@ -54,5 +56,27 @@ class SourceClusterTest {
     Path marker = directory.resolve(name);
     Files.createDirectories(marker.getParent());
     Files.createFile(marker);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,false,1", "true,true,0", "false,false,0"})
+  void deadServerThatWroteAWalWithoutThePluginIsALossOfEveryTenant(
+      boolean hasWal, boolean startedWithPlugin, int lossCount) throws IOException {
+    String server = "host,1,2";
+    createMarker("data/idle/t");
+    if (hasWal) {
+      createMarker("control/servers/" + server + "/wals/host%2C1%2C2.3");
+    }
+    if (startedWithPlugin) {
+      createMarker(".tallow/starts/1,2");
+    }
+
+    var sample =
+        new DeadServerSampler(cluster, new ServerRegistry(cluster))
+            .takeSample(server, new RegionEpochs(cluster.control().getServer(server)));
+
+    assertThat(sample.losses())
+        .hasSize(lossCount)
+        .allSatisfy(loss -> assertThat(loss.tenants()).containsExactly("idle"));
   }
 }

@@ -26,7 +26,11 @@ public final class ControlDirectory {
   private final RecordDirectory records;
 
   public ControlDirectory(URI spool, Configuration configuration) throws IOException {
-    this.records = new RecordDirectory(new Path(new Path(spool), "control"), configuration);
+    this(new RecordDirectory(new Path(new Path(spool), "control"), configuration));
+  }
+
+  private ControlDirectory(RecordDirectory records) {
+    this.records = records;
   }
 
   static ControlDirectory open(Configuration configuration) throws IOException {
@@ -35,6 +39,16 @@ public final class ControlDirectory {
       throw new IOException(PluginSettings.SPOOL_KEY + " is not set; add it to hbase-site.xml");
     }
     return new ControlDirectory(new Path(spool).toUri(), configuration);
+  }
+
+  /** Returns a view whose changes fail once the master of {@code fence} has a successor. */
+  ControlDirectory withFence(MasterFence fence) {
+    return new ControlDirectory(records.withFence(fence));
+  }
+
+  /** Makes the changes fail that other masters have begun. Requires {@link #withFence}. */
+  void abortFormerMasters() throws IOException {
+    records.deleteOtherStagingDirectories();
   }
 
   public ServerRecords getServer(String server) {

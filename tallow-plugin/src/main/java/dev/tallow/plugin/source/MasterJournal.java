@@ -33,6 +33,7 @@ final class MasterJournal {
   private static final long MARKER_TIMEOUT_MILLIS = 15_000;
 
   private final MasterServices master;
+  private final MasterFence fence;
   private final RecordWriter writer;
   private final NamespaceDirectories directories;
   private final Set<DdlIntent> intents = new HashSet<>();
@@ -47,14 +48,19 @@ final class MasterJournal {
   MasterJournal(MasterServices master) throws IOException {
     this.master = master;
     String process = PROCESS_PREFIX + master.getServerName();
+    this.fence = new MasterFence(master.getConfiguration(), master.getServerName());
     this.writer =
         new RecordWriter(
             master.getConfiguration(),
             process,
             cause -> createLossWrite("", cause),
-            this::repairJournal);
+            this::repairJournal,
+            fence);
     this.directories = new NamespaceDirectories(master.getConfiguration());
-    writer.write(control -> recover(control, process));
+    boolean loadedLate = master.isInitialized();
+    boolean hasCounter =
+        new ClusterFlags(master.getConfiguration()).listWriters().contains(process);
+    writer.write(control -> recover(control, process, loadedLate && !hasCounter));
   }
 
   /** Whether a master has let an operation proceed whose record is not in the journal yet. */
@@ -273,7 +279,7 @@ final class MasterJournal {
   ServerSample takeSample(SampleService.Purpose purpose) throws IOException {
     return writer.callAfterWrites(
         () -> {
-          ControlDirectory control = ControlDirectory.open(master.getConfiguration());
+          ControlDirectory control = writer.openControl();
           if (purpose == SampleService.Purpose.CAPTURE) {
             writer.getContinuity().incrementCounter(control);
             // A spool that lacks only capture passes is then detected after a restart of HBase too.
@@ -292,6 +298,8 @@ final class MasterJournal {
               removeIntent(files, intent);
             }
           }
+          // A successor may have acknowledged operations that follow lastNumber.
+          fence.checkActive();
           String server = master.getServerName().getServerName();
           return new ServerSample(
               server,
@@ -301,7 +309,8 @@ final class MasterJournal {
               List.of(),
               HeldFiles.listFaults(),
               0,
-              Set.of());
+              Set.of(),
+              System.currentTimeMillis());
         });
   }
 
@@ -378,7 +387,10 @@ final class MasterJournal {
     }
   }
 
-  private void recover(ControlDirectory control, String process) throws IOException {
+  /** {@code ranWithoutPlugin} is whether this master served clients before it loaded the plugin. */
+  private void recover(ControlDirectory control, String process, boolean ranWithoutPlugin)
+      throws IOException {
+    control.abortFormerMasters();
     JournalFiles files = control.getJournal();
     lastNumber = files.listNumbers().stream().reduce(0L, Math::max);
     files.listIntents().forEach(name -> intents.add(DdlIntent.parse(name)));
@@ -386,6 +398,22 @@ final class MasterJournal {
     if (hasMissingRecords(control, flags)) {
       control.recordReset();
       repairJournal(control);
+    }
+    boolean hasPredecessor =
+        flags.listWriters().stream()
+            .anyMatch(previous -> previous.startsWith(PROCESS_PREFIX) && !previous.equals(process));
+    String self = master.getServerName().getServerName();
+    if (hasPredecessor && ranWithoutPlugin) {
+      appendLoss(files, "", describeMissingPlugin(self));
+    }
+    ProcessMarkers processes = new ProcessMarkers(master.getConfiguration());
+    for (String previous : processes.listActiveMasters()) {
+      if (!previous.equals(self)) {
+        if (hasPredecessor && control.getCounter(PROCESS_PREFIX + previous).findValue().isEmpty()) {
+          appendLoss(files, "", describeMissingPlugin(previous));
+        }
+        processes.removeActiveMaster(previous);
+      }
     }
     for (String previous : flags.listWriters()) {
       // Its counter in the spool stays: a master that was only paused would report that as a loss.
@@ -399,6 +427,10 @@ final class MasterJournal {
         flags.clearBacklogged(previous);
       }
     }
+  }
+
+  private static String describeMissingPlugin(String master) {
+    return "master " + master + " was active without the plugin, so its DDL is not in the journal";
   }
 
   private void addIntent(JournalFiles files, DdlIntent intent) throws IOException {

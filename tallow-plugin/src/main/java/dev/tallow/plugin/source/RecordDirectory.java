@@ -4,6 +4,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeSet;
@@ -18,12 +19,14 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.ipc.RemoteException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A directory of immutable records, addressed by relative names. A marker is an empty record; it
  * needs no data block, so it can be created on a filesystem that is out of space.
  */
 final class RecordDirectory {
+  private static final String STAGING = "staging/";
   private static final String ATTRIBUTE = "user.tallow.record";
 
   /** A NameNode without extended attributes throws a plain IOException that names this key. */
@@ -39,10 +42,34 @@ final class RecordDirectory {
 
   private final FileSystem fileSystem;
   private final Path root;
+  private final @Nullable MasterFence fence;
 
   RecordDirectory(Path root, Configuration configuration) throws IOException {
-    this.fileSystem = root.getFileSystem(configuration);
+    this(root.getFileSystem(configuration), root, null);
+  }
+
+  private RecordDirectory(FileSystem fileSystem, Path root, @Nullable MasterFence fence) {
+    this.fileSystem = fileSystem;
     this.root = root;
+    this.fence = fence;
+  }
+
+  /**
+   * Returns a view that creates and deletes by a rename from or into the master's staging
+   * directory, after a check of {@code masterFence}. The successor deletes that directory, so a
+   * rename fails also if the master pauses after its check.
+   */
+  RecordDirectory withFence(MasterFence masterFence) {
+    return new RecordDirectory(fileSystem, root, masterFence);
+  }
+
+  /** Requires {@link #withFence}. */
+  void deleteOtherStagingDirectories() throws IOException {
+    for (String name : listNames(STAGING)) {
+      if (!name.equals(Objects.requireNonNull(fence).getStagingName())) {
+        delete(STAGING + name);
+      }
+    }
   }
 
   /** Lists the names in a subdirectory, which may be absent. */
@@ -81,6 +108,12 @@ final class RecordDirectory {
 
   /** Creates a marker unless it exists. */
   void createMarker(String name) throws IOException {
+    if (fence != null) {
+      if (!exists(name)) {
+        createByRename(name, file -> fileSystem.create(file, false).close());
+      }
+      return;
+    }
     try {
       fileSystem.create(resolve(name), false).close();
     } catch (IOException e) {
@@ -92,11 +125,27 @@ final class RecordDirectory {
 
   /** Creates a record atomically and durably; returns false if the name exists. */
   boolean createRecord(String name, RecordCodec.Encoder encoder) throws IOException {
+    return createByRename(name, file -> writeContent(file, RecordCodec.encode(encoder)));
+  }
+
+  private interface FileCreator {
+    void createFile(Path file) throws IOException;
+  }
+
+  private Path generateTemporaryPath() {
+    String directory = fence == null ? "tmp" : STAGING + fence.getStagingName();
+    return resolve(directory + "/" + UUID.randomUUID());
+  }
+
+  private boolean createByRename(String name, FileCreator creator) throws IOException {
     Path target = resolve(name);
-    Path temporary = resolve("tmp/" + UUID.randomUUID());
+    Path temporary = generateTemporaryPath();
     boolean renamed = false;
     try {
-      writeContent(temporary, RecordCodec.encode(encoder));
+      creator.createFile(temporary);
+      if (fence != null) {
+        fence.checkActive();
+      }
       fileSystem.mkdirs(target.getParent());
       renamed = !exists(name) && fileSystem.rename(temporary, target);
       if (!renamed && !exists(name)) {
@@ -203,7 +252,17 @@ final class RecordDirectory {
   }
 
   void delete(String name) throws IOException {
-    fileSystem.delete(resolve(name), true);
+    if (fence == null) {
+      fileSystem.delete(resolve(name), true);
+    } else if (exists(name)) {
+      Path temporary = generateTemporaryPath();
+      fileSystem.mkdirs(temporary.getParent());
+      fence.checkActive();
+      if (!fileSystem.rename(resolve(name), temporary) && exists(name)) {
+        throw new IOException("cannot rename " + resolve(name) + " to " + temporary);
+      }
+      fileSystem.delete(temporary, true);
+    }
   }
 
   private Path resolve(String name) {

@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.protocol.QuotaExceededException;
 import org.apache.hadoop.ipc.RemoteException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +51,7 @@ final class RecordWriter {
   private final Configuration configuration;
   private final String process;
   private final Function<String, Write> lossFactory;
+  private final @Nullable MasterFence fence;
   private final ClusterFlags flags;
   private final SpoolContinuity continuity;
   private final ExecutorService writeExecutor = createExecutor("tallow-records");
@@ -65,17 +67,30 @@ final class RecordWriter {
   private boolean backlogged;
   private boolean overflowed;
 
-  /**
-   * @param lossFactory given a cause, returns the write that records a loss of all the process's
-   *     tenants
-   * @param repair runs when the spool lacks records that this process wrote
-   */
   RecordWriter(
       Configuration configuration,
       String process,
       Function<String, Write> lossFactory,
       Write repair)
       throws IOException {
+    this(configuration, process, lossFactory, repair, null);
+  }
+
+  /**
+   * @param lossFactory given a cause, returns the write that records a loss of all the process's
+   *     tenants
+   * @param repair runs when the spool lacks records that this process wrote
+   * @param fence null on a RegionServer. A fenced master discards its writes and leaves its backlog
+   *     flag as it is, for its successor to read.
+   */
+  RecordWriter(
+      Configuration configuration,
+      String process,
+      Function<String, Write> lossFactory,
+      Write repair,
+      @Nullable MasterFence fence)
+      throws IOException {
+    this.fence = fence;
     this.configuration = configuration;
     this.process = process;
     this.lossFactory = lossFactory;
@@ -233,13 +248,30 @@ final class RecordWriter {
     return result;
   }
 
-  private void runWithRetries(Write write) throws InterruptedException {
+  /** Fails on a master that has a successor. */
+  ControlDirectory openControl() throws IOException {
+    ControlDirectory control = ControlDirectory.open(configuration);
+    if (fence == null) {
+      return control;
+    }
+    fence.checkActive();
+    return control.withFence(fence);
+  }
+
+  private boolean hasSuccessor() {
+    return fence != null && fence.isFenced();
+  }
+
+  private void runWithRetries(Write write) throws IOException, InterruptedException {
     for (long attempt = 0; ; attempt++) {
       try {
-        write.run(ControlDirectory.open(configuration));
+        write.run(openControl());
         spoolFull = false;
         return;
       } catch (IOException | RuntimeException | Error e) {
+        if (hasSuccessor()) {
+          throw e;
+        }
         spoolFull = isQuotaExceeded(e);
         if (attempt % 120 == 0) {
           LOG.warn("Tallow cannot write to the spool and will retry", e);
@@ -269,7 +301,7 @@ final class RecordWriter {
   }
 
   private synchronized void markBacklogged() {
-    if (!backlogged && pendingCount > 0) {
+    if (!backlogged && pendingCount > 0 && !hasSuccessor()) {
       backlogged = true;
       updateBacklogFlag();
     }

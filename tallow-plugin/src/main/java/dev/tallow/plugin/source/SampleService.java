@@ -65,7 +65,8 @@ public final class SampleService {
                   List.of(),
                   Set.of(fault.get()),
                   0,
-                  Set.of());
+                  Set.of(),
+                  System.currentTimeMillis());
       return RecordCodec.encode(sample::write);
     } catch (IOException | RuntimeException | Error e) {
       throw new DoNotRetryIOException(e.toString(), e);

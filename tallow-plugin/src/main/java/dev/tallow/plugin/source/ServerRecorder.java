@@ -5,7 +5,9 @@ import dev.tallow.plugin.source.ServerRecords.LoadIntent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,10 +40,15 @@ final class ServerRecorder {
   private final RecordWriter writer;
   private final WalLinks links;
   private final RecoveredWals recoveredWals;
+  private final ProcessMarkers processes;
   private final NamespaceExclusions exclusions;
   private final Map<WAL, WalTracker> trackedWals = new ConcurrentHashMap<>();
   private final Set<LoadIntent> loadIntents = ConcurrentHashMap.newKeySet();
   private final AtomicLong recordCounter = new AtomicLong();
+
+  /** The open regions whose loss is recorded. {@link HRegion#equals} compares only their names. */
+  private final Set<Region> regionsWithoutHooks =
+      Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
 
   /** Guarded by itself. */
   private final List<LossRecord> losses = new ArrayList<>();
@@ -65,6 +72,7 @@ final class ServerRecorder {
               cause -> addLoss(Set.of(), "", cause),
               this::rewriteRecords);
       ClusterFlags flags = new ClusterFlags(services.getConfiguration());
+      this.processes = new ProcessMarkers(services.getConfiguration());
       this.links = flags.getWalLinks(server);
       this.recoveredWals = new RecoveredWals(services.getConfiguration(), flags);
       this.exclusions = new NamespaceExclusions(flags, writer, server, this::recordInclusion);
@@ -72,7 +80,11 @@ final class ServerRecorder {
       throw new UncheckedIOException(e);
     }
     writer.setFlagListener(exclusions::updateSelection);
-    writer.write(control -> control.getServer(server).markCovered());
+    writer.write(
+        control -> {
+          control.getServer(server).markCovered();
+          processes.removeStart(services.getServerName());
+        });
   }
 
   /** The server's name must be final, which it is once the server accepts regions or RPCs. */
@@ -156,6 +168,10 @@ final class ServerRecorder {
    */
   void recordSyncedLengths() {
     trackedWals.values().forEach(WalTracker::recordSyncedLength);
+  }
+
+  void recordActiveMaster(String master) {
+    writer.write(control -> processes.addActiveMaster(master));
   }
 
   void applySelection(String namespace) throws IOException {
@@ -244,11 +260,16 @@ final class ServerRecorder {
   ServerSample takeSample(SampleService.Purpose purpose) throws IOException {
     Set<String> heldTenants = new TreeSet<>();
     Set<String> faults = new TreeSet<>();
+    regionsWithoutHooks.removeIf(Region::isClosed);
     loadIntents.forEach(intent -> heldTenants.add(intent.table().getNamespaceAsString()));
     for (Region region : services.getRegions()) {
       Optional<String> fault = findFault((HRegion) region);
       if (fault.isPresent()) {
         trackWal(((HRegion) region).getWAL());
+        // No full that starts during the hold can then avoid the loss.
+        if (!hasHooks((HRegion) region) && regionsWithoutHooks.add(region)) {
+          recordLoss(region.getRegionInfo().getTable(), fault.get());
+        }
         heldTenants.add(region.getRegionInfo().getTable().getNamespaceAsString());
         faults.add(fault.get());
       }
@@ -273,9 +294,16 @@ final class ServerRecorder {
                 List.copyOf(losses),
                 faults,
                 presences.size(),
-                excluded);
+                excluded,
+                System.currentTimeMillis());
           }
         });
+  }
+
+  private static boolean hasHooks(HRegion region) {
+    SourceRegionObserver observer =
+        region.getCoprocessorHost().findCoprocessor(SourceRegionObserver.class);
+    return observer != null && observer.getRegionObserver().isPresent();
   }
 
   private static Optional<String> findFault(HRegion region) {

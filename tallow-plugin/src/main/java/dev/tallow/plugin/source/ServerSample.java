@@ -16,6 +16,7 @@ import java.util.Set;
  * @param presenceCount the number of {@link RegionPresence} records that the server has written
  * @param excludedNamespaces namespaces whose changes the WAL may not reproduce, because the hooks
  *     are off for them
+ * @param time the server's clock; zero in the reply of a plugin of format 3 or earlier
  */
 public record ServerSample(
     String server,
@@ -25,7 +26,8 @@ public record ServerSample(
     List<LossRecord> losses,
     Set<String> faults,
     int presenceCount,
-    Set<String> excludedNamespaces) {
+    Set<String> excludedNamespaces,
+    long time) {
   /**
    * The {@code presenceCount} of a plugin of format 2, which has no links and no counter either.
    */
@@ -46,6 +48,7 @@ public record ServerSample(
     RecordCodec.writeStrings(output, faults);
     output.writeInt(presenceCount);
     RecordCodec.writeStrings(output, excludedNamespaces);
+    output.writeLong(time);
   }
 
   static ServerSample read(DataInputStream input) throws IOException {
@@ -57,6 +60,7 @@ public record ServerSample(
         RecordCodec.readList(input, LossRecord::read),
         RecordCodec.readStrings(input),
         input.available() > 0 ? input.readInt() : UNCOUNTED,
-        input.available() > 0 ? RecordCodec.readStrings(input) : Set.of());
+        input.available() > 0 ? RecordCodec.readStrings(input) : Set.of(),
+        input.available() > 0 ? input.readLong() : 0);
   }
 }

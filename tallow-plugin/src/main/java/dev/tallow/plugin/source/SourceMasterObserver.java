@@ -26,7 +26,10 @@ public final class SourceMasterObserver implements MasterCoprocessor {
           MasterServices master = ((HasMasterServices) environment).getMasterServices();
           services = master;
           if (PluginLinkage.findSourceFault().isEmpty()) {
-            hooks = new MasterHooks(master);
+            MasterHooks created = new MasterHooks(master);
+            hooks = created;
+            // The journal's counter is the evidence that this master has the plugin.
+            created.getJournal();
           }
         },
         cause -> {});

@@ -3,6 +3,7 @@ package dev.tallow.plugin.source;
 import dev.tallow.plugin.PluginLinkage;
 import java.util.Optional;
 import org.apache.hadoop.hbase.CoprocessorEnvironment;
+import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.coprocessor.CoreCoprocessor;
 import org.apache.hadoop.hbase.coprocessor.HasRegionServerServices;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessor;
@@ -23,11 +24,14 @@ public final class SourceRegionObserver implements RegionCoprocessor {
     Hook.runGuarded(
         () -> {
           HRegion region = (HRegion) ((RegionCoprocessorEnvironment) environment).getRegion();
-          if (PluginLinkage.findSourceFault().isEmpty()
-              && ServerRecorder.isProtected(region.getRegionInfo())) {
-            observer =
-                new RegionHooks(
-                    region, ((HasRegionServerServices) environment).getRegionServerServices());
+          if (PluginLinkage.findSourceFault().isPresent()) {
+            return;
+          }
+          var services = ((HasRegionServerServices) environment).getRegionServerServices();
+          if (ServerRecorder.isProtected(region.getRegionInfo())) {
+            observer = new RegionHooks(region, services);
+          } else if (region.getRegionInfo().getTable().equals(TableName.NAMESPACE_TABLE_NAME)) {
+            observer = new ActiveMasterHooks(services);
           }
         },
         cause -> {});

@@ -1,8 +1,10 @@
 package dev.tallow.plugin.source;
 
 import com.google.protobuf.Service;
+import dev.tallow.plugin.PluginLinkage;
 import java.util.Objects;
 import org.apache.hadoop.hbase.CoprocessorEnvironment;
+import org.apache.hadoop.hbase.coprocessor.CoprocessorHost;
 import org.apache.hadoop.hbase.coprocessor.CoreCoprocessor;
 import org.apache.hadoop.hbase.coprocessor.HasRegionServerServices;
 import org.apache.hadoop.hbase.coprocessor.RegionServerCoprocessor;
@@ -18,7 +20,14 @@ public final class SourceRegionServerObserver implements RegionServerCoprocessor
   @SuppressWarnings("rawtypes")
   public void start(CoprocessorEnvironment environment) {
     Hook.runGuarded(
-        () -> services = ((HasRegionServerServices) environment).getRegionServerServices(),
+        () -> {
+          RegionServerServices server =
+              ((HasRegionServerServices) environment).getRegionServerServices();
+          services = server;
+          if (PluginLinkage.findSourceFault().isEmpty() && startsWithRegionObserver(server)) {
+            new ProcessMarkers(server.getConfiguration()).addStart(server.getServerName());
+          }
+        },
         cause -> {});
   }
 
@@ -28,5 +37,14 @@ public final class SourceRegionServerObserver implements RegionServerCoprocessor
         () -> Objects.requireNonNull(services),
         purpose ->
             ServerRecorder.getInstance(Objects.requireNonNull(services)).takeSample(purpose));
+  }
+
+  /** A server that already has regions loads this class on a change of its configuration. */
+  private static boolean startsWithRegionObserver(RegionServerServices server) {
+    return server.getRegions().isEmpty()
+        && server
+            .getConfiguration()
+            .getTrimmedStringCollection(CoprocessorHost.REGION_COPROCESSOR_CONF_KEY)
+            .contains(SourceRegionObserver.class.getName());
   }
 }

@@ -29,7 +29,8 @@ public final class PluginRecordFuzzTarget extends SelectingFuzzTarget {
                 List.of(records.create(LossRecord.class)),
                 Set.of("b"),
                 2,
-                Set.of("c"))
+                Set.of("c"),
+                3)
             ::write);
     FamilyLimits limits = FamilyLimits.parse("1,0,60,FALSE,f");
     addRecord(StoreMarker::read, new StoreMarker(limits, limits, Set.of("a"))::write);

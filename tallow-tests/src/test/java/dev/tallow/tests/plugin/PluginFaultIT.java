@@ -347,12 +347,33 @@ class PluginFaultIT {
   }
 
   @Test
+  void ddlUnderAMasterWithoutThePluginIsAGap() throws Exception {
+    TableName table = rig.createTenant("unjournaled", 1);
+    rig.probe.catchUp();
+    java.nio.file.Path file =
+        FIXTURE.getCluster().getDirectory().resolve("conf/source/hbase-site.xml");
+    String properties = Files.readString(file);
+    try {
+      Files.writeString(file, properties.replace("hbase.coprocessor.master", "unused.master"));
+      restartMaster();
+      rig.admin.disableTable(table);
+    } finally {
+      Files.writeString(file, properties);
+      restartMaster();
+    }
+    rig.probe.catchUp();
+
+    assertThat(rig.probe.listGaps("unjournaled"))
+        .singleElement()
+        .asString()
+        .contains("was active without the plugin");
+  }
+
+  @Test
   void continuesTheJournalAfterAMasterCrash() throws Exception {
     TableName table = rig.createTenant("failover", 1);
     rig.probe.catchUp();
-    FIXTURE.getCluster().killNode(MASTER);
-    FIXTURE.waitUntilMasterSessionExpires(Site.SOURCE);
-    FIXTURE.getCluster().startNode(MASTER);
+    restartMaster();
     rig.probe.catchUp();
     rig.admin.disableTable(table);
     rig.probe.catchUp();
@@ -446,6 +467,12 @@ class PluginFaultIT {
     try (FSDataOutputStream output = getFileSystem().create(file)) {
       output.write(prefix);
     }
+  }
+
+  private static void restartMaster() throws Exception {
+    FIXTURE.getCluster().killNode(MASTER);
+    FIXTURE.waitUntilMasterSessionExpires(Site.SOURCE);
+    FIXTURE.getCluster().startNode(MASTER);
   }
 
   private static void restartNode(String name) throws IOException, InterruptedException {

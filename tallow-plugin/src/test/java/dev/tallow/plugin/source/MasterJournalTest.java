@@ -1,0 +1,146 @@
+package dev.tallow.plugin.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallow.plugin.PluginSettings;
+import dev.tallow.plugin.source.JournalRecord.Kind;
+import java.io.File;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.ServerName;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.master.MasterServices;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MasterJournalTest {
+  private static final TableName TABLE = TableName.valueOf("a:t");
+  private static final AtomicReference<Callable<?>> PAUSE = new AtomicReference<>();
+
+  private final Configuration configuration = new Configuration();
+  @TempDir private File directory;
+
+  /** Runs {@link #PAUSE} once, just before the rename that commits a file of the journal. */
+  public static final class PausingFileSystem extends RawLocalFileSystem {
+    @Override
+    public boolean rename(Path source, Path target) throws IOException {
+      Callable<?> pause =
+          target.getParent().getName().equals("journal") ? PAUSE.getAndSet(null) : null;
+      try {
+        if (pause != null) {
+          pause.call();
+        }
+      } catch (Exception e) {
+        throw new IOException(e);
+      }
+      return super.rename(source, target);
+    }
+  }
+
+  @BeforeEach
+  void configureDirectories() {
+    configuration.set(HConstants.HBASE_DIR, new File(directory, "hbase").toURI().toString());
+    configuration.set(PluginSettings.SPOOL_KEY, new File(directory, "spool").toURI().toString());
+    configuration.set("fs.file.impl", PausingFileSystem.class.getName());
+    configuration.setBoolean("fs.file.impl.disable.cache", true);
+  }
+
+  @Test
+  void resumedMasterChangesNothing() throws IOException {
+    MasterJournal former = startMaster(1, false);
+    MasterJournal successor = startMaster(2, false);
+    successor.append(Kind.DISABLE_TABLE, TABLE);
+    JournalFiles files = ControlDirectory.open(configuration).getJournal();
+    files.addNamespace("a", 1);
+
+    former.append(Kind.TRUNCATE_TABLE, TABLE);
+    former.dropNamespace("a");
+    successor.append(Kind.ENABLE_TABLE, TABLE);
+
+    assertThat(listKinds()).containsExactly(Kind.DISABLE_TABLE, Kind.ENABLE_TABLE);
+    assertThat(files.hasNamespace("a")).isTrue();
+    assertThat(MasterJournal.isBacklogged(configuration)).isFalse();
+    assertThatThrownBy(() -> former.takeSample(SampleService.Purpose.CAPTURE))
+        .hasMessageContaining("no longer active");
+  }
+
+  @Test
+  void masterThatPausesJustBeforeItsCommitAppendsNothing() throws IOException {
+    MasterJournal former = startMaster(1, false);
+    AtomicReference<MasterJournal> successor = new AtomicReference<>();
+    PAUSE.set(() -> successor.getAndSet(startMaster(2, false)));
+
+    former.append(Kind.TRUNCATE_TABLE, TABLE);
+    successor.get().append(Kind.ENABLE_TABLE, TABLE);
+
+    assertThat(listKinds()).containsExactly(Kind.ENABLE_TABLE);
+  }
+
+  @Test
+  void onlyAMasterWithoutThePluginIsALoss() throws IOException {
+    ProcessMarkers processes = new ProcessMarkers(configuration);
+    processes.addActiveMaster(getName(0).getServerName());
+    startMaster(1, false);
+    processes.addActiveMaster(getName(1).getServerName());
+    startMaster(2, false);
+    assertThat(listKinds()).as("the installation and a failover").isEmpty();
+
+    processes.addActiveMaster(getName(3).getServerName());
+    startMaster(4, false);
+    startMaster(5, false);
+
+    assertThat(listKinds()).containsExactly(Kind.LOSS);
+  }
+
+  @Test
+  void masterThatLoadsThePluginAfterItsStartIsALoss() throws IOException {
+    startMaster(1, false);
+    startMaster(2, true);
+
+    assertThat(listKinds()).containsExactly(Kind.LOSS);
+  }
+
+  /** Replaces the predecessor's WAL directory, as HBase does. */
+  private MasterJournal startMaster(int startCode, boolean initialized) throws IOException {
+    Path wals = new Path(configuration.get(HConstants.HBASE_DIR), "MasterData/WALs");
+    FileSystem fileSystem = wals.getFileSystem(configuration);
+    fileSystem.delete(wals, true);
+    fileSystem.mkdirs(new Path(wals, getName(startCode).getServerName()));
+    return new MasterJournal(
+        (MasterServices)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {MasterServices.class},
+                (proxy, method, arguments) ->
+                    switch (method.getName()) {
+                      case "getConfiguration" -> configuration;
+                      case "getServerName" -> getName(startCode);
+                      case "isInitialized" -> initialized;
+                      default -> throw new UnsupportedOperationException(method.getName());
+                    }));
+  }
+
+  private static ServerName getName(int startCode) {
+    return ServerName.valueOf("host", 1, startCode);
+  }
+
+  private List<Kind> listKinds() throws IOException {
+    JournalFiles files = ControlDirectory.open(configuration).getJournal();
+    List<Kind> kinds = new ArrayList<>();
+    for (long number : files.listNumbers()) {
+      files.findFile(number).orElseThrow().forEach(record -> kinds.add(record.kind()));
+    }
+    return kinds;
+  }
+}
