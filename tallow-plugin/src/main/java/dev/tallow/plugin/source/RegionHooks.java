@@ -28,6 +28,7 @@ import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Increment;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.TableDescriptor;
@@ -73,6 +74,11 @@ final class RegionHooks extends VersionLimitObserver {
   private final Set<CompactionRequest> unobservedCompactions =
       Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
 
+  /** Both belong to the thread that opens the region. */
+  private @Nullable StaleReplayDetector replayDetector;
+
+  private boolean replayLost;
+
   RegionHooks(HRegion region, RegionServerServices services) {
     this.region = region;
     this.namespace = region.getRegionInfo().getTable().getNamespaceAsString();
@@ -81,6 +87,32 @@ final class RegionHooks extends VersionLimitObserver {
     this.batchLock = new BatchLock(region, this::acquireLock);
     this.orderedColumns = new OrderedColumns(region);
     this.fileChanges = new StoreFileChanges(region, services, this::getRecorder);
+  }
+
+  /** The loss is recorded before HBase applies the edit, which a flush may then make durable. */
+  @Override
+  public void preWALRestore(
+      ObserverContext<? extends RegionCoprocessorEnvironment> context,
+      RegionInfo info,
+      WALKey key,
+      WALEdit edit) {
+    if (!replayLost) {
+      Hook.runGuarded(
+          () -> {
+            if (replayDetector == null) {
+              replayDetector = new StaleReplayDetector(region);
+            }
+            if (replayDetector.isStale(key, edit)) {
+              recordReplayLoss("HBase's WAL replay brought back cells that DDL had removed");
+            }
+          },
+          this::recordReplayLoss);
+    }
+  }
+
+  private void recordReplayLoss(String cause) {
+    replayLost = true;
+    runIfEnabled(() -> recordLoss(cause));
   }
 
   @Override

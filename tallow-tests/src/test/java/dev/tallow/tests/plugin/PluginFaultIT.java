@@ -33,6 +33,7 @@ import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.util.Bytes;
@@ -367,6 +368,42 @@ class PluginFaultIT {
         .singleElement()
         .asString()
         .contains("was active without the plugin");
+  }
+
+  @Test
+  void replayOfADroppedFamilyIsALossOfItsTable() throws Exception {
+    TableName table = rig.createTenant("readded", 1);
+    TableName intact = rig.createTenant("reopened_intact", 1);
+    for (TableName name : List.of(table, intact)) {
+      rig.putValue(name, "flushed");
+      rig.admin.addColumnFamily(name, ColumnFamilyDescriptorBuilder.of("g"));
+    }
+    rig.putValue(intact, "unflushed");
+    rig.admin.deleteColumnFamily(table, SourceRig.FAMILY);
+    rig.admin.addColumnFamily(table, ColumnFamilyDescriptorBuilder.of(SourceRig.FAMILY));
+    assertThat(hasRow(table)).isFalse();
+
+    // A master that has no report of the server's flushes makes it replay the whole WAL.
+    FIXTURE.getCluster().killNode(MASTER);
+    FIXTURE.getCluster().killNode(REGION_SERVER);
+    FIXTURE.waitUntilMasterSessionExpires(Site.SOURCE);
+    FutureTask<Void> start =
+        new FutureTask<>(
+            () -> {
+              FIXTURE.getCluster().startNode(REGION_SERVER);
+              return null;
+            });
+    new Thread(start).start();
+    FIXTURE.getCluster().startNode(MASTER);
+    start.get();
+    assertThat(hasRow(table)).isTrue();
+    assertThat(hasRow(intact)).isTrue();
+    rig.probe.catchUp();
+
+    assertThat(rig.probe.listLosses("readded"))
+        .singleElement()
+        .matches(loss -> "t".equals(loss.table()) && loss.gap().message().contains("replay"));
+    assertThat(rig.probe.listGaps("reopened_intact")).isEmpty();
   }
 
   @Test
