@@ -33,7 +33,6 @@ import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
-import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.util.Bytes;
@@ -348,69 +347,12 @@ class PluginFaultIT {
   }
 
   @Test
-  void ddlUnderAMasterWithoutThePluginIsAGap() throws Exception {
-    TableName table = rig.createTenant("unjournaled", 1);
-    rig.probe.catchUp();
-    java.nio.file.Path file =
-        FIXTURE.getCluster().getDirectory().resolve("conf/source/hbase-site.xml");
-    String properties = Files.readString(file);
-    try {
-      Files.writeString(file, properties.replace("hbase.coprocessor.master", "unused.master"));
-      restartMaster();
-      rig.admin.disableTable(table);
-    } finally {
-      Files.writeString(file, properties);
-      restartMaster();
-    }
-    rig.probe.catchUp();
-
-    assertThat(rig.probe.listGaps("unjournaled"))
-        .singleElement()
-        .asString()
-        .contains("was active without the plugin");
-  }
-
-  @Test
-  void replayOfADroppedFamilyIsALossOfItsTable() throws Exception {
-    TableName table = rig.createTenant("readded", 1);
-    TableName intact = rig.createTenant("reopened_intact", 1);
-    for (TableName name : List.of(table, intact)) {
-      rig.putValue(name, "flushed");
-      rig.admin.addColumnFamily(name, ColumnFamilyDescriptorBuilder.of("g"));
-    }
-    rig.putValue(intact, "unflushed");
-    rig.admin.deleteColumnFamily(table, SourceRig.FAMILY);
-    rig.admin.addColumnFamily(table, ColumnFamilyDescriptorBuilder.of(SourceRig.FAMILY));
-    assertThat(hasRow(table)).isFalse();
-
-    // A master that has no report of the server's flushes makes it replay the whole WAL.
-    FIXTURE.getCluster().killNode(MASTER);
-    FIXTURE.getCluster().killNode(REGION_SERVER);
-    FIXTURE.waitUntilMasterSessionExpires(Site.SOURCE);
-    FutureTask<Void> start =
-        new FutureTask<>(
-            () -> {
-              FIXTURE.getCluster().startNode(REGION_SERVER);
-              return null;
-            });
-    new Thread(start).start();
-    FIXTURE.getCluster().startNode(MASTER);
-    start.get();
-    assertThat(hasRow(table)).isTrue();
-    assertThat(hasRow(intact)).isTrue();
-    rig.probe.catchUp();
-
-    assertThat(rig.probe.listLosses("readded"))
-        .singleElement()
-        .matches(loss -> "t".equals(loss.table()) && loss.gap().message().contains("replay"));
-    assertThat(rig.probe.listGaps("reopened_intact")).isEmpty();
-  }
-
-  @Test
   void continuesTheJournalAfterAMasterCrash() throws Exception {
     TableName table = rig.createTenant("failover", 1);
     rig.probe.catchUp();
-    restartMaster();
+    FIXTURE.getCluster().killNode(MASTER);
+    FIXTURE.waitUntilMasterSessionExpires(Site.SOURCE);
+    FIXTURE.getCluster().startNode(MASTER);
     rig.probe.catchUp();
     rig.admin.disableTable(table);
     rig.probe.catchUp();
@@ -504,12 +446,6 @@ class PluginFaultIT {
     try (FSDataOutputStream output = getFileSystem().create(file)) {
       output.write(prefix);
     }
-  }
-
-  private static void restartMaster() throws Exception {
-    FIXTURE.getCluster().killNode(MASTER);
-    FIXTURE.waitUntilMasterSessionExpires(Site.SOURCE);
-    FIXTURE.getCluster().startNode(MASTER);
   }
 
   private static void restartNode(String name) throws IOException, InterruptedException {

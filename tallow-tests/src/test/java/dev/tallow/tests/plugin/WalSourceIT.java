@@ -21,7 +21,6 @@ import dev.tallow.hbase.wal.ReplicaOrderingFileSystem;
 import dev.tallow.plugin.source.WalLeaseRecovery;
 import dev.tallow.source.capture.RegionEpoch;
 import dev.tallow.source.capture.WalEntry;
-import dev.tallow.source.capture.WalSource;
 import dev.tallow.tests.Compactions;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
@@ -51,9 +50,7 @@ import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Durability;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Table;
-import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
-import org.apache.hadoop.hbase.coprocessor.MultiRowMutationEndpoint;
 import org.apache.hadoop.hbase.regionserver.wal.FSHLog;
 import org.apache.hadoop.hbase.regionserver.wal.ProtobufLogWriter;
 import org.apache.hadoop.hbase.util.Bytes;
@@ -118,34 +115,6 @@ class WalSourceIT {
     assertThat(rig.listValues("durable")).isEqualTo(expected);
     assertThat(rig.probe.listGaps("durable")).isEmpty();
     assertThat(rig.monitor.checkCoverage()).isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void regionThatReopensWithoutThePluginIsALossOfItsTable(boolean sampled) throws IOException {
-    String tenant = "unloaded_" + sampled;
-    TableName table = rig.createTenant(tenant, 1);
-    TableDescriptor original = rig.admin.getDescriptor(table);
-    rig.probe.catchUp();
-    rig.admin.modifyTable(
-        TableDescriptorBuilder.newBuilder(original)
-            .setValue("hbase.coprocessor.region.classes", MultiRowMutationEndpoint.class.getName())
-            .build());
-    try (Table client = rig.openTable(table)) {
-      client.put(createPut("row", 1, "unlogged").setDurability(Durability.SKIP_WAL));
-      if (sampled) {
-        WalSource.Sample sample = rig.source.sample(rig.findServer(table).getServerName());
-        assertThat(sample.heldTenants()).contains(tenant);
-        assertThat(sample.losses()).anyMatch(loss -> loss.tenants().contains(tenant));
-      }
-    } finally {
-      rig.admin.modifyTable(original);
-    }
-    rig.probe.catchUp();
-
-    assertThat(rig.probe.listLosses(tenant))
-        .hasSize(sampled ? 2 : 1)
-        .allMatch(loss -> "t".equals(loss.table()));
   }
 
   @Test

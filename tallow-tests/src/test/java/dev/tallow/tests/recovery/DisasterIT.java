@@ -266,12 +266,6 @@ class DisasterIT {
       }
       admin.enableTable(ARCHIVE);
     }
-    String earlierId = FIXTURE.runJson("backup", "start", "blog", "--full").path("id").asText();
-    long requestTime = System.currentTimeMillis();
-    JsonNode backup = FIXTURE.runJson("backup", "start", "blog", "--incremental", "--wait");
-    assertThat(backup.path("id").asText()).isNotEqualTo(earlierId);
-    assertThat(backup.path("state").asText()).isEqualTo("complete");
-    assertThat(TallowCli.parseTime(backup, "cut")).isGreaterThan(requestTime);
   }
 
   @Test

@@ -1,0 +1,86 @@
+package dev.tallow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.tallow.common.model.Failover;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.operations.access.Tokens;
+import dev.tallow.remote.catalog.Controls;
+import dev.tallow.rpc.api.ApiJson;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupStartCommandTest {
+  private static final long REQUEST_TIME = 1_500;
+
+  private final AtomicInteger startCount = new AtomicInteger();
+  private final List<String> awaitedIds = new CopyOnWriteArrayList<>();
+
+  @Test
+  void incrementalOfAPromotedTenantWaitsForAFullThatFollowsTheRequest(@TempDir Path directory)
+      throws Exception {
+    HttpServer remote = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    remote.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            Object body = answerRequest(exchange.getRequestURI().getPath());
+            exchange.sendResponseHeaders(200, 0);
+            ApiJson.MAPPER.writeValue(exchange.getResponseBody(), body);
+          }
+        });
+    remote.start();
+    try {
+      Path token = directory.resolve("token");
+      Tokens.writeFile(token, Tokens.generateToken());
+      Path config =
+          Files.writeString(
+              directory.resolve("tallow.yaml"),
+              "api.remote: http://127.0.0.1:%d%napi.token-file: %s%n"
+                  .formatted(remote.getAddress().getPort(), token));
+      String[] arguments = {
+        "backup", "start", "acme", "--incremental", "--wait", "--config", config.toString()
+      };
+
+      assertThat(TallowCommand.buildCommandLine(arguments).execute(arguments)).isZero();
+    } finally {
+      remote.stop(0);
+    }
+
+    assertThat(awaitedIds).containsExactly("1", "2");
+  }
+
+  /** Full N starts at N seconds, so only the first precedes the request. */
+  private Object answerRequest(String path) {
+    if (path.endsWith("/report")) {
+      var failover =
+          new Failover(new TenantId("acme", 1), 1, Failover.Phase.PROMOTED, 1, null, 0, null);
+      Map<String, Object> tenant =
+          Map.ofEntries(
+              Map.entry("key", new TenantId("acme", 2).toString()),
+              Map.entry("reported_at", REQUEST_TIME),
+              Map.entry("live", true),
+              Map.entry("controls", new Controls(null, failover, List.of(), null)));
+      return Map.of("problems", List.of(), "tenants", List.of(tenant));
+    }
+    boolean isStart = path.endsWith("/backups");
+    int number = isStart ? startCount.incrementAndGet() : startCount.get();
+    if (path.startsWith("/v1/backups/")) {
+      awaitedIds.add(path.substring(path.lastIndexOf('/') + 1));
+    }
+    return Map.ofEntries(
+        Map.entry("id", Integer.toString(number)),
+        Map.entry("type", "full"),
+        Map.entry("state", isStart ? "running" : "complete"),
+        Map.entry("started", Instant.ofEpochSecond(number)));
+  }
+}

@@ -1,0 +1,142 @@
+package dev.tallow.tests.plugin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.devcluster.Site;
+import dev.tallow.source.capture.WalSource;
+import dev.tallow.tests.harness.ClusterFixture;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Durability;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.coprocessor.MultiRowMutationEndpoint;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A change of the source that neither a WAL nor the journal records must be a loss. */
+class UnloggedChangeIT {
+  private static final String REGION_SERVER = "source-regionserver-1";
+  private static final String MASTER = "source-master-1";
+
+  @RegisterExtension
+  static final ClusterFixture FIXTURE =
+      new ClusterFixture(new ClusterSpec().withAgents(0).withServers(0));
+
+  private static SourceRig rig;
+
+  @BeforeAll
+  static void openRig() throws IOException {
+    rig = FIXTURE.registerClient(new SourceRig(FIXTURE.getCluster()));
+  }
+
+  @Test
+  void ddlUnderAMasterWithoutThePluginIsAGap() throws Exception {
+    TableName table = rig.createTenant("unjournaled", 1);
+    rig.probe.catchUp();
+    Path file = FIXTURE.getCluster().getDirectory().resolve("conf/source/hbase-site.xml");
+    String properties = Files.readString(file);
+    try {
+      Files.writeString(file, properties.replace("hbase.coprocessor.master", "unused.master"));
+      restartMaster();
+      rig.admin.disableTable(table);
+    } finally {
+      Files.writeString(file, properties);
+      restartMaster();
+    }
+    rig.probe.catchUp();
+
+    assertThat(rig.probe.listGaps("unjournaled"))
+        .singleElement()
+        .asString()
+        .contains("was active without the plugin");
+  }
+
+  @Test
+  void replayOfADroppedFamilyIsALossOfItsTable() throws Exception {
+    TableName table = rig.createTenant("readded", 1);
+    TableName intact = rig.createTenant("reopened_intact", 1);
+    for (TableName name : List.of(table, intact)) {
+      rig.putValue(name, "flushed");
+      rig.admin.addColumnFamily(name, ColumnFamilyDescriptorBuilder.of("g"));
+    }
+    rig.putValue(intact, "unflushed");
+    rig.admin.deleteColumnFamily(table, SourceRig.FAMILY);
+    rig.admin.addColumnFamily(table, ColumnFamilyDescriptorBuilder.of(SourceRig.FAMILY));
+    assertThat(hasRow(table)).isFalse();
+
+    // A master that has no report of the server's flushes makes it replay the whole WAL.
+    FIXTURE.getCluster().killNode(MASTER);
+    FIXTURE.getCluster().killNode(REGION_SERVER);
+    FIXTURE.waitUntilMasterSessionExpires(Site.SOURCE);
+    FutureTask<Void> start =
+        new FutureTask<>(
+            () -> {
+              FIXTURE.getCluster().startNode(REGION_SERVER);
+              return null;
+            });
+    new Thread(start).start();
+    FIXTURE.getCluster().startNode(MASTER);
+    start.get();
+    assertThat(hasRow(table)).isTrue();
+    assertThat(hasRow(intact)).isTrue();
+    rig.probe.catchUp();
+
+    assertThat(rig.probe.listLosses("readded"))
+        .singleElement()
+        .matches(loss -> "t".equals(loss.table()) && loss.gap().message().contains("replay"));
+    assertThat(rig.probe.listGaps("reopened_intact")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void regionThatReopensWithoutThePluginIsALossOfItsTable(boolean sampled) throws IOException {
+    String tenant = "unloaded_" + sampled;
+    TableName table = rig.createTenant(tenant, 1);
+    TableDescriptor original = rig.admin.getDescriptor(table);
+    rig.probe.catchUp();
+    rig.admin.modifyTable(
+        TableDescriptorBuilder.newBuilder(original)
+            .setValue("hbase.coprocessor.region.classes", MultiRowMutationEndpoint.class.getName())
+            .build());
+    try (Table client = rig.openTable(table)) {
+      client.put(SourceRig.createPut("row", 1, "unlogged").setDurability(Durability.SKIP_WAL));
+      if (sampled) {
+        WalSource.Sample sample = rig.source.sample(rig.findServer(table).getServerName());
+        assertThat(sample.heldTenants()).contains(tenant);
+        assertThat(sample.losses()).anyMatch(loss -> loss.tenants().contains(tenant));
+      }
+    } finally {
+      rig.admin.modifyTable(original);
+    }
+    rig.probe.catchUp();
+
+    assertThat(rig.probe.listLosses(tenant))
+        .hasSize(sampled ? 2 : 1)
+        .allMatch(loss -> "t".equals(loss.table()));
+  }
+
+  private static boolean hasRow(TableName table) throws IOException {
+    try (Table client = rig.openTable(table)) {
+      return client.exists(new Get(Bytes.toBytes("row")));
+    }
+  }
+
+  private static void restartMaster() throws Exception {
+    FIXTURE.getCluster().killNode(MASTER);
+    FIXTURE.waitUntilMasterSessionExpires(Site.SOURCE);
+    FIXTURE.getCluster().startNode(MASTER);
+  }
+}
