@@ -56,7 +56,7 @@ public final class Collector {
                 return;
               }
               if (controls.failover() != null) {
-                Branches.thinFulls(update, expiryTime - minimumMillis);
+                Branches.thinFulls(update, getThinningTime(update, expiryTime) - minimumMillis);
               }
               reportUnmatchedKeys(update, policy.listUnmatchedKeys());
               Retention.expireBefore(update, expiryTime - policy.getRetentionMillis(), policy);
@@ -137,16 +137,26 @@ public final class Collector {
   /** Bounds this server's clock by the source's, so that one wrong clock expires little. */
   private long findExpiryTime(TenantRepository catalog) throws IOException {
     long now = clock.millis();
-    newestLogEnd.accumulate(catalog.getState().logEnd());
+    newestLogEnd.accumulate(getSourceTime(catalog.getState()));
     if (now - newestLogEnd.get() > MAX_CLOCK_LEAD.toMillis()) {
       for (TenantId other : repository.listOpenTenants()) {
         try {
-          newestLogEnd.accumulate(repository.open(other).getState().logEnd());
+          newestLogEnd.accumulate(getSourceTime(repository.open(other).getState()));
         } catch (CorruptObjectException e) {
           // That tenant's own collection reports it.
         }
       }
     }
     return Math.min(now, newestLogEnd.get() + MAX_CLOCK_LEAD.toMillis());
+  }
+
+  /** Returns zero for a promoted copy, whose times are from the remote site's own clock. */
+  private static long getSourceTime(CatalogState state) {
+    return state.controls().failover() == null ? state.logEnd() : 0;
+  }
+
+  /** A promoted copy's frequent fulls are thinned to one per day also while the source is down. */
+  private static long getThinningTime(CatalogUpdate update, long expiryTime) {
+    return Math.max(expiryTime, Math.min(update.getTime(), update.getState().logEnd()));
   }
 }
