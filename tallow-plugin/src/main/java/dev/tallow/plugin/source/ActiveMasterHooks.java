@@ -1,6 +1,5 @@
 package dev.tallow.plugin.source;
 
-import java.io.IOException;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.coprocessor.ObserverContext;
@@ -9,7 +8,6 @@ import org.apache.hadoop.hbase.coprocessor.RegionObserver;
 import org.apache.hadoop.hbase.regionserver.HRegionServer;
 import org.apache.hadoop.hbase.regionserver.RegionServerServices;
 import org.apache.hadoop.hbase.zookeeper.MasterAddressTracker;
-import org.apache.zookeeper.KeeperException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +49,7 @@ final class ActiveMasterHooks implements RegionObserver {
   private @Nullable ServerName findActiveMaster() {
     try {
       return MasterAddressTracker.getMasterAddress(services.getZooKeeper());
-    } catch (IOException | KeeperException e) {
+    } catch (Exception e) {
       return ((HRegionServer) services).getMasterAddressTracker().getMasterAddress();
     }
   }
