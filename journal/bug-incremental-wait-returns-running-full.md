@@ -1,0 +1,11 @@
+# `backup start --incremental --wait` confirmed a full that was already running
+
+Found by an independent tester (a model). For a promoted tenant, the command exited with 0 at once, and printed an earlier, running full that lacked acknowledged rows.
+
+**Cause.** Each backup of a promoted tenant is a full, and only `--full` waited for one or noticed an earlier one.
+
+**Fix.** With `--wait`, the command waits for a full that starts after the request.
+
+**Cost.** None.
+
+**Test.** `BackupStartCommandTest`. The original reproduction passes on a cluster.
