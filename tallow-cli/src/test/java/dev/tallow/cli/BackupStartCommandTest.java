@@ -63,7 +63,7 @@ class BackupStartCommandTest {
   private Object answerRequest(String path) {
     if (path.endsWith("/report")) {
       var failover =
-          new Failover(new TenantId("acme", 1), 1, Failover.Phase.PROMOTED, 1, null, 0, null);
+          new Failover(new TenantId("acme", 1), 1, Failover.Phase.PROMOTED, 1, null, 0, null, null);
       Map<String, Object> tenant =
           Map.ofEntries(
               Map.entry("key", new TenantId("acme", 2).toString()),

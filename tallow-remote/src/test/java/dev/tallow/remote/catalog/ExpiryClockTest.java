@@ -26,7 +26,7 @@ class ExpiryClockTest {
     long now = fixture.time.addAndGet(Duration.ofDays(40).toMillis());
     TenantId other = new TenantId("other", 2);
     Failover failover =
-        new Failover(new TenantId("other", 1), 1, Failover.Phase.PROMOTED, 1, null, 0, null);
+        new Failover(new TenantId("other", 1), 1, Failover.Phase.PROMOTED, 1, null, 0, null, null);
     fixture
         .repository
         .open(other)
