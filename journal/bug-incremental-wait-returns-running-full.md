@@ -4,8 +4,8 @@ Found by an independent tester (a model). For a promoted tenant, the command exi
 
 **Cause.** Each backup of a promoted tenant is a full, and only `--full` waited for one or noticed an earlier one.
 
-**Fix.** With `--wait`, the command waits for a full that starts after the request.
+**Fix.** With `--wait`, the command waits for a full that starts after the request. The server refuses an incremental of a promoted tenant while an earlier full runs.
 
 **Cost.** None.
 
-**Test.** `BackupStartCommandTest`. The original reproduction passes on a cluster.
+**Test.** `BackupStartCommandTest` and `BackupRoutesTest`. The original reproduction passes on a cluster.

@@ -42,6 +42,7 @@ record BackupRoutes(
     Supplier<Settings> settings,
     InstantSource clock) {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
   private static final long POLL_MILLIS = 100;
 
   List<Route> listRoutes() {
@@ -91,16 +92,37 @@ record BackupRoutes(
     BackupView.Request body = request.parseBody(BackupView.Request.class);
     Duration timeout = request.parseParameter("timeout", Units::parseDuration, DEFAULT_TIMEOUT);
     TenantCatalog catalog = repository.open(requireTenant(repository, request));
-    // A promoted copy has no log, so each of its backups is a full.
-    if (body.type() == BackupView.Type.FULL || catalog.getState().controls().failover() != null) {
-      return BackupView.of(
-          catalog.getTenant(), catalog.startFull(Backup.Reason.OPERATOR, body.resend()));
-    }
-    waitForLog(catalog, requestTime, timeout);
-    return BackupView.of(catalog.getTenant(), catalog.commitIncremental());
+    return BackupView.of(
+        catalog.getTenant(),
+        body.type() == BackupView.Type.FULL
+            ? catalog.startFull(Backup.Reason.OPERATOR, body.resend())
+            : startIncremental(catalog, requestTime, timeout));
   }
 
   /** An incremental must hold every write that was acknowledged before its request. */
+  Backup startIncremental(TenantCatalog catalog, long requestTime, Duration timeout)
+      throws IOException, InterruptedException {
+    CatalogState state = catalog.refresh();
+    String name = catalog.getTenant().name();
+    // A promoted copy has no log, so each of its backups is a full.
+    if (state.controls().failover() != null) {
+      Backup running = state.findRunningFull().orElse(null);
+      if (running != null) {
+        throw new RefusedException(
+            "full %s of promoted tenant %s was already running and may lack recent writes; run 'tallow backup start %2$s --incremental --wait'"
+                .formatted(running.id(), name));
+      }
+      return catalog.startFull(Backup.Reason.OPERATOR, false);
+    }
+    if (state.logEnd() - clock.millis() > MAX_CLOCK_SKEW.toMillis()) {
+      throw new RefusedException(
+          "the log of tenant %s ends at %s, after this server's time %s, so it may lack recent writes; synchronize the sites' clocks"
+              .formatted(name, Instant.ofEpochMilli(state.logEnd()), clock.instant()));
+    }
+    waitForLog(catalog, requestTime, timeout);
+    return catalog.commitIncremental();
+  }
+
   private void waitForLog(TenantCatalog catalog, long time, Duration timeout)
       throws IOException, InterruptedException {
     String name = catalog.getTenant().name();
