@@ -38,10 +38,12 @@ public final class FactAdvancedLog<K extends Comparable<K>, S, C> implements Com
     this.key = key;
   }
 
+  /** Reads the fact before the log, so the state has every commit that preceded its fact. */
   @Override
   public Versioned<S> refresh() throws IOException {
     facts.refresh();
-    return advanceState(log.refresh());
+    Fact<S, C> fact = facts.findCached(key);
+    return advanceState(log.refresh(), fact);
   }
 
   @Override
@@ -78,9 +80,12 @@ public final class FactAdvancedLog<K extends Comparable<K>, S, C> implements Com
     }
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private Versioned<S> advanceState(Versioned<S> stored) throws IOException {
-    Fact<S, C> fact = facts.findCached(key);
+    return advanceState(stored, facts.findCached(key));
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private Versioned<S> advanceState(Versioned<S> stored, @Nullable Fact<S, C> fact) {
     if (fact == null) {
       return stored;
     }

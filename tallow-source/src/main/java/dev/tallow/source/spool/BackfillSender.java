@@ -133,12 +133,13 @@ public final class BackfillSender {
 
   /**
    * Sends the watermark of each owned tenant that the remote site awaits backfill for. That ends
-   * the wait for parts that an older copy of the repository or of the spool has lost.
+   * the wait for parts that an older copy of the repository or of the spool has lost. The loss is
+   * final, so the queue is read again: a cached one may lack the previous owner's backfill.
    */
   public void sendWatermarks(Ownership ownership) throws IOException, InterruptedException {
     for (TenantId tenant : remote.listPendingTenants()) {
       if (ownership.owns(tenant.name())) {
-        long watermark = spool.open(tenant.name()).getState().getBackfilledTo();
+        long watermark = spool.open(tenant.name()).refresh().getBackfilledTo();
         remote.sendWatermark(new BackfillRemote.Watermark(tenant, watermark, UNRECORDED_LOSS));
       }
     }

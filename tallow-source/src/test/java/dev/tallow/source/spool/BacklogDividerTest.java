@@ -3,6 +3,7 @@ package dev.tallow.source.spool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.config.Settings;
+import dev.tallow.common.link.BackfillRemote;
 import dev.tallow.common.link.LinkDownException;
 import dev.tallow.common.link.LogTransport;
 import dev.tallow.common.link.Priorities;
@@ -54,6 +55,7 @@ class BacklogDividerTest {
   private final TableSchema schema = createSchema(1);
   private OptionalLong barrierTime = OptionalLong.of(0);
   private Runnable barrierListener = () -> {};
+  private FileObjectStore store;
   private CappedSpool spool;
   private TenantQueue queue;
   private BacklogMerger merger;
@@ -69,7 +71,8 @@ class BacklogDividerTest {
 
   @BeforeEach
   void openSpool(@TempDir Path directory) throws IOException {
-    spool = new CappedSpool(Storages.open(new FileObjectStore(directory)), settings, clock);
+    store = new FileObjectStore(directory);
+    spool = new CappedSpool(Storages.open(store), settings, clock);
     merger =
         new BacklogMerger(
             spool,
@@ -148,6 +151,48 @@ class BacklogDividerTest {
     assertThat(countBackfillPuts(state)).isEqualTo(37);
     assertThat(state.queue().get(1).segment().superseded().unprovenTables()).containsExactly("t");
     assertThat(queue.measureUsedBytes()).isEqualTo(state.getRetainedBytes());
+  }
+
+  @Test
+  void newOwnerWithAStaleQueueKeepsTheWatermarkBeforePendingBackfill() throws Exception {
+    sealPuts(1, 1);
+    TenantId tenant = queue.getState().tenant();
+    CappedSpool newOwner = new CappedSpool(Storages.open(store), settings, clock);
+    newOwner.open(TENANT).refresh();
+    sealPuts(20, 2);
+    SpoolState divided = mergeQueue();
+    queue.release(tenant, divided.sealedTo());
+    spool
+        .getWatermarks()
+        .recordFacts(Map.of(TENANT, new Watermark(tenant, time.get(), time.get())));
+    newOwner.getWatermarks().refresh();
+    WatermarkRecorder remote = new WatermarkRecorder(tenant, new ArrayList<>());
+
+    new BackfillSender(newOwner, remote, Runnable::run).sendWatermarks(new SingleMember());
+
+    assertThat(remote.times()).containsExactly(divided.backfills().get(0).from());
+  }
+
+  private record WatermarkRecorder(TenantId tenant, List<Long> times) implements BackfillRemote {
+    @Override
+    public boolean isUp() {
+      return true;
+    }
+
+    @Override
+    public void sendPart(Part part, byte[] content) {
+      throw new AssertionError("unexpected part " + part);
+    }
+
+    @Override
+    public void sendWatermark(Watermark watermark) {
+      times.add(watermark.time());
+    }
+
+    @Override
+    public List<TenantId> listPendingTenants() {
+      return List.of(tenant);
+    }
   }
 
   @Test
