@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -97,24 +96,11 @@ public final class SettingsFile implements Supplier<Settings> {
 
   /** Expiry cannot be undone, so a file that has lost a line must not shorten a retention. */
   private Settings keepRemovedRetentions(Settings parsed) {
-    Setting<Duration> policy = PolicySettings.RETENTION;
-    Map<String, String> texts = new TreeMap<>(parsed.getTexts());
-    Duration fallback = parsed.get(policy);
-    // In key order, policy.retention precedes the tenants' keys, which fall back to it.
-    for (Map.Entry<String, String> previous : settings.getTexts().entrySet()) {
-      String key = previous.getKey();
-      boolean extendsRetention =
-          key.equals(CatalogSettings.MINIMUM_RETENTION.key())
-              || (key.endsWith(".retention")
-                  && Units.parseDuration(previous.getValue()).compareTo(fallback) > 0);
-      if (extendsRetention && texts.putIfAbsent(key, previous.getValue()) == null) {
-        LOG.warn(
-            "{} no longer has {}; keeping it until it is set or the process restarts",
-            path,
-            previous);
-        fallback = key.equals(policy.key()) ? settings.get(policy) : fallback;
-      }
+    Map<String, String> texts = new TreeMap<>(RetentionKeys.selectRemovedTexts(settings, parsed));
+    if (!texts.isEmpty()) {
+      LOG.warn("{} no longer has {}; keeping each value until its key is set again", path, texts);
     }
+    texts.putAll(parsed.getTexts());
     return new Settings(texts);
   }
 

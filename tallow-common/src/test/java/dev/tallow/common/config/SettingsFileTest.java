@@ -123,6 +123,8 @@ class SettingsFileTest {
             repository.minimum-retention: 7d
             tenants.acme.retention: 365d
             tenants.globex.retention: 60d
+            policy.keep-weekly: 8
+            tenants.acme.keep-yearly: 7
             """);
 
     reload(file, "log.cap: 2 TiB");
@@ -132,6 +134,8 @@ class SettingsFileTest {
     assertThat(truncated.get(CatalogSettings.MINIMUM_RETENTION)).hasDays(7);
     assertThat(truncated.get(PolicySettings.RETENTION, "acme")).hasDays(365);
     assertThat(truncated.get(PolicySettings.RETENTION, "globex")).hasDays(90);
+    assertThat(truncated.get(PolicySettings.KEEP_WEEKLY, "acme")).isEqualTo(8);
+    assertThat(truncated.get(PolicySettings.KEEP_YEARLY, "acme")).isEqualTo(7);
     reload(file, "log.cap: 2 TiB\ntenants.acme.retention: 10d");
     file.reload();
     assertThat(file.get().get(PolicySettings.RETENTION, "acme")).hasDays(10);

@@ -1,10 +1,8 @@
 package dev.tallow.remote.catalog;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Sets;
 import dev.tallow.common.config.CatalogSettings;
 import dev.tallow.common.config.Settings;
-import dev.tallow.common.model.Event;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.CorruptObjectException;
 import java.io.IOException;
@@ -40,8 +38,8 @@ public final class Collector {
 
   public void runOnce(TenantId tenant) throws IOException {
     TenantRepository catalog = repository.open(tenant);
-    long minimumMillis = Retention.getMinimumMillis(settings.get());
-    RetentionPolicy policy = resolvePolicy(tenant);
+    Settings current = settings.get();
+    Set<String> unknownTenants = listUnknownTenants(current);
     long orphanAgeMillis = settings.get().get(CatalogSettings.ORPHAN_AGE).toMillis();
     if (clock.millis() - orphanScanTimes.getOrDefault(tenant, 0L) >= orphanAgeMillis) {
       condemnOrphans(catalog, clock.millis() - orphanAgeMillis);
@@ -51,14 +49,17 @@ public final class Collector {
     CatalogState state =
         catalog.commitIfDue(
             update -> {
+              RetentionPolicy policy =
+                  new RetentionPolicy(current, tenant.name(), unknownTenants, update.getState());
+              policy.recordKeys(update);
               Controls controls = update.getState().controls();
               if (controls.hold() != null) {
                 return;
               }
               if (controls.failover() != null) {
-                Branches.thinFulls(update, getThinningTime(update, expiryTime) - minimumMillis);
+                Branches.thinFulls(
+                    update, getThinningTime(update, expiryTime) - policy.getMinimumMillis());
               }
-              reportUnmatchedKeys(update, policy.listUnmatchedKeys());
               Retention.expireBefore(update, expiryTime - policy.getRetentionMillis(), policy);
               Retention.condemnUnneeded(update);
               Retention.forgetEndedBackups(update);
@@ -81,25 +82,13 @@ public final class Collector {
     new GarbageDeleter(catalog, clock).deleteCondemned();
   }
 
-  private RetentionPolicy resolvePolicy(TenantId tenant) throws IOException {
-    Settings current = settings.get();
+  private Set<String> listUnknownTenants(Settings current) throws IOException {
     Set<String> unknownTenants = new TreeSet<>(current.listOverriddenTenants());
     if (!unknownTenants.isEmpty()) {
       Iterables.concat(repository.listTenants(), repository.listErasedTenants())
           .forEach(known -> unknownTenants.remove(known.name()));
     }
-    return new RetentionPolicy(current, tenant.name(), unknownTenants);
-  }
-
-  private static void reportUnmatchedKeys(CatalogUpdate update, Set<String> keys) {
-    Conditions conditions = update.getState().conditions();
-    for (String key : Sets.difference(keys, conditions.unmatchedKeys())) {
-      update.addEvent(
-          Event.Type.RETENTION_EXTENDED,
-          key
-              + " matches no tenant, so it extends every retention that is not overridden; correct the name, or create that namespace");
-    }
-    update.setConditions(conditions.withUnmatchedKeys(keys));
+    return unknownTenants;
   }
 
   /**

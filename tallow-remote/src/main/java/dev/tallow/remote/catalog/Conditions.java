@@ -1,6 +1,8 @@
 package dev.tallow.remote.catalog;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -8,21 +10,31 @@ import java.util.Set;
  *
  * @param disproofs oldest first
  * @param targetMissed whether the recovery point was last reported outside its target
- * @param unmatchedKeys the configuration keys for unknown tenants that extend the retention
+ * @param unmatchedKeys the configuration keys that extend the retention although they are for
+ *     unknown tenants or are no longer set
+ * @param retentionTexts the retention keys that the backups are kept under, as written
  */
 public record Conditions(
-    List<Disproof> disproofs, boolean targetMissed, Set<String> unmatchedKeys) {
-  public static final Conditions NONE = new Conditions(List.of(), false, Set.of());
+    List<Disproof> disproofs,
+    boolean targetMissed,
+    Set<String> unmatchedKeys,
+    Map<String, String> retentionTexts) {
+  public static final Conditions NONE = new Conditions(List.of(), false, Set.of(), Map.of());
+
+  /** A stored record may lack {@code retentionTexts}. */
+  public Conditions {
+    retentionTexts = Objects.requireNonNullElse(retentionTexts, Map.of());
+  }
 
   Conditions withDisproofs(List<Disproof> newDisproofs) {
-    return new Conditions(newDisproofs, targetMissed, unmatchedKeys);
+    return new Conditions(newDisproofs, targetMissed, unmatchedKeys, retentionTexts);
   }
 
   Conditions withTargetMissed(boolean missed) {
-    return new Conditions(disproofs, missed, unmatchedKeys);
+    return new Conditions(disproofs, missed, unmatchedKeys, retentionTexts);
   }
 
-  Conditions withUnmatchedKeys(Set<String> keys) {
-    return new Conditions(disproofs, targetMissed, keys);
+  Conditions withRetention(Set<String> keys, Map<String, String> texts) {
+    return new Conditions(disproofs, targetMissed, keys, texts);
   }
 }

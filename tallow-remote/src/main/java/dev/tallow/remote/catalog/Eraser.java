@@ -52,8 +52,10 @@ public final class Eraser {
           "tenant %s still has its namespace; drop it at the source, wait until 'tallow status %s' reports that, and repeat"
               .formatted(tenant, tenant.name()));
     }
-    long retainedTo = state.logEnd() + Retention.getMinimumMillis(settings);
-    if (Retention.getMinimumMillis(settings) > 0 && now < retainedTo) {
+    long minimumMillis =
+        Retention.resolveMinimumMillis(Retention.getMinimumMillis(settings), state);
+    long retainedTo = state.logEnd() + minimumMillis;
+    if (minimumMillis > 0 && now < retainedTo) {
       throw new RefusedException(
           "repository.minimum-retention keeps tenant %s until %s; repeat after that"
               .formatted(tenant, Instant.ofEpochMilli(retainedTo)));

@@ -51,9 +51,10 @@ final class Retention {
           "backup %s anchors the last proven chain and cannot expire before the suspect backups after it"
               .formatted(backup.id()));
     }
-    long horizon = update.getTime() - minimumRetention.toMillis();
+    long minimumMillis = resolveMinimumMillis(minimumRetention.toMillis(), update.getState());
+    long horizon = update.getTime() - minimumMillis;
     // A restore to the horizon starts from the newest backup before it.
-    if (!minimumRetention.isZero()
+    if (minimumMillis > 0
         && update.getState().backups().stream()
             .noneMatch(
                 newer ->
@@ -79,6 +80,13 @@ final class Retention {
 
   static long getMinimumMillis(Settings settings) {
     return settings.find(CatalogSettings.MINIMUM_RETENTION).orElse(Duration.ZERO).toMillis();
+  }
+
+  /** Returns {@code configuredMillis}, or the recorded minimum retention if that is zero. */
+  static long resolveMinimumMillis(long configuredMillis, CatalogState state) {
+    return configuredMillis > 0
+        ? configuredMillis
+        : getMinimumMillis(RetentionPolicy.getRecordedSettings(state));
   }
 
   /**

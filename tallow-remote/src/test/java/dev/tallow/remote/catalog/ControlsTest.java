@@ -83,6 +83,9 @@ class ControlsTest {
     fixture.collect(settings);
     assertThatThrownBy(() -> fixture.catalog.expire(old.id(), Duration.ofMinutes(1)))
         .hasMessageContaining("repository.minimum-retention");
+    assertThatThrownBy(() -> fixture.catalog.expire(old.id()))
+        .as("a server whose configuration lacks the recorded minimum")
+        .hasMessageContaining("repository.minimum-retention");
     assertThat(fixture.getBackup(old.id()).state()).isEqualTo(Backup.State.COMPLETE);
 
     fixture.time.addAndGet(30_000);
@@ -111,6 +114,13 @@ class ControlsTest {
             () -> Eraser.checkErasable(TENANT, fixture.catalog.refresh(), settings, from + 30_000))
         .hasMessageContaining("repository.minimum-retention");
     Eraser.checkErasable(TENANT, fixture.catalog.refresh(), settings, from + 120_000);
+
+    fixture.collect(settings.getTexts());
+    assertThatThrownBy(
+            () ->
+                Eraser.checkErasable(
+                    TENANT, fixture.catalog.refresh(), new Settings(Map.of()), from + 30_000))
+        .hasMessageContaining("repository.minimum-retention");
   }
 
   @Test

@@ -15,6 +15,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class KeepTest {
   private static final TenantId TENANT = RepositoryFixture.TENANT;
@@ -82,8 +84,81 @@ class KeepTest {
     assertThat(Chains.findNewestWindow(state).orElseThrow().from())
         .isEqualTo(kept.get(5).requireCut());
 
-    fixture.collect(Map.of("policy.retention", "1d"));
+    fixture.collect(
+        Map.of(
+            "policy.retention", "1d",
+            "policy.keep-weekly", "0",
+            "policy.keep-monthly", "0",
+            "tenants.acme.keep-yearly", "0"));
     assertThat(fixture.list("fulls")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "policy.retention, 3650d, 1d",
+    "tenants.acme.retention, 3650d, 1d",
+    "repository.minimum-retention, 3650d, 1d",
+    "policy.keep-weekly, 7, 0",
+    "policy.keep-monthly, 7, 0",
+    "tenants.acme.keep-yearly, 7, 0"
+  })
+  void onlyAnExplicitValueShortensTheRecordedRetention(String key, String value, String shorter)
+      throws IOException {
+    for (int year = 2000; year < 2005; year++) {
+      completeFullWithLog(year + "-01-01");
+    }
+    fixture.collect(Map.of(key, value));
+
+    fixture.collect(Map.of());
+    fixture.collect(Map.of());
+
+    assertThat(listCompleteFulls()).hasSize(5);
+    assertThat(fixture.catalog.refresh().events())
+        .extracting(Event::message)
+        .singleElement()
+        .asString()
+        .startsWith(key + " is no longer in the configuration");
+    fixture.collect(Map.of(key, shorter));
+    assertThat(listCompleteFulls()).hasSize(1);
+  }
+
+  @Test
+  void retentionIsRecordedDuringAHold() throws IOException {
+    for (int year = 2000; year < 2005; year++) {
+      completeFullWithLog(year + "-01-01");
+    }
+    fixture.repository.open(TENANT).setHold(new Controls.Hold(1, "audit"));
+    fixture.collect(Map.of("policy.keep-yearly", "7"));
+    fixture.repository.open(TENANT).setHold(null);
+
+    fixture.collect(Map.of());
+
+    assertThat(listCompleteFulls()).hasSize(5);
+  }
+
+  @Test
+  void damagedKeptFullStaysRepairableBesideTheNextFullOfItsPeriod() throws IOException {
+    Map<String, String> settings = Map.of("policy.retention", "1d", "policy.keep-yearly", "1");
+    for (String day : List.of("2000-01-01", "2000-02-01", "2000-03-01", "2000-04-01")) {
+      completeFullWithLog(day);
+    }
+    List<Backup> fulls = listCompleteFulls();
+    String path = fixture.catalog.getFullDirectory(fulls.get(0).id()) + "/manifest";
+    byte[] manifest = fixture.storage.objects().read(path);
+    fixture.storage.objects().delete(path);
+    new Verifier(fixture.repository).verify(TENANT, Verifier.Depth.CHECKSUM);
+
+    fixture.collect(settings);
+    assertThat(listCompleteFulls()).containsExactly(fulls.get(1), fulls.get(3));
+    fixture.storage.objects().create(path, manifest);
+    new Verifier(fixture.repository).verify(TENANT, Verifier.Depth.CHECKSUM);
+    fixture.collect(settings);
+
+    assertThat(listCompleteFulls()).containsExactly(fulls.get(0), fulls.get(3));
+    assertThat(
+            fixture.readLog(
+                Chains.planBackup(TENANT, fixture.catalog.refresh(), fulls.get(0).id())))
+        .containsExactly(fulls.get(0).requireCut());
   }
 
   @Test
