@@ -55,6 +55,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HBaseRestoreTarget implements RestoreTarget {
 
+  /** A property of the staging namespace: every target table was verified as this job's clone. */
+  private static final String PUBLISHED_KEY = "tallow.restore.published";
+
   private static final int MAX_STAGING_NAME_BYTES = 100;
   public static final int MAX_CLONE_NAME_BYTES =
       TableLoader.MAX_FILE_NAME_BYTES - RegionInfo.MD5_HEX_LENGTH - 1;
@@ -172,6 +175,12 @@ public final class HBaseRestoreTarget implements RestoreTarget {
   @Override
   public void seal(RestoreSpec spec, List<? extends TenantImage.TableDefinition> tables)
       throws IOException {
+    seal(spec, tables, true);
+  }
+
+  /** {@code marked} adds a {@link CloneMarker}, which only {@link #publish} removes. */
+  void seal(RestoreSpec spec, List<? extends TenantImage.TableDefinition> tables, boolean marked)
+      throws IOException {
     forEachTable(
         spec,
         (admin, index) -> {
@@ -183,14 +192,15 @@ public final class HBaseRestoreTarget implements RestoreTarget {
               Procedures.waitForProcedure(admin, admin.disableTableAsync(staging));
             }
             LayerOrder.requireAscendingLoads(site.getConfiguration(), admin.getDescriptor(staging));
-            admin.modifyTable(
+            TableDescriptor serving =
                 new TableAdapter(site.getConnection())
                     .adaptExistingTable(
                         admin.getDescriptor(staging),
                         toDescriptor(spec, staging, tables.get(index)),
                         spec.request().site() == RestoreRequest.Site.SOURCE
                             ? TableAdapter.Purpose.SOURCE_SERVING
-                            : TableAdapter.Purpose.REMOTE_SERVING));
+                            : TableAdapter.Purpose.REMOTE_SERVING);
+            admin.modifyTable(marked ? getMarker(spec, index).addTo(serving) : serving);
             Procedures.waitForProcedure(
                 admin,
                 admin.snapshotAsync(
@@ -210,6 +220,9 @@ public final class HBaseRestoreTarget implements RestoreTarget {
     try (Admin admin = site.getConnection().getAdmin()) {
       for (int index = 0; index < tables.size(); index++) {
         requireStaging(admin, spec, index);
+        if (admin.tableExists(getTargetName(spec, index))) {
+          requireOwnClone(admin, spec, index);
+        }
       }
       NamespaceAdapter adapter = new NamespaceAdapter(site.getConnection());
       NamespaceSettingsConverter.createNamespace(
@@ -218,6 +231,14 @@ public final class HBaseRestoreTarget implements RestoreTarget {
           spec,
           (tableAdmin, index) ->
               publishTable(tableAdmin, spec, index, tables.get(index).isEnabled()));
+      admin.modifyNamespace(
+          NamespaceDescriptor.create(getStagingNamespace(spec))
+              .addConfiguration(PUBLISHED_KEY, "true")
+              .build());
+      forEachTable(
+          spec,
+          (tableAdmin, index) ->
+              getMarker(spec, index).removeFrom(tableAdmin, getTargetName(spec, index)));
       Map<String, String> tableNames =
           spec.tables().stream()
               .collect(Collectors.toMap(RestoreSpec.Table::source, RestoreSpec.Table::target));
@@ -262,7 +283,7 @@ public final class HBaseRestoreTarget implements RestoreTarget {
     forEachTable(
         spec,
         (admin, index) -> {
-          if (!isPublished(admin, spec, index)) {
+          if (!sharesRegionIds(admin, spec, index)) {
             guarded.dropTable(getTargetName(spec, index));
             admin.cloneSnapshot(getSnapshotName(spec, index), getTargetName(spec, index));
           }
@@ -307,15 +328,17 @@ public final class HBaseRestoreTarget implements RestoreTarget {
 
   private void publishTable(Admin admin, RestoreSpec spec, int index, boolean enabled)
       throws IOException {
+    if (hasPublishedAll(admin, spec)) {
+      return;
+    }
     TableName target = getTargetName(spec, index);
     if (!admin.tableExists(target)) {
       Procedures.waitForProcedure(
           admin, admin.cloneSnapshotAsync(getSnapshotName(spec, index), target));
-    } else if (admin.getRegions(target).isEmpty()) {
-      throw new IOException("table " + target + " is being created");
-    } else if (!isPublished(admin, spec, index)) {
-      throw refuseOverwrite(target);
-    } else if (!admin.isTableDisabled(target) && !admin.isTableEnabled(target)) {
+    }
+    // If the name was taken meanwhile, HBase restores the snapshot in place and reports success.
+    requireOwnClone(admin, spec, index);
+    if (!admin.isTableDisabled(target) && !admin.isTableEnabled(target)) {
       throw new IOException("the clone to table " + target + " is still running");
     }
     if (!canCloneFiles(spec, index) && (enabled || !admin.isTableDisabled(target))) {
@@ -326,10 +349,37 @@ public final class HBaseRestoreTarget implements RestoreTarget {
     }
   }
 
-  /**
-   * A clone keeps the region ids of its snapshot, which tells it from a table of another origin.
-   */
-  private static boolean isPublished(Admin admin, RestoreSpec spec, int index) throws IOException {
+  private static void requireOwnClone(Admin admin, RestoreSpec spec, int index) throws IOException {
+    TableName target = getTargetName(spec, index);
+    if (admin.getRegions(target).isEmpty()) {
+      throw new IOException("table " + target + " is being created");
+    }
+    CloneMarker marker = getMarker(spec, index);
+    // A job that an earlier release has sealed has no marker.
+    boolean isClone =
+        marker.isPresentIn(admin.getDescriptor(getStagingName(spec, index)))
+            ? marker.isPresentIn(admin.getDescriptor(target))
+            : sharesRegionIds(admin, spec, index);
+    // Another server sets the property before it removes the marker, so it is read last.
+    if (!isClone && !hasPublishedAll(admin, spec)) {
+      throw refuseOverwrite(target);
+    }
+  }
+
+  private static boolean hasPublishedAll(Admin admin, RestoreSpec spec) throws IOException {
+    return admin
+        .getNamespaceDescriptor(getStagingNamespace(spec))
+        .getConfiguration()
+        .containsKey(PUBLISHED_KEY);
+  }
+
+  private static CloneMarker getMarker(RestoreSpec spec, int index) {
+    return new CloneMarker(getSnapshotName(spec, index));
+  }
+
+  /** A clone keeps the region ids of its snapshot until its regions split or merge. */
+  private static boolean sharesRegionIds(Admin admin, RestoreSpec spec, int index)
+      throws IOException {
     return !Collections.disjoint(
         listRegionIds(admin, getStagingName(spec, index)),
         listRegionIds(admin, getTargetName(spec, index)));
@@ -339,20 +389,6 @@ public final class HBaseRestoreTarget implements RestoreTarget {
     return admin.getRegions(table).stream()
         .map(RegionInfo::getRegionId)
         .collect(Collectors.toSet());
-  }
-
-  @Override
-  public void unpublish(RestoreSpec spec) throws IOException {
-    forEachTable(
-        spec,
-        (admin, index) -> {
-          if (isPublished(admin, spec, index)) {
-            loader.dropTable(getTargetName(spec, index));
-          }
-        });
-    if (spec.createsNamespace()) {
-      deleteEmptyNamespace(spec.request().toNamespace());
-    }
   }
 
   @Override

@@ -125,7 +125,7 @@ public final class SourceReplacer {
 
   /** Freezes the staging tables, and proves that HBase can clone and open each of them. */
   public void proveStaging() throws IOException {
-    target.seal(spec, tables);
+    target.seal(spec, tables, false);
     target.openTrialClones(spec);
   }
 
@@ -140,7 +140,7 @@ public final class SourceReplacer {
             site.deriveSite(Map.of(), Map.of(ClusterFlags.REPLACER_ATTRIBUTE, new byte[] {1}));
         Admin admin = site.getConnection().getAdmin()) {
       // An agent of an earlier release leaves the staging tables unsealed.
-      target.seal(spec, tables);
+      target.seal(spec, tables, false);
       NamespaceSettingsConverter.setProperties(
           admin, namespace, adapter.adaptForLoading(settings.properties()));
       NamespaceSettingsConverter.removeQuotas(admin, namespace);

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param keepTtl whether TTLs stay in force. By default they are removed, so that the tables show
  *     what the source showed at the cut however old it is.
  * @param allowSuspect whether the cut may be one that a full or a drill has withdrawn
+ * @param allowOtherTenant whether {@code toNamespace} may belong to another tenant
  */
 public record RestoreRequest(
     String tenant,
@@ -25,7 +26,8 @@ public record RestoreRequest(
     KeyRange rows,
     boolean keepTtl,
     Site site,
-    boolean allowSuspect) {
+    boolean allowSuspect,
+    boolean allowOtherTenant) {
   /** The cluster that receives the tables. */
   public enum Site {
     REMOTE,
@@ -57,7 +59,7 @@ public record RestoreRequest(
       KeyRange rows,
       boolean keepTtl,
       Site site) {
-    this(tenant, backupId, time, toNamespace, table, toTable, rows, keepTtl, site, false);
+    this(tenant, backupId, time, toNamespace, table, toTable, rows, keepTtl, site, false, false);
   }
 
   /** Returns this request with its tenant's name, and "latest", resolved. */
@@ -72,6 +74,7 @@ public record RestoreRequest(
         rows,
         keepTtl,
         site,
-        allowSuspect);
+        allowSuspect,
+        allowOtherTenant);
   }
 }

@@ -30,6 +30,8 @@ import java.util.stream.IntStream;
 public final class RestoreRunner {
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
   private static final int MIN_ATTEMPTS = 3;
+  private static final String PARTIAL_PUBLICATION_WARNING =
+      "the job failed while publishing; any table that it has published stays, because clients may have written to it, but may lack its quotas and grants, and rows if its name exceeds 222 bytes; restore each missing table with --table";
 
   /** Ends before the job's pin does, which is not renewed meanwhile. */
   private static final Duration RESUME_PERIOD = Restores.PIN_LEASE.dividedBy(2);
@@ -169,7 +171,7 @@ public final class RestoreRunner {
                       : Optional.of(new RestoreJob.Resolve(false)));
     }
     if (job.finish() != null && !job.isResumable()) {
-      cleanUp(openJob(id), job);
+      cleanUp(openJob(id));
     }
   }
 
@@ -239,12 +241,16 @@ public final class RestoreRunner {
     String hint =
         "the staging tables stay for %d hours; run 'tallow restores resume %s' to continue, or 'tallow restores cancel %2$s' to delete them"
             .formatted(RESUME_PERIOD.toHours(), step.id());
+    List<String> warnings =
+        step.phase() == RestoreJob.Phase.PUBLISHING
+            ? List.of(PARTIAL_PUBLICATION_WARNING)
+            : List.of();
     RestoreJob.Change failure =
         new RestoreJob.Finish(
             step.phase(),
             RestoreStatus.State.FAILED,
             now,
-            resumable ? List.of(hint) : List.of(),
+            resumable ? List.of(hint) : warnings,
             Objects.requireNonNullElse(cause.getMessage(), cause.toString()),
             resumable ? Long.valueOf(now + RESUME_PERIOD.toMillis()) : null);
     return store.commit(
@@ -305,12 +311,9 @@ public final class RestoreRunner {
         null);
   }
 
-  private void cleanUp(OpenRestore restore, RestoreJob job) throws IOException {
+  private void cleanUp(OpenRestore restore) throws IOException {
     RestoreSpec spec = restore.getSpec();
     restore.getCatalog().unpin(spec.id());
-    if (job.state() == RestoreStatus.State.FAILED && job.phase() == RestoreJob.Phase.PUBLISHING) {
-      restore.getTarget().unpublish(spec);
-    }
     restore.getTarget().deleteStaging(spec);
     store.retire(spec);
     closeJob(spec.id());

@@ -37,15 +37,15 @@ public interface RestoreTarget {
   void seal(RestoreSpec spec, List<? extends TenantImage.TableDefinition> tables)
       throws IOException;
 
-  /** Makes each target table appear whole, and returns warnings for the operator. */
+  /**
+   * Makes each target table appear whole, and returns warnings for the operator. Clients may write
+   * to a table as soon as it appears, so nothing removes it after a failure.
+   */
   List<String> publish(
       RestoreSpec spec,
       List<? extends TenantImage.TableDefinition> tables,
       NamespaceSettings settings)
       throws IOException;
-
-  /** Removes what a failed {@link #publish} created. */
-  void unpublish(RestoreSpec spec) throws IOException;
 
   /** Removes the staging tables and their files. */
   void deleteStaging(RestoreSpec spec) throws IOException;

@@ -103,8 +103,14 @@ public final class Restores {
         .collect(Collectors.toSet());
   }
 
-  /** Refuses a request whose target namespace belongs to a live tenant other than its own. */
+  /**
+   * Refuses a request whose target namespace belongs to a live tenant other than its own, unless it
+   * allows that.
+   */
   public void requireOwnNamespace(RestoreRequest request) throws IOException {
+    if (request.allowOtherTenant()) {
+      return;
+    }
     TenantId owner = context.catalog().findTenant(request.toNamespace()).orElse(null);
     if (owner == null || context.catalog().open(owner).refresh().dropped()) {
       return;
@@ -160,6 +166,11 @@ public final class Restores {
    */
   public RestoreStatus resume(String id) throws IOException {
     RestoreSpec spec = requireSpec(id);
+    RestoreStatus.State state = context.store().readJob(id).state();
+    if (state != RestoreStatus.State.RUNNING && state != RestoreStatus.State.COMPLETE) {
+      // The namespace may have been given to another tenant since the job was submitted.
+      requireOwnNamespace(getRequest(id));
+    }
     long now = context.clock().millis();
     RestoreStatus status =
         context

@@ -76,7 +76,7 @@ record RestoreRoutes(RestoreService restores, Catalog catalog) {
     RestoreView.Request body = request.parseBody(RestoreView.Request.class);
     RestoreRequest restore = convertRequest(body);
     TenantId scope = request.findScope().orElse(null);
-    if (scope == null && !body.allowOtherTenant()) {
+    if (scope == null) {
       restores.getRestores().requireOwnNamespace(restore);
     }
     return RestoreView.of(
@@ -110,7 +110,8 @@ record RestoreRoutes(RestoreService restores, Catalog catalog) {
         request.rows(),
         request.keepTtl(),
         request.site(),
-        request.allowSuspect());
+        request.allowSuspect(),
+        false);
   }
 
   private static RestoreRequest convertRequest(RestoreView.Request body) {
@@ -133,7 +134,8 @@ record RestoreRoutes(RestoreService restores, Catalog catalog) {
           body.site() == RestoreView.TargetSite.SOURCE
               ? RestoreRequest.Site.SOURCE
               : RestoreRequest.Site.REMOTE,
-          body.allowSuspect());
+          body.allowSuspect(),
+          body.allowOtherTenant());
     } catch (IllegalArgumentException e) {
       throw new ConfigException("invalid restore: " + e.getMessage());
     }

@@ -9,6 +9,7 @@ import dev.tallow.common.config.SelectionSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.Storage;
@@ -57,6 +58,7 @@ final class FailedRestoreCase {
   private final String id;
   private int loadCount;
   private boolean failing = true;
+  private boolean refusingPublication;
 
   FailedRestoreCase(HBaseSite site, Path directory, String namespace) throws IOException {
     this.site = site;
@@ -111,6 +113,23 @@ final class FailedRestoreCase {
           .containsExactly("r/f:q/1=" + table);
     }
     assertThat(hasStagingNamespace()).isFalse();
+  }
+
+  /** The job fails when its tables have appeared, and clients may have written to them. */
+  void checkFailedPublication() throws IOException {
+    failing = false;
+    refusingPublication = true;
+
+    runSteps();
+    runSteps();
+
+    assertThat(restores.getJob(id).state()).isEqualTo(RestoreStatus.State.FAILED);
+    assertThat(hasStagingNamespace()).isFalse();
+    assertThat(
+            RestoreClient.scanCells(
+                site.getConnection(), TableName.valueOf(namespace, "b"), new Scan()))
+        .containsExactly("r/f:q/1=b");
+    assertThat(restores.getJob(id).warnings()).singleElement().asString().contains("stays");
   }
 
   void checkDeletedWorkDirectory() throws IOException {
@@ -215,7 +234,11 @@ final class FailedRestoreCase {
             loadCount++;
           }
           try {
-            return method.invoke(target, arguments);
+            Object result = method.invoke(target, arguments);
+            if (refusingPublication && method.getName().equals("publish")) {
+              throw new RefusedException("injected");
+            }
+            return result;
           } catch (InvocationTargetException e) {
             throw e.getCause();
           }

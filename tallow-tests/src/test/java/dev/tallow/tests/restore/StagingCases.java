@@ -39,12 +39,12 @@ import org.apache.hadoop.hbase.master.RegionState;
 
 /** Cases of {@link RestoreJobIT} that disturb a staging table. */
 final class StagingCases {
-  private record Definition(TableSchema getSchema, boolean isEnabled)
+  record Definition(TableSchema getSchema, boolean isEnabled)
       implements TenantImage.TableDefinition {}
 
   private StagingCases() {}
 
-  private static RestoreSpec createSpec(String id) {
+  static RestoreSpec createSpec(String id) {
     RestoreRequest request =
         new RestoreRequest(
             id, null, null, id, null, null, KeyRange.ALL, false, RestoreRequest.Site.REMOTE);

@@ -111,12 +111,6 @@ final class ExactRestoreJobs extends Invariant {
     }
 
     @Override
-    public void unpublish(RestoreSpec spec) throws IOException {
-      process.injectFault();
-      publishedNamespaces.remove(spec.request().toNamespace());
-    }
-
-    @Override
     public void deleteStaging(RestoreSpec spec) throws IOException {
       process.injectFault();
       stagedCellsByJob.remove(spec.id());
