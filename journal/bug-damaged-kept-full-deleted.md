@@ -6,4 +6,4 @@
 - **Fix:** Damaged and suspect fulls keep their periods. The selection among complete fulls is kept too, so a damaged full displaces none.
 - **Cost:** Such a full takes space until its period ends or `backup expire` removes it.
 - **Test:** `KeepTest.damagedKeptFullStaysRepairableBesideTheNextFullOfItsPeriod`.
-- **The tester's script:** not yet rerun.
+- **The tester's script:** passes.

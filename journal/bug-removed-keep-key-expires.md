@@ -6,4 +6,4 @@
 - **Fix:** `RetentionKeys` carries over every key that decides what expires, both on a reload and from the [record in the catalog](bug-runbook-init-expires-backups.md).
 - **Cost:** To stop keeping fulls, an operator sets the key to 0.
 - **Test:** `SettingsFileTest.onlyAnExplicitValueShortensARetention`, `KeepTest.onlyAnExplicitValueShortensTheRecordedRetention`.
-- **The tester's script:** not yet rerun.
+- **The tester's script:** passes.
