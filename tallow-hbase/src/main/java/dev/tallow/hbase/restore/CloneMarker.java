@@ -2,8 +2,13 @@ package dev.tallow.hbase.restore;
 
 import dev.tallow.hbase.Procedures;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 
@@ -11,14 +16,53 @@ import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
  * A table attribute that tells the clones of one snapshot from tables of another origin. Unlike a
  * region's id, it survives splits and merges, and no other table has it by coincidence.
  */
-record CloneMarker(String snapshotName) {
+record CloneMarker(String snapshotName, TableName staging, TableName target) {
   private static final String KEY = "tallow.restore.snapshot";
+
+  /** A property of the staging namespace: every target table was verified as the job's clone. */
+  private static final String PUBLISHED_KEY = "tallow.restore.published";
 
   TableDescriptor addTo(TableDescriptor table) {
     return TableDescriptorBuilder.newBuilder(table).setValue(KEY, snapshotName).build();
   }
 
-  boolean isPresentIn(TableDescriptor table) {
+  boolean isTargetClone(Admin admin) throws IOException {
+    // A job that an earlier release has sealed has no marker.
+    boolean isClone =
+        isPresentIn(admin.getDescriptor(staging))
+            ? isPresentIn(admin.getDescriptor(target))
+            : sharesRegionIds(admin);
+    // Another server records the publication before it removes the marker, so that is read last.
+    return isClone || isPublicationRecorded(admin);
+  }
+
+  /** A clone keeps the region ids of its snapshot until its regions split or merge. */
+  boolean sharesRegionIds(Admin admin) throws IOException {
+    return !Collections.disjoint(listRegionIds(admin, staging), listRegionIds(admin, target));
+  }
+
+  static Set<Long> listRegionIds(Admin admin, TableName table) throws IOException {
+    return admin.getRegions(table).stream()
+        .map(RegionInfo::getRegionId)
+        .collect(Collectors.toSet());
+  }
+
+  /** Must precede {@link #removeFromTarget} for every table of the job. */
+  static void recordPublication(Admin admin, String stagingNamespace) throws IOException {
+    admin.modifyNamespace(
+        NamespaceDescriptor.create(stagingNamespace)
+            .addConfiguration(PUBLISHED_KEY, "true")
+            .build());
+  }
+
+  boolean isPublicationRecorded(Admin admin) throws IOException {
+    return admin
+        .getNamespaceDescriptor(staging.getNamespaceAsString())
+        .getConfiguration()
+        .containsKey(PUBLISHED_KEY);
+  }
+
+  private boolean isPresentIn(TableDescriptor table) {
     return snapshotName.equals(table.getValue(KEY));
   }
 
@@ -26,8 +70,8 @@ record CloneMarker(String snapshotName) {
    * Does not reopen the regions, so HBase refuses the change if a client has added a family since
    * the read. It refuses every such change to a table with coprocessors, which keeps its marker.
    */
-  void removeFrom(Admin admin, TableName name) throws IOException {
-    TableDescriptor table = admin.getDescriptor(name);
+  void removeFromTarget(Admin admin) throws IOException {
+    TableDescriptor table = admin.getDescriptor(target);
     if (isPresentIn(table) && table.getCoprocessorDescriptors().isEmpty()) {
       Procedures.waitForProcedure(
           admin,

@@ -21,10 +21,8 @@ import dev.tallow.remote.restore.RestoreSpec;
 import dev.tallow.remote.restore.RestoreTarget;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.regex.Pattern;
@@ -54,9 +52,6 @@ import org.jspecify.annotations.Nullable;
  * files.
  */
 public final class HBaseRestoreTarget implements RestoreTarget {
-
-  /** A property of the staging namespace: every target table was verified as this job's clone. */
-  private static final String PUBLISHED_KEY = "tallow.restore.published";
 
   private static final int MAX_STAGING_NAME_BYTES = 100;
   public static final int MAX_CLONE_NAME_BYTES =
@@ -231,14 +226,9 @@ public final class HBaseRestoreTarget implements RestoreTarget {
           spec,
           (tableAdmin, index) ->
               publishTable(tableAdmin, spec, index, tables.get(index).isEnabled()));
-      admin.modifyNamespace(
-          NamespaceDescriptor.create(getStagingNamespace(spec))
-              .addConfiguration(PUBLISHED_KEY, "true")
-              .build());
+      CloneMarker.recordPublication(admin, getStagingNamespace(spec));
       forEachTable(
-          spec,
-          (tableAdmin, index) ->
-              getMarker(spec, index).removeFrom(tableAdmin, getTargetName(spec, index)));
+          spec, (tableAdmin, index) -> getMarker(spec, index).removeFromTarget(tableAdmin));
       Map<String, String> tableNames =
           spec.tables().stream()
               .collect(Collectors.toMap(RestoreSpec.Table::source, RestoreSpec.Table::target));
@@ -283,7 +273,7 @@ public final class HBaseRestoreTarget implements RestoreTarget {
     forEachTable(
         spec,
         (admin, index) -> {
-          if (!sharesRegionIds(admin, spec, index)) {
+          if (!getMarker(spec, index).sharesRegionIds(admin)) {
             guarded.dropTable(getTargetName(spec, index));
             admin.cloneSnapshot(getSnapshotName(spec, index), getTargetName(spec, index));
           }
@@ -312,10 +302,10 @@ public final class HBaseRestoreTarget implements RestoreTarget {
           }
           // A region's id is its creation time, and a daughter's exceeds its parent's.
           long firstId =
-              listRegionIds(admin, getStagingName(spec, index)).stream()
+              CloneMarker.listRegionIds(admin, getStagingName(spec, index)).stream()
                   .min(Long::compare)
                   .orElse(Long.MAX_VALUE);
-          if (listRegionIds(admin, target).stream().anyMatch(id -> id < firstId)) {
+          if (CloneMarker.listRegionIds(admin, target).stream().anyMatch(id -> id < firstId)) {
             throw refuseOverwrite(target);
           }
           if (tables.get(index).isEnabled() && !admin.isTableEnabled(target)) {
@@ -328,7 +318,7 @@ public final class HBaseRestoreTarget implements RestoreTarget {
 
   private void publishTable(Admin admin, RestoreSpec spec, int index, boolean enabled)
       throws IOException {
-    if (hasPublishedAll(admin, spec)) {
+    if (getMarker(spec, index).isPublicationRecorded(admin)) {
       return;
     }
     TableName target = getTargetName(spec, index);
@@ -354,41 +344,14 @@ public final class HBaseRestoreTarget implements RestoreTarget {
     if (admin.getRegions(target).isEmpty()) {
       throw new IOException("table " + target + " is being created");
     }
-    CloneMarker marker = getMarker(spec, index);
-    // A job that an earlier release has sealed has no marker.
-    boolean isClone =
-        marker.isPresentIn(admin.getDescriptor(getStagingName(spec, index)))
-            ? marker.isPresentIn(admin.getDescriptor(target))
-            : sharesRegionIds(admin, spec, index);
-    // Another server sets the property before it removes the marker, so it is read last.
-    if (!isClone && !hasPublishedAll(admin, spec)) {
+    if (!getMarker(spec, index).isTargetClone(admin)) {
       throw refuseOverwrite(target);
     }
   }
 
-  private static boolean hasPublishedAll(Admin admin, RestoreSpec spec) throws IOException {
-    return admin
-        .getNamespaceDescriptor(getStagingNamespace(spec))
-        .getConfiguration()
-        .containsKey(PUBLISHED_KEY);
-  }
-
   private static CloneMarker getMarker(RestoreSpec spec, int index) {
-    return new CloneMarker(getSnapshotName(spec, index));
-  }
-
-  /** A clone keeps the region ids of its snapshot until its regions split or merge. */
-  private static boolean sharesRegionIds(Admin admin, RestoreSpec spec, int index)
-      throws IOException {
-    return !Collections.disjoint(
-        listRegionIds(admin, getStagingName(spec, index)),
-        listRegionIds(admin, getTargetName(spec, index)));
-  }
-
-  private static Set<Long> listRegionIds(Admin admin, TableName table) throws IOException {
-    return admin.getRegions(table).stream()
-        .map(RegionInfo::getRegionId)
-        .collect(Collectors.toSet());
+    return new CloneMarker(
+        getSnapshotName(spec, index), getStagingName(spec, index), getTargetName(spec, index));
   }
 
   @Override
