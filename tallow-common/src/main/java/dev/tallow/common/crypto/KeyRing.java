@@ -3,8 +3,10 @@ package dev.tallow.common.crypto;
 import com.google.common.collect.Lists;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.CachedValue;
+import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.store.ObjectStore;
+import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
@@ -57,8 +59,13 @@ public final class KeyRing {
                     InstantSource.system(),
                     name.equals(SHARED_SCOPE) ? SHARED_CACHE_AGE : CACHE_AGE,
                     () -> loadOrRestoreKey(name)));
-    Optional<byte[]> key = cached.get();
-    return key.isPresent() ? key : cached.refresh();
+    try {
+      Optional<byte[]> key = cached.get();
+      return key.isPresent() ? key : cached.refresh();
+    } catch (FileNotFoundException | EOFException | CorruptObjectException e) {
+      // Callers take these classes for damage to the object that they are reading.
+      throw new IOException("cannot load the key of " + scope + ": " + e, e);
+    }
   }
 
   /**
@@ -215,7 +222,14 @@ public final class KeyRing {
 
   private Optional<byte[]> loadKey(String scope) throws IOException {
     List<ObjectStore.Entry> copies = listCopies(scope);
-    Optional<byte[]> key = unwrapNewest(scope, copies);
+    Optional<byte[]> key;
+    try {
+      key = unwrapNewest(scope, copies);
+    } catch (FileNotFoundException e) {
+      // A rotation has replaced the listed copies.
+      copies = listCopies(scope);
+      key = unwrapNewest(scope, copies);
+    }
     if (key.isEmpty() && !copies.isEmpty()) {
       throw createUnwrapFailure(scope);
     }

@@ -3,16 +3,20 @@ package dev.tallow.common.crypto;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.work.Task;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -122,6 +126,48 @@ class EncryptedObjectStoreTest {
     new KeyRing(files, () -> rotated).rewrapKeys();
     open(masterKeys.concat(rotated)).create("tenants/after@1/a", SECRET);
     assertThat(new KeyRing(files, rotated::retainFirst).listUnreadableScopes()).isEmpty();
+  }
+
+  @Test
+  void keyIsLoadedAgainIfARotationDeletesItsListedCopy() throws IOException {
+    open(masterKeys).create(NAME, SECRET);
+
+    ObjectStore store = openBeforeKeyRead(() -> new KeyRing(files, () -> masterKeys).rewrapKeys());
+
+    assertThat(store.read(NAME)).isEqualTo(SECRET);
+  }
+
+  @Test
+  void failureToLoadAKeyIsNotTakenForDamageToTheObject() throws IOException {
+    open(masterKeys).create(NAME, SECRET);
+
+    ObjectStore store =
+        openBeforeKeyRead(
+            () -> {
+              throw new EOFException("the connection closed");
+            });
+
+    assertThatThrownBy(() -> store.read(NAME)).isExactlyInstanceOf(IOException.class);
+    assertThat(store.read(NAME)).isEqualTo(SECRET);
+  }
+
+  /** Returns a store that runs {@code action} before its first read of a key. */
+  private ObjectStore openBeforeKeyRead(Task action) {
+    AtomicBoolean hasRun = new AtomicBoolean();
+    ObjectStore keyFiles =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("read") && !hasRun.getAndSet(true)) {
+                action.run();
+              }
+              try {
+                return method.invoke(files, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+    return new EncryptedObjectStore(files, new KeyRing(keyFiles, () -> masterKeys));
   }
 
   @Test

@@ -170,7 +170,7 @@ final class HdfsObjectStore extends StagedObjectStore {
     try (FSDataInputStream input = fileSystem.open(resolve(name))) {
       return input.readAllBytes();
     } catch (EOFException e) {
-      throw convertConnectionFailure(name, e);
+      throw convertConnectionFailure(resolve(name), e);
     }
   }
 
@@ -194,7 +194,7 @@ final class HdfsObjectStore extends StagedObjectStore {
           content.length < getLength(input) && openFiles.asMap().putIfAbsent(name, input) == null;
       return content;
     } catch (EOFException e) {
-      throw convertConnectionFailure(name, e);
+      throw convertConnectionFailure(resolve(name), e);
     } finally {
       if (!retained) {
         IOUtils.closeStream(input);
@@ -217,14 +217,15 @@ final class HdfsObjectStore extends StagedObjectStore {
    * Hadoop throws {@link EOFException} when a NameNode or DataNode closes the connection. Callers
    * take that class for a truncated object, and give the object up for good.
    */
-  private IOException convertConnectionFailure(String name, EOFException cause) {
-    return new IOException("HDFS closed the connection while reading " + resolve(name), cause);
+  private static IOException convertConnectionFailure(Path path, EOFException cause) {
+    return new IOException("HDFS closed the connection while reading " + path, cause);
   }
 
   @Override
   protected List<Entry> listUnsorted(String directory) throws IOException {
+    Path path = directory.isEmpty() ? root : resolve(directory);
     try {
-      return Stream.of(fileSystem.listStatus(directory.isEmpty() ? root : resolve(directory)))
+      return Stream.of(fileSystem.listStatus(path))
           .map(
               status ->
                   new Entry(
@@ -235,6 +236,8 @@ final class HdfsObjectStore extends StagedObjectStore {
           .toList();
     } catch (FileNotFoundException e) {
       return List.of();
+    } catch (EOFException e) {
+      throw convertConnectionFailure(path, e);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.tallow.hbase.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
@@ -12,6 +13,7 @@ import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FSInputStream;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
@@ -54,6 +56,11 @@ class HdfsStreamFailureTest {
             }
           },
           null);
+    }
+
+    @Override
+    public FileStatus[] listStatus(Path path) throws IOException {
+      throw new EOFException("the NameNode closed the connection");
     }
 
     @Override
@@ -120,6 +127,15 @@ class HdfsStreamFailureTest {
   void replacedObjectIsReadAgainOnlyOnce() throws IOException {
     HdfsObjectStore store = openStore(REPLACED_ERROR, REPLACED_ERROR);
     assertThatIOException().isThrownBy(() -> store.read("report")).withMessage(REPLACED_ERROR);
+  }
+
+  @Test
+  void closedConnectionDuringAListingIsNotTakenForTruncation() throws IOException {
+    HdfsObjectStore store = openStore();
+
+    assertThatIOException()
+        .isThrownBy(() -> store.list("keys"))
+        .isExactlyInstanceOf(IOException.class);
   }
 
   @Test
