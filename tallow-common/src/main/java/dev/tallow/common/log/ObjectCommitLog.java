@@ -97,7 +97,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     this.files = new LogFiles<>(store, documents, directory, machine);
     this.directory = directory;
     this.machine = machine;
-    this.strays = new StrayDetector<>(files, clock);
+    this.strays = new StrayDetector<>(files, machine, clock);
     this.clock = clock;
     this.trimmer = new LogTrimmer(store, directory, clock);
     this.history = new LogHistory<>(createInitialCheckpoint(), this::applyCommit);

@@ -3,6 +3,7 @@ package dev.tallow.common.log;
 import com.google.common.collect.EvictingQueue;
 import dev.tallow.common.log.ObjectCommitLog.Checkpoint;
 import dev.tallow.common.log.ObjectCommitLog.Commit;
+import dev.tallow.common.store.CommitLog.StateMachine;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.ObjectStore;
 import java.io.FileNotFoundException;
@@ -24,6 +25,7 @@ final class StrayDetector<S, C> {
   private static final int MAX_UNCONFIRMED_COUNT = 64;
 
   private final LogFiles<S, C> files;
+  private final StateMachine<S, C> machine;
   private final InstantSource clock;
   private final Queue<Long> unconfirmedVersions = EvictingQueue.create(MAX_UNCONFIRMED_COUNT);
   private @Nullable Hole hole;
@@ -31,7 +33,8 @@ final class StrayDetector<S, C> {
   /** A missing commit, by the commit that follows it. */
   private record Hole(ObjectStore.Entry successor, long firstSeenTime) {}
 
-  StrayDetector(LogFiles<S, C> files, InstantSource clock) {
+  StrayDetector(LogFiles<S, C> files, StateMachine<S, C> machine, InstantSource clock) {
+    this.machine = machine;
     this.files = files;
     this.clock = clock;
   }
@@ -97,7 +100,8 @@ final class StrayDetector<S, C> {
   /**
    * Whether {@code checkpoint}, the newest of {@code listing}, follows another commit than the
    * stored one. Without that commit it is valid only if the log depends on it: two commits follow
-   * it, or the log was trimmed up to its commit's parent.
+   * it, the log was trimmed up to its commit's parent, or nothing precedes it in a store that was
+   * not emptied.
    */
   boolean isStray(Checkpoint<S> checkpoint, LogListing listing) throws IOException {
     Long commitId = checkpoint.commitId();
@@ -111,6 +115,9 @@ final class StrayDetector<S, C> {
     }
     if (versions.contains(version + 1) && versions.contains(version + 2)) {
       return false;
+    }
+    if (listing.commits().headMap(version).isEmpty() && listing.checkpoints().size() == 1) {
+      return !machine.hasStoredObject(checkpoint.state());
     }
     return !listing.commits().headMap(version).keySet().equals(Set.of(version - 1))
         || listing.withoutFloor().isContiguous();

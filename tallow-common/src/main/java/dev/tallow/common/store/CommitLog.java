@@ -58,6 +58,14 @@ public interface CommitLog<S, C> {
     default S markRollback(S state) {
       return state;
     }
+
+    /**
+     * Whether the store has an object that was written before {@code state} referred to it, which
+     * proves that the store was not emptied since.
+     */
+    default boolean hasStoredObject(S state) throws IOException {
+      return false;
+    }
   }
 
   /** Opens the logs of one object store. */

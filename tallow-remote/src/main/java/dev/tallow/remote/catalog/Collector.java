@@ -103,8 +103,13 @@ public final class Collector {
             .filter(name -> RepositoryLayout.parseCreationTime(name) < floor)
             .toList();
     // The listing precedes the state, so every directory's full is in the state unless forgotten.
-    for (String name : references.listMissing(catalog.refresh(), listing)) {
+    CatalogState refreshed = catalog.refresh();
+    for (String name : references.listMissing(refreshed, listing)) {
       catalog.reportDamage(name, "it is missing");
+    }
+    FullObjectChecker.reportMissingObjects(catalog);
+    if (UnrecordedFulls.detectAndReport(catalog, refreshed, listing.fullDirectories())) {
+      return;
     }
     catalog.commit(
         update -> {

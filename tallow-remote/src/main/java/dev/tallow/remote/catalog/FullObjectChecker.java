@@ -18,12 +18,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Checks that a full's objects exist. It reads each index and no run, and lists each directory of
  * runs once.
  */
 final class FullObjectChecker {
+  private static final Logger LOG = LoggerFactory.getLogger(FullObjectChecker.class);
+
   /** A full of 10 TB has 10,000 indexes, which are read in parallel groups of this size. */
   private static final int MAX_SEQUENTIAL_COUNT = 64;
 
@@ -63,6 +67,28 @@ final class FullObjectChecker {
       catalog.reportDamage(missingPath.get(), "it is missing or unreadable");
       throw new RefusedException(
           "full %s cannot be stored without object %s".formatted(backupId, missingPath.get()));
+    }
+  }
+
+  /** Records the first missing object of each stored full that is considered intact. */
+  static void reportMissingObjects(TenantRepository catalog) throws IOException {
+    CatalogState state = catalog.getState();
+    for (Backup full : state.backups()) {
+      Backup.Stored stored = full.findStored().orElse(null);
+      if (stored == null || !Sharing.isIntact(state, full.id())) {
+        continue;
+      }
+      try {
+        Optional<String> missingPath =
+            new FullObjectChecker(catalog.getStorage(), catalog.getFullDirectory(full.id()))
+                .findMissingObject(stored.manifest());
+        if (missingPath.isPresent()) {
+          catalog.reportDamage(missingPath.get(), "it is missing or unreadable");
+        }
+      } catch (IOException e) {
+        // An unreadable full must not stop the tenant's expiry; the scrub reports it.
+        LOG.warn("cannot check the objects of full {}: {}", full.id(), e.toString());
+      }
     }
   }
 

@@ -28,6 +28,14 @@ public final class TenantRepository implements TenantCatalog {
   /** Each loss repeats the quarantine in the commit. The others stay unverified. */
   private static final int MAX_LOSSES_PER_COMMIT = 32;
 
+  /**
+   * The commits that follow a hold before it is acknowledged. A commit log cannot detect the loss
+   * of its newest commit, and takes a single commit after a lost one for a stray. With two
+   * successors, the loss of any one commit leaves the hold in force or the catalog reported as
+   * damaged.
+   */
+  private static final int HOLD_CONFIRMATION_COUNT = 2;
+
   private final TenantId tenant;
   private final Storage storage;
   private final IdleRanges idleRanges;
@@ -45,13 +53,17 @@ public final class TenantRepository implements TenantCatalog {
     this.storage = storage;
     this.idleRanges = idleRanges;
     this.clock = clock;
+    this.references = new ReferenceChecker(storage.objects(), getDirectory());
     this.log =
         new FactAdvancedLog<>(
-            storage.logs().open(getDirectory() + "/catalog", CatalogMachine.INSTANCE),
+            storage
+                .logs()
+                .open(
+                    getDirectory() + "/catalog",
+                    new StoredCatalogMachine(tenant, references, clock)),
             CatalogMachine.INSTANCE,
             steps.getFacts(),
             tenant);
-    this.references = new ReferenceChecker(storage.objects(), getDirectory());
   }
 
   @Override
@@ -454,5 +466,8 @@ public final class TenantRepository implements TenantCatalog {
             update.add(new CatalogChange.SetControls(controls));
           }
         });
+    for (int count = 0; hold != null && count < HOLD_CONFIRMATION_COUNT; count++) {
+      commit(update -> update.add(new CatalogChange.SetControls(update.getState().controls())));
+    }
   }
 }

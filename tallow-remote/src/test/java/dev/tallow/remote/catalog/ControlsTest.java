@@ -54,7 +54,9 @@ class ControlsTest {
   @Test
   void pendingCommitOfAFailedHoldCannotFollowARelease() throws IOException {
     fixture.appendRow();
-    fixture.repository.open(TENANT).setHold(new Controls.Hold(fixture.time.get(), "test"));
+    // The first commit of setHold, whose failure ends that call.
+    fixture.catalog.updateControls(
+        controls -> controls.withHold(new Controls.Hold(fixture.time.get(), "test")));
     ObjectStore objects = fixture.storage.objects();
     String commitName =
         fixture.list("catalog").stream()

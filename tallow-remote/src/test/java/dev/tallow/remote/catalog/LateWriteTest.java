@@ -7,9 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import com.google.common.reflect.Reflection;
 import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.work.Task;
@@ -20,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -144,6 +150,58 @@ class LateWriteTest {
 
     assertThat(Chains.listWindows(openCatalog().refresh()))
         .containsExactly(new Window(fullCut, fullCut));
+  }
+
+  @Test
+  void nextOwnerReportsARunThatADeadCollectorDeletedFromTheOlderCopy() throws IOException {
+    String holderId = fixture.catalog.refresh().backups().get(0).id();
+    String runPath = fixture.catalog.getFullDirectory(holderId) + "/pack";
+    fixture.storage.objects().create(runPath, new byte[1]);
+    String id = fixture.catalog.startFull(Backup.Reason.OPERATOR, false).id();
+    Backup.Stored stored =
+        new Backup.Stored(
+            "manifest",
+            fixture.appendRow(),
+            fixture.appendRow(),
+            null,
+            new Sharing(Set.of(holderId), Set.of(holderId)));
+    FullManifest.Chunk chunk =
+        new FullManifest.Chunk(
+            KeyRange.ALL,
+            List.of(new ObjectRef("pack", 1, 0, 1)),
+            null,
+            new FullManifest.Extent(holderId, 0, 1, KeyRange.ALL, 1));
+    fixture
+        .storage
+        .objects()
+        .create(
+            fixture.catalog.getFullDirectory(id) + "/manifest",
+            fixture
+                .storage
+                .documents()
+                .encode(
+                    new FullManifest(
+                        stored.logFrom(),
+                        stored.cut(),
+                        NamespaceSettings.DEFAULT,
+                        List.of(
+                            new FullManifest.TableBaseline(
+                                new TableSchema("t", Cell.EMPTY, List.of()),
+                                true,
+                                stored.logFrom(),
+                                stored.cut(),
+                                List.of(),
+                                List.of(),
+                                List.of(chunk))))));
+    fixture.catalog.storeFull(id, stored, 1, 1);
+    fixture.catalog.expire(holderId);
+    collect(fixture.repository);
+    assertThat(fixture.getBackup(id).state()).isEqualTo(Backup.State.COMPLETE);
+    fixture.storage.objects().deleteObject(runPath);
+
+    collect(new Repository(fixture.storage, fixture.clock));
+
+    assertThat(fixture.getBackup(id).state()).isEqualTo(Backup.State.FAILED);
   }
 
   /** Replaces a new part by a copy, and returns the version of that commit. */

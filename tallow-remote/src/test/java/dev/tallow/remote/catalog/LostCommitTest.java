@@ -1,0 +1,124 @@
+package dev.tallow.remote.catalog;
+
+import static dev.tallow.remote.catalog.RepositoryFixture.TENANT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tallow.common.model.Event;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A catalog loses objects of its commit log while the backups are intact. */
+class LostCommitTest {
+  private RepositoryFixture fixture;
+  private List<Backup> fulls;
+
+  @BeforeEach
+  void completeFulls(@TempDir Path directory) throws IOException {
+    fixture = new RepositoryFixture(directory);
+    fulls = List.of(fixture.completeFull(), fixture.completeFull());
+    while (fixture.list("catalog").size() != 3) {
+      fixture.catalog.pin("pin", Duration.ofMinutes(1));
+    }
+  }
+
+  @Test
+  void checkpointOfStoredFullsSurvivesTheLossOfBothCommits() throws IOException {
+    long version = fixture.catalog.getVersion();
+    deleteCommit(version - 1);
+    deleteCommit(version);
+
+    for (int index = 0; index < 3; index++) {
+      assertThat(openCatalog().refresh().backups()).isEqualTo(fulls);
+      openCatalog().pin("pin", Duration.ofMinutes(1));
+    }
+  }
+
+  @Test
+  void checkpointWithoutItsFullsIsAStrayInAnEmptiedRepository() throws IOException {
+    long version = fixture.catalog.getVersion();
+    deleteCommit(version - 1);
+    deleteCommit(version);
+    deleteObject("fulls");
+
+    assertThat(openCatalog().refresh()).isEqualTo(CatalogState.EMPTY);
+  }
+
+  @Test
+  void objectsOfALostCatalogStayAndAreReportedOnce() throws IOException {
+    List<ObjectStore.Entry> parts = fixture.list("log");
+    deleteObject("catalog");
+    fixture.time.addAndGet(Duration.ofDays(1).toMillis());
+
+    fixture.collect(Map.of());
+    fixture.collect(Map.of());
+
+    assertThat(fixture.list("fulls")).hasSize(2);
+    assertThat(fixture.list("log")).isEqualTo(parts);
+    assertThat(fixture.catalog.refresh().events())
+        .extracting(Event::message)
+        .singleElement()
+        .asString()
+        .contains(fulls.get(0).id());
+  }
+
+  @Test
+  void holdSurvivesTheLossOfTheNewestCommit() throws IOException {
+    openCatalog().setHold(new Controls.Hold(1, "audit"));
+    fixture.catalog.refresh();
+
+    deleteCommit(fixture.catalog.getVersion());
+
+    assertThat(openCatalog().refresh().controls().hold()).isNotNull();
+  }
+
+  @Test
+  void holdIsNotSupersededAfterTheLossOfAnEarlierCommit() throws IOException {
+    fixture.catalog.pin("pin", Duration.ofMinutes(1));
+    long version = fixture.catalog.getVersion();
+    openCatalog().setHold(new Controls.Hold(1, "audit"));
+    deleteCommit(version);
+    TenantRepository catalog = openCatalog();
+
+    assertThatThrownBy(catalog::refresh).isInstanceOf(CorruptObjectException.class);
+    fixture.time.addAndGet(60_000);
+    assertThatThrownBy(catalog::refresh).isInstanceOf(CorruptObjectException.class);
+  }
+
+  @Test
+  void supersededCommitIsReported() throws IOException {
+    fixture.catalog.pin("lost", Duration.ofMinutes(1));
+    fixture.catalog.pin("superseded", Duration.ofMinutes(1));
+    deleteCommit(fixture.catalog.getVersion() - 1);
+    TenantRepository catalog = openCatalog();
+    assertThatThrownBy(catalog::refresh).isInstanceOf(CorruptObjectException.class);
+
+    fixture.time.addAndGet(60_000);
+
+    assertThat(catalog.refresh().events())
+        .extracting(Event::type)
+        .containsExactly(Event.Type.REPOSITORY_LOSS);
+  }
+
+  private TenantRepository openCatalog() {
+    return new Repository(Storages.open(fixture.storage.objects(), fixture.clock), fixture.clock)
+        .open(TENANT);
+  }
+
+  private void deleteCommit(long version) throws IOException {
+    deleteObject("catalog/%016d.commit".formatted(version));
+  }
+
+  private void deleteObject(String name) throws IOException {
+    fixture.storage.objects().delete(fixture.catalog.getDirectory() + "/" + name);
+  }
+}
