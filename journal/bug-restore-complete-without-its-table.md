@@ -6,4 +6,4 @@
 - **Fix:** After each clone, the target must have the [job's marker](bug-restore-drops-published-tables.md). All targets are also checked before the first clone.
 - **Cost:** A few more calls to the master per table.
 - **Test:** `RestoreJobIT.publishingRefusesATableThatIsCreatedJustBeforeTheClone`, `publishingRefusesAnotherTableWithEqualRegionIds`.
-- **The tester's script:** not yet rerun.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** The request records `allowOtherTenant`, and `Restores.resume` makes the check before it continues or repeats a job. A job that is already running is not checked again.
 - **Cost:** A job that an earlier release started with the option must be submitted again instead of resumed.
 - **Test:** `RestoreJobIT.resumeRefusesANamespaceThatAnotherTenantHasTaken`.
-- **The tester's script:** not yet rerun.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** `BackfillSender.sendWatermarks` refreshes the queue. `FactAdvancedLog.refresh` uses the fact that it read before the log, so a pause between the two reads cannot pair a newer fact with an older log.
 - **Cost:** Two listings a minute for each tenant with pending backfill.
 - **Test:** `BacklogDividerTest.newOwnerWithAStaleQueueKeepsTheWatermarkBeforePendingBackfill`.
-- **The tester's script:** not yet rerun.
+- **The tester's script:** passes (one run; the case is intermittent).

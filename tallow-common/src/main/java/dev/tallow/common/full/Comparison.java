@@ -1,5 +1,6 @@
 package dev.tallow.common.full;
 
+import com.google.common.collect.Iterables;
 import dev.tallow.common.full.ChunkReply.Hole;
 import dev.tallow.common.full.ChunkReply.Outcome;
 import dev.tallow.common.model.Cell;
@@ -52,7 +53,7 @@ public final class Comparison {
    * not say whether the snapshot holds a bulk load, so rows that the rest of its window changes are
    * not checked. Nor are {@link Rows#listUnstableRows} and {@link UnstableVersions}. TTLs apply at
    * {@code cut}: a flush in the window drops an expired tombstone, and the snapshot then has its
-   * put from an older file.
+   * put from an older file. A truncated candidate is checked only up to its last row.
    */
   public boolean contradictsChain(
       Rows snapshotRows, TableSchema schema, long cut, HistoryOpener history) throws IOException {
@@ -60,18 +61,28 @@ public final class Comparison {
       return false;
     }
     Rows chain = candidate.rows().resolveCells(schema, cut);
-    Set<ByteBuffer> differing =
-        new HashSet<>(
-            chain.listRowsWithOtherPuts(
-                UnstableVersions.omitReturnedVersions(
-                    snapshotRows.resolveCells(schema, cut), chain, schema)));
+    Rows snapshot =
+        UnstableVersions.omitReturnedVersions(
+            snapshotRows.resolveCells(schema, cut), chain, schema);
+    Set<ByteBuffer> differing = new HashSet<>(chain.listRowsWithOtherPuts(snapshot));
+    if (candidate.truncated()) {
+      byte[] incompleteRow = Iterables.getLast(candidate.rows().getCells()).row();
+      differing.removeIf(row -> Arrays.compareUnsigned(row.array(), incompleteRow) >= 0);
+    }
     differing.removeAll(candidate.rows().listUnstableRows(schema));
     differing.removeAll(snapshotRows.listUnstableRows(schema));
     if (!differing.isEmpty()) {
       differing.removeAll(candidate.rows().listRowsWithOtherPuts(rowsAtCut.read()));
     }
-    return !differing.isEmpty()
-        && !UnstableVersions.listRows(history.openHistory(), cut).containsAll(differing);
+    if (!differing.isEmpty()) {
+      differing.removeAll(UnstableVersions.listRows(history.openHistory(), cut));
+    }
+    if (!differing.isEmpty()) {
+      differing.retainAll(
+          chain.listRowsWithOtherPuts(
+              UnstableVersions.omitUncoveredVersions(snapshot, history.openHistory(), cut)));
+    }
+    return !differing.isEmpty();
   }
 
   /**

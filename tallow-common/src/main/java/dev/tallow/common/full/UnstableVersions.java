@@ -50,6 +50,29 @@ final class UnstableVersions {
     return rows;
   }
 
+  /**
+   * Returns {@code snapshot} without the puts below a version of {@code history} whose own TTL
+   * ended before {@code ttlTime}. A full omits such a put while that version hides it, and the
+   * source shows it again after the expiry unless a compaction has dropped it.
+   */
+  static Rows omitUncoveredVersions(Rows snapshot, CellCursor history, long ttlTime)
+      throws IOException {
+    List<Cell> kept = new ArrayList<>();
+    try (history) {
+      Cell next = history.next();
+      Cell expired = null;
+      for (Cell cell : snapshot.getCells()) {
+        for (; next != null && Cell.compareKeys(next, cell) <= 0; next = history.next()) {
+          expired = CellTtl.isExpired(next, ttlTime) ? next : expired;
+        }
+        if (!isBelow(cell, expired)) {
+          kept.add(cell);
+        }
+      }
+    }
+    return new Rows(kept);
+  }
+
   /** A tombstone deletes the put with its own timestamp, which an expired put only displaces. */
   private static boolean isBelow(Cell put, @Nullable Cell removed) {
     return removed != null

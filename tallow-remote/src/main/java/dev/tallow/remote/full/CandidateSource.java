@@ -7,11 +7,13 @@ import dev.tallow.common.full.FullRemote;
 import dev.tallow.common.full.Rows;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.FullManifest.Chunk;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.KeyRanges;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.store.CachedValue;
 import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.CorruptObjectException;
@@ -75,6 +77,7 @@ final class CandidateSource implements Closeable {
    * @param attempt the chunks of an earlier attempt
    * @param chainEnd the end of the chain's contiguous log; older seeds are worse candidates
    * @param seeds the opened seeds, by the names of the imports
+   * @param comparedSchema the limits within which the chain must equal the snapshot
    */
   private record Basis(
       @Nullable TenantImage image,
@@ -82,7 +85,8 @@ final class CandidateSource implements Closeable {
       List<Long> gapTimes,
       TableChunks attempt,
       long chainEnd,
-      Map<List<String>, List<TableChunks>> seeds) {}
+      Map<List<String>, List<TableChunks>> seeds,
+      TableSchema comparedSchema) {}
 
   /**
    * A candidate, and the stored chunks that it was built from.
@@ -325,7 +329,8 @@ final class CandidateSource implements Closeable {
             chunks);
     Backup anchor = findAnchor(pinned).orElse(null);
     if (anchor == null) {
-      return new Basis(null, false, List.of(), attempt, 0, new ConcurrentHashMap<>());
+      return new Basis(
+          null, false, List.of(), attempt, 0, new ConcurrentHashMap<>(), table.snapshot().schema());
     }
     long logFrom = anchor.findStored().orElseThrow().logFrom();
     RestorePlan plan = RestorePlan.of(catalog.getTenant(), pinned, anchor, table.cut());
@@ -351,7 +356,28 @@ final class CandidateSource implements Closeable {
         gapTimes,
         attempt,
         Chains.findContiguousEnd(pinned, logFrom),
-        new ConcurrentHashMap<>());
+        new ConcurrentHashMap<>(),
+        exact && !table.snapshot().enabled()
+            ? readLoggedSchema(pinned, anchor, table)
+            : table.snapshot().schema());
+  }
+
+  private TableSchema readLoggedSchema(CatalogState pinned, Backup anchor, TableProgress table)
+      throws IOException {
+    Backup.Stored stored = anchor.findStored().orElseThrow();
+    String path = catalog.getFullDirectory(anchor.id()) + "/" + stored.manifest();
+    return LoggedLimits.narrowSchema(
+        table.snapshot().schema(),
+        storage.readDocument(path, FullManifest.class).tables().stream()
+            .filter(baseline -> baseline.schema().name().equals(table.getName()))
+            .findAny()
+            .orElse(null),
+        SnapshotWindows.listOperations(pinned, stored.logFrom(), table.cut()));
+  }
+
+  /** Returns the limits within which the chain must equal the snapshot of {@code table}. */
+  TableSchema getComparedSchema(FullState state, TableProgress table) throws IOException {
+    return getBasis(state, table).comparedSchema();
   }
 
   private static long sumRawBytes(List<Chunk> chunks) {

@@ -338,14 +338,11 @@ final class ChunkReceiver {
     }
 
     private ChunkReply addChunks(ChunkBatch chunks, Rows rows) throws IOException {
-      Comparison comparison = session.comparison;
+      CandidateSource.Offer offer = session.offer;
       boolean mismatch =
-          comparison != null
-              && comparison.contradictsChain(
-                  rows,
-                  table.snapshot().schema(),
-                  table.cut(),
-                  () -> full.getCandidates().openHistory(state, request.range(), request.keys()));
+          offer != null
+              && new ChainCheck(full.getCandidates(), state, request.range())
+                  .contradictsChain(offer.candidate(), request.keys(), rows);
       return recordChunks(mismatch ? chunks.withMismatch() : chunks);
     }
 

@@ -41,6 +41,8 @@ final class SimulatedSource implements SnapshotSource {
   final Set<String> offlineTenants = new HashSet<>();
   int snapshotCount;
   int rangeCount = 2;
+  int ttlSeconds = Integer.MAX_VALUE;
+  boolean enabled = true;
   long readCellCount;
 
   /** The size of the cells for each byte of the store files. */
@@ -55,9 +57,12 @@ final class SimulatedSource implements SnapshotSource {
   record Snapshot(String tenant, String table, List<Cell> cells) {}
 
   static TableSchema createSchema(String table) {
+    return createSchema(table, Integer.MAX_VALUE);
+  }
+
+  private static TableSchema createSchema(String table, int ttlSeconds) {
     var family =
-        new TableSchema.Family(
-            FAMILY, 1, 0, Integer.MAX_VALUE, TableSchema.KeepDeleted.FALSE, false);
+        new TableSchema.Family(FAMILY, 1, 0, ttlSeconds, TableSchema.KeepDeleted.FALSE, false);
     return new TableSchema(table, Cell.EMPTY, List.of(family));
   }
 
@@ -119,8 +124,8 @@ final class SimulatedSource implements SnapshotSource {
     return Optional.of(
         new TableSnapshot(
             snapshotName,
-            createSchema(table),
-            true,
+            createSchema(table, ttlSeconds),
+            enabled,
             List.of(),
             List.of(cutoff),
             ranges,
