@@ -6,4 +6,4 @@
 - **Fix:** It now also checks, from listings, every run and index of each intact full. It runs when a server first owns a tenant, and once per `repository.orphan-age`.
 - **Cost:** Each search reads the indexes of the tenant's fulls. A server that searched shortly before it takes the tenant over reports the loss only at its next search.
 - **Test:** `LateWriteTest.nextOwnerReportsARunThatADeadCollectorDeletedFromTheOlderCopy`.
-- **The tester's script:** not yet rerun.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** `KeyRing` lists the copies again. No failure to load a key has a class that callers take for damage, which covers every reader of the repository.
 - **Cost:** None.
 - **Test:** `EncryptedObjectStoreTest.keyIsLoadedAgainIfARotationDeletesItsListedCopy`, `failureToLoadAKeyIsNotTakenForDamageToTheObject`.
-- **The tester's script:** not yet rerun.
+- **The tester's script:** passes.

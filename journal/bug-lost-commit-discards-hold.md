@@ -6,4 +6,4 @@
 - **Fix:** A hold is acknowledged only after two further commits, so a hole before or at it is reported as damage. Superseding a catalog's commit now adds the event `repository_loss`.
 - **Cost:** Three commits per hold. Another kind of commit is still superseded in this case, but is reported.
 - **Test:** `LostCommitTest.holdIsNotSupersededAfterTheLossOfAnEarlierCommit`, `supersededCommitIsReported`.
-- **The tester's script:** not yet rerun.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** `HdfsObjectStore` converts it in listings as it does in reads, and [`KeyRing` converts it too](bug-key-rotation-fails-intact-backup.md).
 - **Cost:** None.
 - **Test:** `HdfsStreamFailureTest.closedConnectionDuringAListingIsNotTakenForTruncation`.
-- **The tester's script:** not yet rerun.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** A lone checkpoint is valid if the repository has a manifest that it refers to. Independently, a full with a manifest and no record in the catalog stops the deletion of that tenant's orphans, with the event `repository_loss`.
 - **Cost:** Such directories stay until an operator puts the catalog back or deletes them. The spool's logs have no such evidence, and still ignore a lone checkpoint.
 - **Test:** `LostCommitTest.checkpointOfStoredFullsSurvivesTheLossOfBothCommits`, `objectsOfALostCatalogStayAndAreReportedOnce`.
-- **The tester's script:** not yet rerun.
+- **The tester's script:** passes.

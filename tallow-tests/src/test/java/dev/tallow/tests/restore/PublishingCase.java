@@ -29,7 +29,7 @@ import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.ipc.HBaseRpcController;
 import org.apache.hadoop.hbase.ipc.RpcControllerFactory;
 
-/** Cases of {@link RestoreJobIT} in which a client acts on the target table of a restore. */
+/** Cases of {@link PublishingIT} in which a client acts on the target table of a restore. */
 public final class PublishingCase {
   private final HBaseSite site;
   private final Admin admin;

@@ -400,56 +400,6 @@ class RestoreJobIT {
   }
 
   @Test
-  void publishingKeepsItsTablesAfterAFailure(@TempDir Path directory) throws IOException {
-    new FailedRestoreCase(client.getSite(), directory, "half_published").checkFailedPublication();
-  }
-
-  @Test
-  void publishingRecognizesItsCloneAfterASplit() throws IOException {
-    new PublishingCase(client.getSite(), admin, "split_clone").checkSplitClone();
-  }
-
-  @Test
-  void publishingRefusesAnotherTableWithEqualRegionIds() throws IOException {
-    new PublishingCase(client.getSite(), admin, "equal_ids").checkEqualRegionIds();
-  }
-
-  @Test
-  void publishingRefusesATableThatIsCreatedJustBeforeTheClone() throws IOException {
-    new PublishingCase(client.getSite(), admin, "raced").checkTableCreatedBeforeTheClone();
-  }
-
-  @Test
-  void resumeRefusesANamespaceThatAnotherTenantHasTaken() throws Exception {
-    TableDescriptor table = createDescriptor(family -> family);
-    buildChain("first_owner", table, 60, NamespaceSettings.DEFAULT);
-    String id = client.submit(createRequest("first_owner", null, "second_owner")).id();
-    client.getRestores().cancel(id);
-    buildChain("second_owner", table, 1, NamespaceSettings.DEFAULT);
-
-    assertThatThrownBy(() -> client.getRestores().resume(id))
-        .isInstanceOf(RefusedException.class)
-        .hasMessageContaining("--allow-other-tenant");
-
-    RestoreRequest allowed =
-        new RestoreRequest(
-            "first_owner",
-            null,
-            null,
-            "second_owner",
-            null,
-            null,
-            KeyRange.ALL,
-            false,
-            RestoreRequest.Site.REMOTE,
-            false,
-            true);
-    String allowedId = client.getRestores().cancel(client.submit(allowed).id()).id();
-    RestoreStatus resumed = client.getRestores().resume(allowedId);
-    assertThat(client.getRestores().cancel(resumed.id()).id()).isNotEqualTo(allowedId);
-  }
-
-  @Test
   void jobThatARollbackRevivesEndsAtOnce(@TempDir Path directory, @TempDir Path copy)
       throws IOException {
     new FailedRestoreCase(client.getSite(), directory, "revived").checkRollback(directory, copy);
