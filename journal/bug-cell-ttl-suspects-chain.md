@@ -6,4 +6,4 @@
 - **Fix:** The comparison omits a snapshot's put that lies below an expired version of the chain in the same column. The rest of the row is still compared.
 - **Cost:** A chunk that still differs reads the chain's history once more. Cuts between the expiry and the next full lack the older version, as before.
 - **Test:** `ChainMismatchTest.versionBelowAnExpiredCellOfThePreviousFullIsNoMismatch`, which also checks that a lost write in that row is reported.
-- **The tester's script:** not yet rerun.
+- **The tester's script:** passes.

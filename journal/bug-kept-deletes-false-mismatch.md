@@ -6,4 +6,4 @@
 - **Fix:** `ChainCheck` compares a truncated candidate up to its last row, then reads and compares the rest in parts. Only a row that exceeds the limit by itself is skipped.
 - **Cost:** Such a chunk takes one more read of the chain for each part, and holds two candidates at once.
 - **Test:** `ChainMismatchTest.candidateAboveTheSizeLimitIsComparedInParts`, which also checks that a lost write after the truncation is reported.
-- **The tester's script:** not yet rerun.
+- **The tester's script:** passes.

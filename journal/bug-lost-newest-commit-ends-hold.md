@@ -6,4 +6,4 @@
 - **Fix:** [Two commits follow a hold](bug-lost-commit-discards-hold.md) before it is acknowledged. The loss of another newest commit is still undetected by the log: lost log is reported by the source, and the server repeats its own decisions.
 - **Cost:** Three commits per hold.
 - **Test:** `LostCommitTest.holdSurvivesTheLossOfTheNewestCommit`.
-- **The tester's script:** not yet rerun.
+- **The tester's script:** passes.
