@@ -6,4 +6,4 @@
 - **Fix:** [The rest is compared in parts](bug-kept-deletes-false-mismatch.md).
 - **Cost:** Such chunks still cross the link whole.
 - **Test:** `ChainMismatchTest.candidateAboveTheSizeLimitIsComparedInParts`.
-- **The tester's script:** not yet rerun.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** A disabled table is compared under the lowest limits that it has had since it was disabled (`LoggedLimits`).
 - **Cost:** One more read of the previous manifest for each disabled table.
 - **Test:** `ChainMismatchTest.cellThatARaisedLimitOfADisabledTableUncoversIsNoMismatch`, which also checks that a lost write is reported.
-- **The tester's script:** not yet rerun.
+- **The tester's script:** passes.
