@@ -1,6 +1,5 @@
 package dev.tallow.common.full;
 
-import com.google.common.collect.Iterables;
 import dev.tallow.common.full.ChunkReply.Hole;
 import dev.tallow.common.full.ChunkReply.Outcome;
 import dev.tallow.common.model.Cell;
@@ -66,7 +65,8 @@ public final class Comparison {
             snapshotRows.resolveCells(schema, cut), chain, schema);
     Set<ByteBuffer> differing = new HashSet<>(chain.listRowsWithOtherPuts(snapshot));
     if (candidate.truncated()) {
-      byte[] incompleteRow = Iterables.getLast(candidate.rows().getCells()).row();
+      List<Cell> cells = candidate.rows().getCells();
+      byte[] incompleteRow = cells.get(cells.size() - 1).row();
       differing.removeIf(row -> Arrays.compareUnsigned(row.array(), incompleteRow) >= 0);
     }
     differing.removeAll(candidate.rows().listUnstableRows(schema));

@@ -1,6 +1,5 @@
 package dev.tallow.remote.full;
 
-import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import dev.tallow.common.full.Candidate;
 import dev.tallow.common.full.Comparison;
@@ -52,7 +51,7 @@ record ChainCheck(CandidateSource source, FullState state, FullRemote.RangeId ra
 
   /** Returns the incomplete last row, or its successor if it exceeds the limit by itself. */
   private static byte[] findNextStart(List<Cell> cells) {
-    byte[] lastRow = Iterables.getLast(cells).row();
+    byte[] lastRow = cells.get(cells.size() - 1).row();
     return Arrays.equals(cells.get(0).row(), lastRow)
         ? Bytes.concat(lastRow, new byte[1])
         : lastRow;
