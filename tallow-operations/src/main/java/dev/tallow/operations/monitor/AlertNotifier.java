@@ -9,6 +9,7 @@ import dev.tallow.common.store.Storage;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,8 +47,41 @@ public final class AlertNotifier {
    * What the receiver has acknowledged. As a change, it replaces the state.
    *
    * @param lossTimes the time of the newest delivered event, by type and tenant
+   * @param firing the conditions that fire once {@code pending} is delivered
+   * @param pending not acknowledged yet, oldest first; absent before format 4
    */
-  public record Delivered(long since, Set<String> firing, Map<String, Long> lossTimes) {}
+  public record Delivered(
+      long since, Set<String> firing, Map<String, Long> lossTimes, List<Transition> pending) {
+    /** Three transitions include a firing and its end, whichever came first. */
+    private static final int MAX_PENDING_PER_CONDITION = 3;
+
+    public Delivered {
+      pending = Objects.requireNonNullElse(pending, List.of());
+    }
+
+    Delivered addTransition(Transition transition) {
+      Set<String> names = new TreeSet<>(firing);
+      boolean changes =
+          transition.state() == Alert.State.FIRING
+              ? names.add(transition.name())
+              : names.remove(transition.name());
+      if (!changes) {
+        return this;
+      }
+      List<Transition> queue = new ArrayList<>(pending);
+      List<Transition> earlier =
+          pending.stream().filter(other -> other.name().equals(transition.name())).toList();
+      if (earlier.size() < MAX_PENDING_PER_CONDITION) {
+        queue.add(transition);
+      } else {
+        queue.remove(queue.lastIndexOf(earlier.get(earlier.size() - 1)));
+      }
+      return new Delivered(since, names, lossTimes, queue);
+    }
+  }
+
+  /** A condition began or ended. */
+  public record Transition(String name, Alert.State state, String text) {}
 
   public AlertNotifier(
       AlertSource source,
@@ -66,9 +100,15 @@ public final class AlertNotifier {
     long since = clock.millis() - INITIAL_LOOKBACK.toMillis();
     log.commit(
         state ->
-            state.since() == 0 ? List.of(new Delivered(since, Set.of(), Map.of())) : List.of());
-    deliverLosses();
-    deliverConditions();
+            state.since() == 0
+                ? List.of(new Delivered(since, Set.of(), Map.of(), List.of()))
+                : List.of());
+    try {
+      deliverLosses();
+    } finally {
+      recordTransitions();
+    }
+    deliverTransitions();
   }
 
   private void deliverLosses() throws IOException, InterruptedException {
@@ -95,12 +135,15 @@ public final class AlertNotifier {
           state -> {
             Map<String, Long> times = new TreeMap<>(state.lossTimes());
             events.forEach(event -> times.merge(getKey(event), event.time(), Math::max));
-            return List.of(new Delivered(state.since(), state.firing(), times));
+            return List.of(new Delivered(state.since(), state.firing(), times, state.pending()));
           });
     }
   }
 
-  private void deliverConditions() throws IOException, InterruptedException {
+  /**
+   * Commits each change of a condition before it is sent, because a failed post may have arrived.
+   */
+  private void recordTransitions() throws IOException, InterruptedException {
     Map<String, String> conditions = source.readConditions();
     Set<String> changed =
         new TreeSet<>(
@@ -112,21 +155,26 @@ public final class AlertNotifier {
       if (now - changeTimes.computeIfAbsent(name, key -> now) < delayMillis) {
         continue;
       }
-      boolean isFiring = conditions.containsKey(name);
-      deliver(
-          name,
-          isFiring ? Alert.State.FIRING : Alert.State.RESOLVED,
-          List.of(),
-          conditions.getOrDefault(name, "resolved"));
+      Transition transition =
+          new Transition(
+              name,
+              conditions.containsKey(name) ? Alert.State.FIRING : Alert.State.RESOLVED,
+              conditions.getOrDefault(name, "resolved"));
+      log.commit(state -> List.of(state.addTransition(transition)));
+      changeTimes.remove(name);
+    }
+  }
+
+  private void deliverTransitions() throws IOException, InterruptedException {
+    for (Transition transition : log.getCached().state().pending()) {
+      deliver(transition.name(), transition.state(), List.of(), transition.text());
       log.commit(
           state -> {
-            Set<String> firing =
-                isFiring
-                    ? Sets.union(state.firing(), Set.of(name))
-                    : Sets.difference(state.firing(), Set.of(name));
-            return List.of(new Delivered(state.since(), new TreeSet<>(firing), state.lossTimes()));
+            List<Transition> pending = new ArrayList<>(state.pending());
+            pending.remove(transition);
+            return List.of(
+                new Delivered(state.since(), state.firing(), state.lossTimes(), pending));
           });
-      changeTimes.remove(name);
     }
   }
 
@@ -159,7 +207,7 @@ public final class AlertNotifier {
 
     @Override
     public Delivered getInitialState() {
-      return new Delivered(0, Set.of(), Map.of());
+      return new Delivered(0, Set.of(), Map.of(), List.of());
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tallow.operations.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Event;
@@ -59,6 +60,25 @@ class AlertNotifierTest {
     runForSeconds(newNotifier(), 30);
 
     assertThat(alerts).extracting(alert -> alert.tenants().size()).containsExactly(400, 1);
+  }
+
+  @Test
+  void outageThatEndsWhileTheReceiverFailsIsStillDelivered() throws Exception {
+    AlertNotifier notifier = newNotifier();
+    isReceiverDown = true;
+    for (boolean isLinkUp : List.of(false, true)) {
+      site.setLinkUp(isLinkUp);
+      for (int step = 0; step < 20; step++) {
+        catchThrowable(notifier::runOnce);
+        now += 10_000;
+      }
+    }
+    isReceiverDown = false;
+    runForSeconds(newNotifier(), 200);
+
+    assertThat(alerts)
+        .extracting(Alert::state)
+        .containsExactly(Alert.State.FIRING, Alert.State.RESOLVED);
   }
 
   private AlertNotifier newNotifier() throws IOException {
