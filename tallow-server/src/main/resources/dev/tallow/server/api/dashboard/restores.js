@@ -4,7 +4,7 @@ import { addButtonListener, createButton, createElement, getElement, renderTable
 import { formatCut } from './format.js';
 
 const form = getElement('restore-form');
-let tenantName;
+let tenantId;
 
 function describeOutcome(job) {
   const outcome = job.state === 'running' ? createProgress(job.progress, job)
@@ -23,8 +23,8 @@ export function canRestore(session) {
 
 /** Renders the form, and those of `jobs` that restore `tenant`. */
 export function renderRestores(tenant, jobs, timeline, session) {
-  if (tenantName !== tenant.name) {
-    tenantName = tenant.name;
+  if (tenantId !== (tenant.id ?? tenant.name)) {
+    tenantId = tenant.id ?? tenant.name;
     form.reset();
     selectPoint('latest', '');
     setChildren('restore-error');
@@ -39,7 +39,7 @@ export function renderRestores(tenant, jobs, timeline, session) {
     ['Namespace', '', (job) => job.namespace],
     ['Result', '', describeOutcome],
     ['', 'action', (job) => canRestore(session) && createJobButton(job)],
-  ], jobs?.filter((job) => job.tenant.split('@')[0] === tenant.name).reverse(), 'No restores.');
+  ], jobs?.filter((job) => job.tenant === tenantId).reverse(), 'No restores.');
 }
 
 function selectPoint(point, value) {
@@ -67,7 +67,7 @@ form.addEventListener('submit', async (event) => {
   const { point, value, namespace, table, site, suspect } = form.elements;
   getElement('start-restore').disabled = true;
   await sendChange('restores', {
-    tenant: tenantName,
+    tenant: tenantId,
     [point.value]: point.value === 'latest' || value.value.trim(),
     to_namespace: namespace.value.trim(),
     table: table.value.trim() || null,
