@@ -1,11 +1,13 @@
 package dev.tallow.common.crypto;
 
 import dev.tallow.common.store.ObjectStore;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -17,20 +19,26 @@ public final class KeyHolders {
   private static final String VERSION_LINE = "tallow-key-holder 1";
 
   private final ObjectStore store;
-  private List<String> publishedFingerprints = List.of();
 
   /** Uses {@code store} without encryption: a fingerprint reveals no key. */
   public KeyHolders(ObjectStore store) {
     this.store = store;
   }
 
-  /** Writes the server's record, unless this object has already written the same one. */
-  public synchronized void publishKeys(String server, MasterKeys keys) throws IOException {
-    List<String> fingerprints = keys.listFingerprints();
-    if (!fingerprints.equals(publishedFingerprints)) {
-      String text = VERSION_LINE + "\n" + String.join("\n", fingerprints) + "\n";
-      store.replace(formatName(server), text.getBytes(StandardCharsets.UTF_8));
-      publishedFingerprints = fingerprints;
+  /** Writes the server's record, unless the repository has the same one. */
+  public void publishKeys(String server, MasterKeys keys) throws IOException {
+    String text = VERSION_LINE + "\n" + String.join("\n", keys.listFingerprints()) + "\n";
+    byte[] content = text.getBytes(StandardCharsets.UTF_8);
+    if (!hasContent(formatName(server), content)) {
+      store.replace(formatName(server), content);
+    }
+  }
+
+  private boolean hasContent(String name, byte[] content) throws IOException {
+    try {
+      return Arrays.equals(store.read(name), content);
+    } catch (FileNotFoundException e) {
+      return false;
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tallow.common.objectstore;
 
+import com.google.common.collect.Iterables;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.RepositorySettings;
 import dev.tallow.common.config.Settings;
@@ -183,13 +184,7 @@ public final class S3ObjectStore implements ObjectStore {
         directory,
         () -> {
           List<Entry> entries = new ArrayList<>();
-          for (ListObjectsV2Response page :
-              client.listObjectsV2Paginator(
-                  request -> request.bucket(bucket).prefix(keyPrefix).delimiter("/"))) {
-            // The SDK parses a response without a body as a page without objects.
-            if (page.isTruncated() == null) {
-              throw SdkClientException.create("the response holds no listing");
-            }
+          for (ListObjectsV2Response page : listPages(keyPrefix, "/")) {
             page.commonPrefixes()
                 .forEach(
                     child ->
@@ -217,17 +212,28 @@ public final class S3ObjectStore implements ObjectStore {
         });
   }
 
+  private Iterable<ListObjectsV2Response> listPages(String keyPrefix, @Nullable String delimiter) {
+    return Iterables.transform(
+        client.listObjectsV2Paginator(
+            request -> request.bucket(bucket).prefix(keyPrefix).delimiter(delimiter)),
+        page -> {
+          // The SDK parses a response without a body as a page without objects.
+          if (page.isTruncated() == null) {
+            throw SdkClientException.create("the response holds no listing");
+          }
+          return page;
+        });
+  }
+
   @Override
   public void delete(String name) throws IOException {
     send(
         name,
         () -> {
-          for (S3Object object :
-              client
-                  .listObjectsV2Paginator(
-                      request -> request.bucket(bucket).prefix(toKey(name) + "/"))
-                  .contents()) {
-            client.deleteObject(request -> request.bucket(bucket).key(object.key()));
+          for (ListObjectsV2Response page : listPages(toKey(name) + "/", null)) {
+            for (S3Object object : page.contents()) {
+              client.deleteObject(request -> request.bucket(bucket).key(object.key()));
+            }
           }
           return client.deleteObject(request -> request.bucket(bucket).key(toKey(name)));
         });

@@ -237,4 +237,14 @@ class EncryptedObjectStoreTest {
     assertThatThrownBy(() -> open(masterKeys).read(NAME))
         .isInstanceOf(CorruptObjectException.class);
   }
+
+  @Test
+  void serverPublishesItsKeysAgainAfterTheRepositoryLostThem() throws IOException {
+    KeyHolders server = new KeyHolders(files);
+    server.publishKeys("backup1", masterKeys);
+    files.delete("key-holders");
+    server.publishKeys("backup1", masterKeys);
+
+    assertThat(server.listServersLackingFirst(MasterKeys.generate())).containsExactly("backup1");
+  }
 }

@@ -154,4 +154,11 @@ class S3FaultTest {
         .extracting(headers -> headers.getFirst("Content-MD5"))
         .containsExactly("eB5eJF1ptWaXm4bijSPyxw==", "eB5eJF1ptWaXm4bijSPyxw==");
   }
+
+  @Test
+  void deleteFailsIfItsListingHasNoBody() throws IOException {
+    ObjectStore store = openStore(sendBody(200, ""), sendBody(204, ""));
+
+    assertThatThrownBy(() -> store.delete("keys/acme")).hasMessageContaining("no listing");
+  }
 }

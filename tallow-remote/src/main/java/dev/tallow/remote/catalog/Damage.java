@@ -69,7 +69,9 @@ final class Damage {
     Quarantine quarantine = update.getState().getQuarantine();
     List<Segment> remaining = new ArrayList<>(quarantine.segments());
     for (Segment segment : segments) {
-      if (remaining.removeIf(other -> other.from() == segment.from())) {
+      // A gap that has expired since leaves its segment in the quarantine, and needs no repair.
+      if (!update.getState().listSegments(segment.from(), segment.to()).isEmpty()
+          && remaining.removeIf(other -> other.from() == segment.from())) {
         segment.parts().forEach(part -> update.requireObject(part.name()));
         update.replaceLog(
             update.getState().listSegments(segment.from(), segment.to()), List.of(segment));

@@ -60,7 +60,12 @@ public final class Eraser {
           "repository.minimum-retention keeps tenant %s until %s; repeat after that"
               .formatted(tenant, Instant.ofEpochMilli(retainedTo)));
     }
-    if (state.garbage().pins().values().stream().anyMatch(pin -> pin.expiresAt() > now)) {
+    // A verification has no result to protect, and its pin outlasts a crash.
+    if (state.garbage().pins().entrySet().stream()
+        .anyMatch(
+            pin ->
+                pin.getValue().expiresAt() > now
+                    && !pin.getKey().startsWith(Verifier.PIN_PREFIX))) {
       throw new RefusedException(
           "a restore or drill is reading tenant %s; see 'tallow restores'".formatted(tenant));
     }

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * Damage whose objects are intact again is reverted.
  */
 public final class Verifier {
+  static final String PIN_PREFIX = "verify-";
   private static final Duration PIN_LEASE = Duration.ofHours(24);
 
   private final Repository repository;
@@ -53,7 +54,7 @@ public final class Verifier {
     TenantRepository catalog = repository.open(tenant);
     VerificationPass pass = new VerificationPass(catalog, depth, catalog::reportDamage);
     VerificationPass quarantinePass = new VerificationPass(catalog, depth, null);
-    String pinId = "verify-" + UUID.randomUUID();
+    String pinId = PIN_PREFIX + UUID.randomUUID();
     CatalogState pinned = catalog.pin(pinId, PIN_LEASE);
     try {
       Set<String> repairedIds = quarantinePass.repairQuarantine(pinned);

@@ -1,5 +1,6 @@
 package dev.tallow.remote.restore;
 
+import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
 import java.io.FileNotFoundException;
@@ -11,6 +12,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One kind of job in the repository. {@code ROOT/active/ID} holds a job's spec until the job has
@@ -19,6 +22,7 @@ import java.util.regex.Pattern;
  * @param <S> the part of a job that is fixed when it is submitted
  */
 public final class JobDirectory<S> {
+  private static final Logger LOG = LoggerFactory.getLogger(JobDirectory.class);
   private static final Pattern ID_FORMAT = Pattern.compile("r[0-9a-f]{1,32}");
   private static final int MAX_LISTED_JOBS = 200;
 
@@ -62,14 +66,21 @@ public final class JobDirectory<S> {
     return listIds("jobs");
   }
 
-  /** Lists the specs of the active jobs and of the most recent others, oldest first. */
+  /**
+   * Lists the specs of the active jobs and of the most recent others, oldest first. Omits damaged
+   * ones.
+   */
   public List<S> listRecentSpecs() throws IOException {
     Set<String> ids = new TreeSet<>(listActive());
     List<String> stored = listStored();
     ids.addAll(stored.subList(Math.max(0, stored.size() - MAX_LISTED_JOBS), stored.size()));
     List<S> specs = new ArrayList<>();
     for (String id : ids) {
-      findSpec(id).ifPresent(specs::add);
+      try {
+        findSpec(id).ifPresent(specs::add);
+      } catch (CorruptObjectException e) {
+        LOG.warn("job {} is not listed: {}", id, e.getMessage());
+      }
     }
     return specs;
   }

@@ -4,8 +4,12 @@ import static dev.tallow.remote.catalog.Backup.State.COMPLETE;
 import static dev.tallow.remote.catalog.Backup.State.FAILED;
 import static dev.tallow.remote.catalog.RepositoryFixture.TENANT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TimedOperation;
 import dev.tallow.common.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -131,5 +135,42 @@ class RepairTest {
 
   private List<Backup.State> listStates() throws IOException {
     return fixture.catalog.refresh().backups().stream().limit(3).map(Backup::state).toList();
+  }
+
+  @Test
+  void objectThatReturnsAfterItsBackupsExpiredLeavesVerificationWorking() throws IOException {
+    buildChain();
+    String path = getPartPath(second);
+    byte[] content = removeObject(path);
+    verifyTenant();
+    fixture.completeFull();
+    collectAfterOneDay(Map.of("policy.retention", "1h", "policy.keep-yearly", "2"));
+    assertThat(listStates()).containsExactly(COMPLETE, Backup.State.EXPIRED, Backup.State.EXPIRED);
+
+    fixture.storage.objects().create(path, content);
+
+    assertThat(verifyTenant().problems()).isEmpty();
+  }
+
+  @Test
+  void pinOfAnInterruptedVerificationDoesNotBlockAnErasure() throws IOException {
+    buildChain();
+    long end = fixture.appendRow();
+    fixture.catalog.appendSegments(
+        List.of(
+            new Segment(
+                end,
+                end + 1,
+                List.of(),
+                List.of(new TimedOperation(end + 1, new Operation.DropNamespace())),
+                null)),
+        0);
+    Settings settings = new Settings(Map.of());
+    CatalogState verifying = fixture.catalog.pin("verify-1", Duration.ofDays(1));
+    CatalogState restoring = fixture.catalog.pin("restore-1", Duration.ofDays(1));
+
+    Eraser.checkErasable(TENANT, verifying, settings, fixture.time.get());
+    assertThatThrownBy(() -> Eraser.checkErasable(TENANT, restoring, settings, fixture.time.get()))
+        .hasMessageContaining("a restore or drill");
   }
 }
