@@ -65,14 +65,16 @@ class AlertNotifierTest {
   @Test
   void outageThatEndsWhileTheReceiverFailsIsStillDelivered() throws Exception {
     AlertNotifier notifier = newNotifier();
+    List<Throwable> failures = new ArrayList<>();
     isReceiverDown = true;
     for (boolean isLinkUp : List.of(false, true)) {
       site.setLinkUp(isLinkUp);
       for (int step = 0; step < 20; step++) {
-        catchThrowable(notifier::runOnce);
+        failures.add(catchThrowable(notifier::runOnce));
         now += 10_000;
       }
     }
+    assertThat(failures).hasAtLeastOneElementOfType(IOException.class);
     isReceiverDown = false;
     runForSeconds(newNotifier(), 200);
 
