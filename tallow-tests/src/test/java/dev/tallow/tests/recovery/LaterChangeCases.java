@@ -76,7 +76,8 @@ record LaterChangeCases(ClusterFixture fixture, RevertCases reverts) {
               .modifyColumnFamily(newFamily("raisedTtl").build())
               .modifyColumnFamily(newFamily("raisedVersions").setMaxVersions(3).build())
               .build());
-      Compactions.compactTable(admin, table.getName());
+      admin.majorCompact(table.getName(), toBytes("d"));
+      Compactions.waitUntilIdle(admin, table.getName());
       table.delete(new Delete(ROW).addColumn(toBytes("d"), toBytes("versionDeleted")));
       await().atMost(TIMEOUT).until(() -> System.currentTimeMillis() > expiryTime);
 
@@ -144,6 +145,7 @@ record LaterChangeCases(ClusterFixture fixture, RevertCases reverts) {
           await().atMost(TIMEOUT).until(() -> reverts.countRevertedRows(id) == BATCH_ROW_COUNT);
         }
         deleteRows(compacted, BATCH_ROW_COUNT);
+        admin.flush(compacted.getName());
         Compactions.compactTable(admin, compacted.getName());
         truncateTable(admin, truncated);
         fixture.runJson("reverts", "cancel", ids.get(2));
