@@ -1,13 +1,17 @@
 package dev.tallow.common.objectstore;
 
 import java.io.EOFException;
+import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -15,12 +19,16 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Objects as files on a POSIX file system. Any number of processes may share the root. */
 public final class FileObjectStore extends StagedObjectStore {
+  /** Stands for a byte that the locale cannot decode. */
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
   private final Path root;
 
   public FileObjectStore(Path root) {
@@ -126,7 +134,7 @@ public final class FileObjectStore extends StagedObjectStore {
   protected List<Entry> listUnsorted(String directory) throws IOException {
     List<Entry> entries = new ArrayList<>();
     for (Path child : listChildren(directory.isEmpty() ? root : resolve(directory))) {
-      String name = String.valueOf(child.getFileName());
+      String name = decodeFileName(child);
       try {
         BasicFileAttributes attributes = Files.readAttributes(child, BasicFileAttributes.class);
         entries.add(
@@ -168,7 +176,22 @@ public final class FileObjectStore extends StagedObjectStore {
     Files.deleteIfExists(path);
   }
 
+  /** Under the C locale, Java encodes only ASCII. A URI holds a name's bytes, whatever they are. */
   private Path resolve(String name) {
-    return root.resolve(checkName(name));
+    try {
+      return root.resolve(checkName(name));
+    } catch (InvalidPathException e) {
+      String escaped =
+          HexFormat.of().withPrefix("%").formatHex(name.getBytes(StandardCharsets.UTF_8));
+      Path absolute = Path.of(URI.create("file:///" + escaped.replace("%2f", "/")));
+      return root.resolve(absolute.subpath(0, absolute.getNameCount()));
+    }
+  }
+
+  private static String decodeFileName(Path path) {
+    String name = String.valueOf(path.getFileName());
+    return name.indexOf(REPLACEMENT_CHARACTER) < 0
+        ? name
+        : new File(path.toUri().getPath()).getName();
   }
 }

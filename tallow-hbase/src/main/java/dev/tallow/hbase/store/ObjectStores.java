@@ -3,6 +3,7 @@ package dev.tallow.hbase.store;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.log.RedundantLogStore;
 import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.objectstore.LongNameStore;
 import dev.tallow.common.store.ObjectStore;
 import java.io.IOException;
 import java.net.URI;
@@ -18,10 +19,11 @@ public final class ObjectStores {
     String scheme = String.valueOf(uri.getScheme()).toLowerCase(Locale.ROOT);
     if (uri.getPath() != null && uri.getPath().startsWith("/")) {
       if (scheme.equals("hdfs")) {
-        return new RedundantLogStore(new HdfsObjectStore(uri, configuration));
+        return new RedundantLogStore(new LongNameStore(new HdfsObjectStore(uri, configuration)));
       }
       if (scheme.equals("file") && uri.getAuthority() == null) {
-        return new RedundantLogStore(new FileObjectStore(Path.of(uri.getPath())));
+        return new RedundantLogStore(
+            new LongNameStore(new FileObjectStore(Path.of(uri.getPath()))));
       }
     }
     throw new ConfigException(

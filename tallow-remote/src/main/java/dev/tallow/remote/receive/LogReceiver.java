@@ -211,7 +211,7 @@ public final class LogReceiver {
         // Only a check that finds the log complete shows that the tenant writes to another server.
         logCheckTimes.remove(tenant.getTenant());
       }
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       LOG.warn("cannot check the log of idle tenant {}: {}", tenant.getTenant(), e.toString());
     }
   }
