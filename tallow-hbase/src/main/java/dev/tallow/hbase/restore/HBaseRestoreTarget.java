@@ -15,6 +15,7 @@ import dev.tallow.hbase.Procedures;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.adapt.NamespaceAdapter;
 import dev.tallow.hbase.adapt.TableAdapter;
+import dev.tallow.plugin.source.StoreFileLinks;
 import dev.tallow.remote.image.TenantImage;
 import dev.tallow.remote.restore.RestoreRequest;
 import dev.tallow.remote.restore.RestoreSpec;
@@ -465,7 +466,12 @@ public final class HBaseRestoreTarget implements RestoreTarget {
    * for HDFS, the staging table stays empty, and the files are loaded into its clone.
    */
   static boolean canCloneFiles(RestoreSpec spec, int index) {
-    return getTargetName(spec, index).getName().length <= MAX_CLONE_NAME_BYTES;
+    return canCloneFiles(getTargetName(spec, index));
+  }
+
+  /** Whether HBase can snapshot the files of a table with this name, and clone files into one. */
+  public static boolean canCloneFiles(TableName table) {
+    return table.getName().length <= MAX_CLONE_NAME_BYTES && StoreFileLinks.isLinkable(table);
   }
 
   private static TableName getTrialName(RestoreSpec spec, int index) {

@@ -63,12 +63,29 @@ final class RegionCursor implements CellCursor {
       this.keys = keys;
     }
 
+    boolean seekStart() throws IOException {
+      try {
+        return scanner.seek(KeyValueUtil.createFirstOnRow(keys.start()));
+      } catch (IOException | RuntimeException e) {
+        ScanFailures.throwIfCorrupt(file.getPath(), e);
+        throw e;
+      }
+    }
+
+    private @Nullable Cell readCell() throws IOException {
+      try {
+        org.apache.hadoop.hbase.Cell next = scanner.next();
+        return next == null
+            ? null
+            : CellConverter.fromHBase(next, Math.max(0, next.getSequenceId()), cell);
+      } catch (IOException | RuntimeException e) {
+        ScanFailures.throwIfCorrupt(file.getPath(), e);
+        throw e;
+      }
+    }
+
     boolean advance() throws IOException {
-      org.apache.hadoop.hbase.Cell next = scanner.next();
-      Cell converted =
-          next == null
-              ? null
-              : CellConverter.fromHBase(next, Math.max(0, next.getSequenceId()), cell);
+      Cell converted = readCell();
       scanner.shipped();
       cell = converted != null && keys.endsAfter(converted.row()) ? assignFamily(converted) : null;
       return cell != null;
@@ -153,7 +170,7 @@ final class RegionCursor implements CellCursor {
     StoreFileScanner scanner = file.getStreamScanner(false, false, false, Long.MAX_VALUE, 0, false);
     registerResource(scanner);
     FileScan scan = new FileScan(entry, file, scanner, keys);
-    if (scanner.seek(KeyValueUtil.createFirstOnRow(keys.start()))) {
+    if (scan.seekStart()) {
       scan.advance();
     }
     return scan;

@@ -4,6 +4,7 @@ import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.hbase.SchemaConverter;
+import dev.tallow.plugin.source.StoreFileLinks;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -29,6 +30,7 @@ import org.apache.hadoop.hbase.client.RegionReplicaUtil;
 import org.apache.hadoop.hbase.io.HFileLink;
 import org.apache.hadoop.hbase.io.Reference;
 import org.apache.hadoop.hbase.io.hfile.CacheConfig;
+import org.apache.hadoop.hbase.io.hfile.CorruptHFileException;
 import org.apache.hadoop.hbase.mob.MobUtils;
 import org.apache.hadoop.hbase.regionserver.BloomType;
 import org.apache.hadoop.hbase.regionserver.HStoreFile;
@@ -186,13 +188,18 @@ final class SnapshotFiles {
     StoreFileInfo info =
         new StoreFileInfo(configuration, fileSystem, link.getFileStatus(fileSystem), link);
     HStoreFile file = new HStoreFile(info, BloomType.NONE, CacheConfig.DISABLED);
-    file.initReader();
+    try {
+      file.initReader();
+    } catch (CorruptHFileException e) {
+      ScanFailures.throwIfTrailerIsCorrupt(file.getPath(), e);
+      throw e;
+    }
     return file;
   }
 
   HFileLink createLink(TableName owner, String region, byte[] family, String fileName)
       throws IOException {
-    return HFileLink.build(
+    return StoreFileLinks.createLink(
         configuration, owner, region, new String(family, StandardCharsets.UTF_8), fileName);
   }
 

@@ -303,7 +303,7 @@ final class HBaseReplica implements StandbyReplica {
 
   @Override
   public boolean canReplaceTable(String table) {
-    return qualify(table).getName().length <= HBaseRestoreTarget.MAX_CLONE_NAME_BYTES;
+    return HBaseRestoreTarget.canCloneFiles(qualify(table));
   }
 
   /** A clone of a split parent can lose its files, so the regions stay as they are. */

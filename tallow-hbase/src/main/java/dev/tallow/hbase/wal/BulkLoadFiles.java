@@ -3,6 +3,7 @@ package dev.tallow.hbase.wal;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellCursors;
 import dev.tallow.hbase.snapshot.LoadedCells;
+import dev.tallow.plugin.source.StoreFileLinks;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Optional;
@@ -48,7 +49,7 @@ final class BulkLoadFiles implements Closeable {
 
   private HFileLink createLink(BulkLoadReference load, String file) throws IOException {
     int separator = file.indexOf('/');
-    return HFileLink.build(
+    return StoreFileLinks.createLink(
         configuration,
         load.table(),
         load.encodedRegion(),

@@ -86,7 +86,7 @@ final class RegionRecovery {
     HStoreFile file = findFile(store, intent.fileName()).orElse(null);
     if (file == null) {
       HFileLink link =
-          HFileLink.build(
+          StoreFileLinks.createLink(
               store.getReadOnlyConfiguration(),
               intent.table(),
               intent.encodedRegion(),

@@ -281,7 +281,7 @@ final class RunningLoad implements AutoCloseable {
     Configuration configuration = store.getReadOnlyConfiguration();
     FileSystem fileSystem = region.getFilesystem();
     HFileLink link =
-        HFileLink.build(
+        StoreFileLinks.createLink(
             configuration,
             intent.table(),
             intent.encodedRegion(),

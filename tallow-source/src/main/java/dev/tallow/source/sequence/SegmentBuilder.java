@@ -9,6 +9,7 @@ import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.model.TimedOperation;
+import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.store.Storage;
 import dev.tallow.source.capture.Shards;
@@ -16,6 +17,7 @@ import dev.tallow.source.capture.Slice;
 import dev.tallow.source.capture.SliceCodec;
 import dev.tallow.source.capture.WalSource;
 import dev.tallow.source.spool.PartStore;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -175,7 +177,7 @@ final class SegmentBuilder {
         writer.add(cell.withPosition(time, cell.sequenceId()));
       }
     } catch (IOException e) {
-      throw SliceReader.isPermanent(e) ? new LostInputException(e) : e;
+      throw isStoreFileLost(e) ? new LostInputException(e) : e;
     }
   }
 
@@ -194,10 +196,15 @@ final class SegmentBuilder {
       }
       return Optional.empty();
     } catch (IOException e) {
-      if (!SliceReader.isPermanent(e)) {
+      if (!isStoreFileLost(e)) {
         throw e;
       }
       return Optional.of("a bulk-loaded file cannot be read: %.500s".formatted(e.getMessage()));
     }
+  }
+
+  /** An EOFException proves nothing: Hadoop throws it when a server closes the connection. */
+  private static boolean isStoreFileLost(IOException failure) {
+    return failure instanceof CorruptObjectException || failure instanceof FileNotFoundException;
   }
 }

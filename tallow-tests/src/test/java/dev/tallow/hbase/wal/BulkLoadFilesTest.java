@@ -4,23 +4,37 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Closer;
+import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.tests.plugin.LocalFiles;
 import dev.tallow.tests.plugin.LocalRegions;
 import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.HBaseConfiguration;
+import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.KeyValue;
+import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.util.Pair;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +91,84 @@ class BulkLoadFilesTest {
     assertThatThrownBy(() -> loadFiles(file))
         .isInstanceOf(CorruptObjectException.class)
         .hasMessageContaining("row r has cells of several family names");
+  }
+
+  @Test
+  void fileOfATableWithANonAsciiDigitIsRead() throws IOException {
+    BulkLoadReference load = storeFile(TableName.valueOf("sales２"), content -> {});
+
+    try (BulkLoadFiles loads = new BulkLoadFiles(createConfiguration())) {
+      assertThat(loads.findMissingFile(load)).isEmpty();
+      assertThat(LocalFiles.readPuts(loads.openCursor(load))).hasSize(12);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "5"})
+  void damagedBlockIsReportedAsCorruption(int blockIndex) throws IOException {
+    BulkLoadReference load =
+        storeFile(
+            TableName.valueOf("t"),
+            content -> {
+              String text = new String(content, StandardCharsets.ISO_8859_1);
+              var blocks = Pattern.compile("DATABLK").matcher(text).results().toList();
+              int start = blocks.get(blockIndex).start();
+              Arrays.fill(content, start, start + 512, (byte) 0);
+            });
+
+    try (BulkLoadFiles loads = new BulkLoadFiles(createConfiguration())) {
+      assertThatThrownBy(() -> LocalFiles.readPuts(loads.openCursor(load)))
+          .isInstanceOf(CorruptObjectException.class);
+    }
+  }
+
+  @Test
+  void damagedTrailerIsReportedAsCorruption() throws IOException {
+    BulkLoadReference load =
+        storeFile(
+            TableName.valueOf("t"),
+            content -> Arrays.fill(content, content.length - 4, content.length, (byte) 0));
+
+    try (BulkLoadFiles loads = new BulkLoadFiles(createConfiguration())) {
+      assertThatThrownBy(() -> loads.openCursor(load)).isInstanceOf(CorruptObjectException.class);
+    }
+  }
+
+  /** The file's checksum file no longer matches, so the file system fails the read. */
+  @Test
+  void failureOfTheFileSystemIsNoCorruption() throws IOException {
+    BulkLoadReference load = storeFile(TableName.valueOf("t"), content -> {});
+    try (var file = new RandomAccessFile(new File(directory, "data/default/t/ab/f/cd"), "rw")) {
+      file.seek(file.length() / 2);
+      file.writeLong(0);
+    }
+
+    try (BulkLoadFiles loads = new BulkLoadFiles(createConfiguration());
+        CellCursor cells = loads.openCursor(load)) {
+      assertThatThrownBy(() -> LocalFiles.readPuts(cells))
+          .hasRootCauseInstanceOf(ChecksumException.class)
+          .isNotInstanceOf(CorruptObjectException.class);
+    }
+  }
+
+  private Configuration createConfiguration() {
+    Configuration configuration = HBaseConfiguration.create();
+    configuration.set(HConstants.HBASE_DIR, directory.toURI().toString());
+    return configuration;
+  }
+
+  /** Stores a file of 12 blocks in a region's directory, after {@code editor} has changed it. */
+  private BulkLoadReference storeFile(TableName table, Consumer<byte[]> editor) throws IOException {
+    Path intact =
+        LocalFiles.writeFile(
+            createConfiguration(), createPath(), createCells("f", 1, "v".repeat(70_000)));
+    byte[] content = Files.readAllBytes(new File(intact.toUri()).toPath());
+    editor.accept(content);
+    Path path = new Path(CommonFSUtils.getTableDir(new Path(directory.toURI()), table), "ab/f/cd");
+    try (OutputStream output = path.getFileSystem(createConfiguration()).create(path)) {
+      output.write(content);
+    }
+    return new BulkLoadReference(table, "ab", 9, List.of("f/cd"));
   }
 
   private void createRegion(boolean isMob) throws IOException {

@@ -1,0 +1,53 @@
+package dev.tallow.hbase.snapshot;
+
+import com.google.common.base.Throwables;
+import dev.tallow.common.store.CorruptObjectException;
+import java.io.IOException;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.io.hfile.FixedFileTrailer;
+
+/**
+ * Tells a damaged HFile from a failure of storage. HBase throws the same exceptions for both, so
+ * only their origin differs.
+ */
+final class ScanFailures {
+  private static final Pattern STORAGE_CLASS =
+      Pattern.compile("org\\.apache\\.hadoop\\.(fs|hdfs|ipc|hbase\\.io\\.FileLink)[.$]");
+
+  private ScanFailures() {}
+
+  /**
+   * Throws {@link CorruptObjectException} unless {@code failure} may come from the file system. The
+   * file must have opened, which proves that this process has its codec and its key.
+   */
+  static void throwIfCorrupt(Path file, Exception failure) throws IOException {
+    if (!Thread.currentThread().isInterrupted()
+        && Throwables.getCausalChain(failure).stream().noneMatch(ScanFailures::isFromStorage)) {
+      IOException corrupt =
+          new CorruptObjectException(
+              file.toString(), "%.300s".formatted(Throwables.getRootCause(failure)));
+      corrupt.addSuppressed(failure);
+      throw corrupt;
+    }
+  }
+
+  /** The rest of an opening also fails without the file's codec or key, which the trailer names. */
+  static void throwIfTrailerIsCorrupt(Path file, Exception failure) throws IOException {
+    if (Stream.of(Throwables.getRootCause(failure).getStackTrace())
+        .anyMatch(
+            frame ->
+                frame.getClassName().equals(FixedFileTrailer.class.getName())
+                    && frame.getMethodName().equals("readFromStream"))) {
+      throwIfCorrupt(file, failure);
+    }
+  }
+
+  /** An exception without a stack trace has an unknown origin. */
+  private static boolean isFromStorage(Throwable cause) {
+    return cause.getStackTrace().length == 0
+        || Stream.of(cause.getStackTrace())
+            .anyMatch(frame -> STORAGE_CLASS.matcher(frame.getClassName()).lookingAt());
+  }
+}
