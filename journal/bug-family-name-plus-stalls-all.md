@@ -11,6 +11,9 @@ ends with `+` for the directory of a long name, and failed to list below the fil
 **Fix.** Only a directory continues a name. Existing markers are read as they are, so a stalled installation recovers
 once its servers have the new plugin.
 
+Any other unreadable marker of a table now costs only its tenant: the region's opening is recorded as a loss without
+it, and the master's sample holds that tenant (`TenantIsolationIT.unreadableMarkerOfATableCostsOnlyItsTenant`).
+
 **Cost.** None.
 
 **Test.** `RecordDirectoryTest.nameThatEndsWithAPlusIsListed`, and

@@ -320,7 +320,7 @@ final class MasterJournal {
    */
   private boolean awaitsStoreMarkers(ControlDirectory control, DdlIntent intent)
       throws IOException {
-    if (!control.getPendingRaises(intent.table()).hasRaise(intent.procedureId())) {
+    if (!control.getPendingRaises(intent.table()).mayHaveRaise(intent.procedureId())) {
       return false;
     }
     long now = System.currentTimeMillis();

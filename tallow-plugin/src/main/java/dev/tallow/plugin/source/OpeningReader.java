@@ -17,6 +17,8 @@ final class OpeningReader {
   private final Configuration configuration;
   private final AtomicReference<@Nullable Result> result = new AtomicReference<>();
 
+  private volatile boolean skipsPendingRecords;
+
   /** {@code raises} is read first, so {@code generation} follows their schema changes. */
   record Result(
       List<PendingRaises.Raise> raises, long generation, PendingChanges.Content pending) {}
@@ -26,16 +28,25 @@ final class OpeningReader {
     this.configuration = configuration;
   }
 
+  /**
+   * Leaves only the generation to read, for an opening that is a loss of its tenant. One table's
+   * unreadable record would otherwise block all later records of the server.
+   */
+  void skipPendingRecords() {
+    skipsPendingRecords = true;
+  }
+
+  long readGeneration(ControlDirectory control) throws IOException {
+    if (skipsPendingRecords && result.get() == null) {
+      requireCompleteJournal(control);
+      return control.getJournal().readGeneration(region.getTable());
+    }
+    return readOnce(control).generation();
+  }
+
   Result readOnce(ControlDirectory control) throws IOException {
     if (result.get() == null) {
-      // A generation that the master has yet to write would order this region's entries before
-      // the creation of their table, which a restore would then replay over them.
-      if (MasterJournal.isBacklogged(configuration)) {
-        throw new IOException("the master has not written its pending records yet");
-      }
-      if (MasterJournal.hasMissingRecords(control, new ClusterFlags(configuration))) {
-        control.recordReset();
-      }
+      requireCompleteJournal(control);
       result.compareAndSet(
           null,
           new Result(
@@ -49,5 +60,16 @@ final class OpeningReader {
   /** Requires a successful {@link #readOnce}. */
   Result getResult() {
     return Objects.requireNonNull(result.get());
+  }
+
+  private void requireCompleteJournal(ControlDirectory control) throws IOException {
+    // A generation that the master has yet to write would order this region's entries before
+    // the creation of their table, which a restore would then replay over them.
+    if (MasterJournal.isBacklogged(configuration)) {
+      throw new IOException("the master has not written its pending records yet");
+    }
+    if (MasterJournal.hasMissingRecords(control, new ClusterFlags(configuration))) {
+      control.recordReset();
+    }
   }
 }

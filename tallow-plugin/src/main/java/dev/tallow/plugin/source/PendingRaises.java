@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.hadoop.hbase.TableName;
+import org.slf4j.LoggerFactory;
 
 /**
  * The stores of one table whose limits were raised, and that have not logged a {@link StoreMarker}
@@ -42,8 +43,14 @@ final class PendingRaises {
     return readRaises().filter(raise -> raise.encodedRegion().equals(encodedRegion)).toList();
   }
 
-  boolean hasRaise(long procedureId) throws IOException {
-    return readRaises().anyMatch(raise -> raise.procedureId() == procedureId);
+  /** Also true if the table's markers are unreadable, which must not fail every tenant's sample. */
+  boolean mayHaveRaise(long procedureId) {
+    try {
+      return readRaises().anyMatch(raise -> raise.procedureId() == procedureId);
+    } catch (IOException | RuntimeException e) {
+      LoggerFactory.getLogger(PendingRaises.class).warn("Tallow cannot read {}", directory, e);
+      return true;
+    }
   }
 
   private Stream<Raise> readRaises() throws IOException {

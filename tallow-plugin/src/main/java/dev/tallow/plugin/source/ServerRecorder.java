@@ -30,7 +30,6 @@ import org.apache.hadoop.hbase.wal.WALSplitUtil;
 
 /** Records a RegionServer's WAL files, regions, bulk loads and losses, and answers samples. */
 final class ServerRecorder {
-  private static final int MAX_LOSS_COUNT = 1_000;
   private static final int SAMPLES_PER_AUDIT = 30;
   private static final Map<RegionServerServices, ServerRecorder> INSTANCES =
       new ConcurrentHashMap<>();
@@ -51,7 +50,7 @@ final class ServerRecorder {
       Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
 
   /** Guarded by itself. */
-  private final List<LossRecord> losses = new ArrayList<>();
+  private final ServerLosses losses = new ServerLosses();
 
   /** Keys of the losses that no sample has returned. Guarded by {@link #losses}. */
   private final Set<String> unreportedLosses = new HashSet<>();
@@ -146,13 +145,14 @@ final class ServerRecorder {
                       info.getEncodedName(),
                       info.getStartKey(),
                       info.getEndKey(),
-                      Math.max(info.getRegionId(), reader.readOnce(control).generation() + 1),
+                      Math.max(info.getRegionId(), reader.readGeneration(control) + 1),
                       openSequenceId,
                       start);
               control.getServer(server).addPresence(name, presence);
               presences.put(name, presence);
             });
     if (!durable && !writer.readWhileBacklogged(reader::readOnce)) {
+      reader.skipPendingRecords();
       // A late read may return a generation that is newer than the opening.
       recordLoss(tenant, "region " + info.getEncodedName() + " opened before it was recorded");
       clearPendingChanges(info);
@@ -291,7 +291,7 @@ final class ServerRecorder {
                 ends,
                 0,
                 heldTenants,
-                List.copyOf(losses),
+                losses.listLosses(),
                 faults,
                 presences.size(),
                 excluded,
@@ -360,13 +360,7 @@ final class ServerRecorder {
     String id = server + "." + recordCounter.incrementAndGet() + idSuffix;
     LossRecord loss;
     synchronized (losses) {
-      // One loss of all tenants replaces a full list.
-      boolean full = losses.size() >= MAX_LOSS_COUNT;
-      if (full) {
-        losses.clear();
-      }
-      loss = new LossRecord(id, server, full ? Set.of() : tenants, false, now, now, cause);
-      losses.add(loss);
+      loss = losses.addLoss(new LossRecord(id, server, tenants, false, now, now, cause));
     }
     return control -> control.addLoss(loss);
   }
