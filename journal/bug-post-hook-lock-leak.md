@@ -11,6 +11,9 @@ Found by an independent tester (a model).
 becomes visible, so a batch that reads under the exclusive lock first waits for the region's read point. A batch that a
 coprocessor nests in another upgrades the thread's holds, where it waited for itself.
 
+At the remote site, the same skipped hook left a promoted copy's write or bulk load in flight for good, which blocked its
+failback or its fulls. A write whose call was answered no longer counts (`RunningWrite`).
+
 **Cost.** A batch with a version delete uses one more sequence id.
 
-**Test.** `TenantIsolationIT.tenantsCoprocessorCannotKeepThePluginsLock`.
+**Test.** `TenantIsolationIT.tenantsCoprocessorCannotKeepThePluginsLock` and `failedHookLeavesNoWriteInFlightAtAPromotedCopy`.

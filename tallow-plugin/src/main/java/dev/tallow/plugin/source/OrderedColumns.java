@@ -16,7 +16,9 @@ import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.KeyValueUtil;
 import org.apache.hadoop.hbase.PrivateCellUtil;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
+import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.mob.MobCell;
 import org.apache.hadoop.hbase.mob.MobUtils;
 import org.apache.hadoop.hbase.regionserver.HMobStore;
@@ -24,6 +26,7 @@ import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.KeyValueHeap;
 import org.apache.hadoop.hbase.regionserver.KeyValueScanner;
+import org.apache.hadoop.hbase.regionserver.MiniBatchOperationInProgress;
 import org.apache.hadoop.hbase.regionserver.querymatcher.ScanQueryMatcher;
 import org.apache.hadoop.hbase.regionserver.querymatcher.ScanQueryMatcher.MatchCode;
 import org.apache.hadoop.hbase.regionserver.querymatcher.UserScanQueryMatcher;
@@ -95,6 +98,23 @@ final class OrderedColumns {
     for (byte[] family : families) {
       if (CellUtil.matchingFamily(cell, family)) {
         return true;
+      }
+    }
+    return false;
+  }
+
+  /** Covers the other families too. A Put can carry tombstones. */
+  boolean needsResets(MiniBatchOperationInProgress<Mutation> batch) {
+    TableDescriptor table = region.getTableDescriptor();
+    for (int index = 0; index < batch.size(); index++) {
+      for (var family : batch.getOperation(index).getFamilyCellMap().entrySet()) {
+        ColumnFamilyDescriptor descriptor = table.getColumnFamily(family.getKey());
+        boolean ordered = descriptor != null && descriptor.isNewVersionBehavior();
+        for (Cell cell : descriptor == null ? List.<Cell>of() : family.getValue()) {
+          if (ordered ? needsReset(cell) : ColumnReset.isVersionDelete(cell)) {
+            return true;
+          }
+        }
       }
     }
     return false;

@@ -5,6 +5,7 @@ import dev.tallow.plugin.CompactionOptions;
 import dev.tallow.plugin.FlushProbe;
 import dev.tallow.plugin.LoadedFamilies;
 import dev.tallow.plugin.VersionLimitObserver;
+import dev.tallow.plugin.standby.SnapshotFlush;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -22,7 +23,6 @@ import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.NotServingRegionException;
 import org.apache.hadoop.hbase.RegionTooBusyException;
 import org.apache.hadoop.hbase.client.Append;
-import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Increment;
@@ -31,7 +31,6 @@ import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.Scan;
-import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.coprocessor.ObserverContext;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
 import org.apache.hadoop.hbase.regionserver.FlushLifeCycleTracker;
@@ -198,7 +197,7 @@ final class RegionHooks extends VersionLimitObserver {
   private void lockBatch(MiniBatchOperationInProgress<Mutation> batch) throws Exception {
     // The shared lock keeps a concurrent delete from changing the decision.
     batchLock.lockShared(batch);
-    if (needsResets(batch)) {
+    if (orderedColumns.needsResets(batch)) {
       batchLock.upgradeToExclusive();
       UncoveredVersions.addRewrites(batch, region);
     }
@@ -275,6 +274,13 @@ final class RegionHooks extends VersionLimitObserver {
   public void preFlush(
       ObserverContext<RegionCoprocessorEnvironment> context, FlushLifeCycleTracker tracker) {
     Hook.runGuarded(fileChanges::trackFlush, this::recordLoss);
+    runIfEnabled(() -> SnapshotFlush.beginFlush(region));
+  }
+
+  @Override
+  public void postFlush(
+      ObserverContext<RegionCoprocessorEnvironment> context, FlushLifeCycleTracker tracker) {
+    Hook.runGuarded(() -> SnapshotFlush.endFlush(region), this::recordLoss);
   }
 
   /** Runs after HBase has synced the flushed entries, and before it writes their file. */
@@ -448,23 +454,6 @@ final class RegionHooks extends VersionLimitObserver {
             WalMarkers.markAsWrite(edit);
           }
         });
-  }
-
-  /** A Put can carry tombstones too. */
-  private boolean needsResets(MiniBatchOperationInProgress<Mutation> batch) {
-    TableDescriptor table = region.getTableDescriptor();
-    for (int index = 0; index < batch.size(); index++) {
-      for (var family : batch.getOperation(index).getFamilyCellMap().entrySet()) {
-        ColumnFamilyDescriptor descriptor = table.getColumnFamily(family.getKey());
-        boolean ordered = descriptor != null && descriptor.isNewVersionBehavior();
-        for (Cell cell : descriptor == null ? List.<Cell>of() : family.getValue()) {
-          if (ordered ? orderedColumns.needsReset(cell) : ColumnReset.isVersionDelete(cell)) {
-            return true;
-          }
-        }
-      }
-    }
-    return false;
   }
 
   private void acquireLock(Lock lock) throws InterruptedException, RegionTooBusyException {

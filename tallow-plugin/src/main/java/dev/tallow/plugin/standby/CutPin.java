@@ -41,8 +41,8 @@ final class CutPin {
   private final ExpiredFileHold expiredFiles = new ExpiredFileHold();
   private final StoreFileLedger ledger = new StoreFileLedger();
 
-  /** The start time of each running bulk load, by handler thread. */
-  private final Map<Thread, Long> bulkLoads = new ConcurrentHashMap<>();
+  /** The running bulk loads, by handler thread. */
+  private final Map<Thread, RunningWrite> bulkLoads = new ConcurrentHashMap<>();
 
   private record State(long id, long time, @Nullable RegionScanner scanner) {}
 
@@ -71,7 +71,8 @@ final class CutPin {
     }
     // A load that began before the cut may have its sequence id and only some of its files.
     return current.scanner == null
-            || bulkLoads.values().stream().anyMatch(start -> start <= current.time)
+            || bulkLoads.values().stream()
+                .anyMatch(load -> load.startTime() <= current.time && !load.isAnswered())
         ? CutRequest.PENDING
         : current.scanner.getMvccReadPoint();
   }
@@ -124,7 +125,7 @@ final class CutPin {
   }
 
   void beginBulkLoad(Region region) {
-    bulkLoads.put(Thread.currentThread(), EnvironmentEdgeManager.currentTime());
+    bulkLoads.put(Thread.currentThread(), RunningWrite.createForCurrentCall());
     pinIfDue(region);
   }
 

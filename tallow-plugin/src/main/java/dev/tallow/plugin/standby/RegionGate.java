@@ -2,8 +2,8 @@ package dev.tallow.plugin.standby;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
 final class RegionGate {
   private static final long DRAIN_TIMEOUT_MS = 20_000;
 
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_FENCE_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private final Set<Thread> writers = new HashSet<>();
+  private final Map<Thread, RunningWrite> writers = new HashMap<>();
   private final Object loadLock = new Object();
   private volatile boolean loaded;
   private volatile long loadTime;
@@ -74,7 +75,7 @@ final class RegionGate {
     // Writes to a promoted copy are tracked too, because a failback drains them.
     synchronized (this) {
       Fence.checkCaller(namespace, fence);
-      writers.add(Thread.currentThread());
+      writers.put(Thread.currentThread(), RunningWrite.createForCurrentCall());
     }
   }
 
@@ -92,7 +93,7 @@ final class RegionGate {
     loadFence(region);
     long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(DRAIN_TIMEOUT_MS);
     synchronized (this) {
-      while (!writers.isEmpty()) {
+      while (!writers.values().stream().allMatch(RunningWrite::isAnswered)) {
         long remainingNanos = deadline - System.nanoTime();
         if (remainingNanos <= 0) {
           throw new IOException(
@@ -101,7 +102,7 @@ final class RegionGate {
                       region.getRegionInfo().getEncodedName(), writers.size(), DRAIN_TIMEOUT_MS));
         }
         try {
-          TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+          TimeUnit.NANOSECONDS.timedWait(this, Math.min(remainingNanos, POLL_INTERVAL_NANOS));
         } catch (InterruptedException e) {
           Thread.currentThread().interrupt();
           throw new InterruptedIOException("interrupted while draining writes");

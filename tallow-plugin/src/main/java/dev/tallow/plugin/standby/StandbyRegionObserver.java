@@ -189,6 +189,12 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
   }
 
   @Override
+  public void preFlush(
+      ObserverContext<RegionCoprocessorEnvironment> context, FlushLifeCycleTracker tracker) {
+    SnapshotFlush.beginFlush(context.getEnvironment().getRegion());
+  }
+
+  @Override
   public InternalScanner preFlush(
       ObserverContext<RegionCoprocessorEnvironment> context,
       Store store,
@@ -196,6 +202,12 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
       FlushLifeCycleTracker tracker) {
     cut.keepExpiringCells(store, scanner);
     return cut.protectFlush(store, super.preFlush(context, store, scanner, tracker));
+  }
+
+  @Override
+  public void postFlush(
+      ObserverContext<RegionCoprocessorEnvironment> context, FlushLifeCycleTracker tracker) {
+    SnapshotFlush.endFlush(context.getEnvironment().getRegion());
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.KeyValue;
@@ -92,6 +93,31 @@ class UncoveredVersionsTest {
       assertThat(batch.getOperationsFromCoprocessors(0)).isNull();
       assertThat(batch.getOperationsFromCoprocessors(1)).hasSize(1);
     }
+  }
+
+  @Test
+  void workForAWideRowGrowsLinearly(@TempDir Path directory) throws IOException {
+    int columnCount = 2_000;
+    AtomicLong accessCount = new AtomicLong();
+    Delete delete = new Delete(KEY);
+    for (int column = 0; column < columnCount; column++) {
+      delete.add(
+          new KeyValue(KEY, KEY, Bytes.toBytes(column), 1, KeyValue.Type.Delete) {
+            @Override
+            public int getQualifierLength() {
+              accessCount.incrementAndGet();
+              return super.getQualifierLength();
+            }
+          });
+    }
+    try (Closer resources = Closer.create()) {
+      UncoveredVersions.addRewrites(
+          createBatch(delete),
+          LocalRegions.createRegion(
+              directory, ColumnFamilyDescriptorBuilder.newBuilder(KEY), resources));
+    }
+
+    assertThat(accessCount).hasValueBetween(columnCount, 20L * columnCount);
   }
 
   private static MiniBatchOperationInProgress<Mutation> createBatch(Mutation... mutations) {

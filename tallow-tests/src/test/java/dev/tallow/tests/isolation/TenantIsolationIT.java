@@ -2,6 +2,7 @@ package dev.tallow.tests.isolation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.tallow.common.config.ConfigException;
@@ -16,6 +17,7 @@ import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.restore.HBaseRestoreTarget;
 import dev.tallow.plugin.PluginSettings;
+import dev.tallow.plugin.standby.Fence;
 import dev.tallow.remote.restore.RestoreTarget;
 import dev.tallow.tests.harness.ClusterFixture;
 import dev.tallow.tests.harness.CommandResult;
@@ -33,6 +35,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
@@ -40,7 +43,10 @@ import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.Delete;
+import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.SnapshotDescription;
+import org.apache.hadoop.hbase.client.SnapshotType;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
@@ -52,10 +58,14 @@ import org.apache.hadoop.hbase.security.access.UserPermission;
 import org.apache.hadoop.hbase.shaded.protobuf.generated.AccessControlProtos;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** What HBase accepts from a tenant is copied exactly, and harms no other tenant and no site. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class TenantIsolationIT {
   @RegisterExtension static final ClusterFixture FIXTURE = new ClusterFixture(createSpec());
 
@@ -63,7 +73,9 @@ class TenantIsolationIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(4);
   private static final byte[] NAME = Bytes.toBytes("f");
   private static final String RANDOM_TENANT = "zufällig";
-  private static final List<String> TENANTS = List.of(RANDOM_TENANT, "mistyped", "observed");
+  private static final String LONGEST_TENANT = "n".repeat(255);
+  private static final List<String> TENANTS =
+      List.of(RANDOM_TENANT, LONGEST_TENANT, "mistyped", "observed");
 
   private static Connection source;
   private static Admin admin;
@@ -183,6 +195,32 @@ class TenantIsolationIT {
   }
 
   @Test
+  void namespaceWithTheLongestNameIsCopied() throws Exception {
+    TableName name = TableName.valueOf(LONGEST_TENANT, "t");
+    admin.createTable(describeTable(name).build());
+    putVersions(name, "row");
+
+    requireExactCopies(LONGEST_TENANT, List.of(name));
+  }
+
+  /** A full's snapshot can queue behind the change that makes its table read-only. */
+  @Test
+  void flushingSnapshotOfAReadOnlyTableEnds() throws Exception {
+    TableName name = TableName.valueOf("observed:frozen");
+    admin.createTable(describeTable(name).build());
+    putVersions(name, "row");
+    admin.modifyTable(describeTable(name).setReadOnly(true).build());
+
+    admin
+        .snapshotAsync(new SnapshotDescription("frozen", name, SnapshotType.FLUSH))
+        .get(1, TimeUnit.MINUTES);
+
+    assertThatThrownBy(() -> putVersions(name, "row")).hasMessageContaining("read only");
+    admin.modifyTable(describeTable(name).build());
+    putVersions(name, "row");
+  }
+
+  @Test
   void nameThatHdfsRefusesNeverReachesTheMaster() throws Exception {
     String name = "表".repeat(86);
     try (Admin remote = FIXTURE.getConnection(Site.REMOTE).getAdmin()) {
@@ -239,6 +277,65 @@ class TenantIsolationIT {
     assertThat(actual).hasSizeGreaterThan(8).containsExactlyInAnyOrderElementsOf(expected);
   }
 
+  @Test
+  void tableWithANonAsciiDigitIsLoadedAndRestored() throws Exception {
+    TableName name = TableName.valueOf("observed:sales２");
+    admin.createTable(describeTable(name).build());
+    RandomTable.loadFiles(source, name, List.of(NAME));
+
+    requireExactCopies("observed", List.of(name));
+  }
+
+  @Test
+  @Order(Order.DEFAULT + 1)
+  void unreadableMarkerOfATableCostsOnlyItsTenant() throws Exception {
+    TableName name = TableName.valueOf("mistyped:marked");
+    admin.createTable(describeTable(name).build());
+    var marker =
+        new org.apache.hadoop.fs.Path(
+            FIXTURE.getCluster().getSpoolUri() + "/control/raises/mistyped/marked/invalid");
+    marker.getFileSystem(source.getConfiguration()).create(marker).close();
+
+    admin.modifyColumnFamily(
+        name, ColumnFamilyDescriptorBuilder.newBuilder(NAME).setMaxVersions(2).build());
+
+    cli.waitUntilCurrent(List.of(LONGEST_TENANT, "observed"), System.currentTimeMillis(), TIMEOUT);
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                FIXTURE
+                    .runJson("events", "--tenant", "mistyped")
+                    .toString()
+                    .contains("capture_loss"));
+    assertThat(FIXTURE.runJson("events", "--tenant", "observed").toString())
+        .doesNotContain("capture_loss");
+  }
+
+  @Test
+  @Order(Order.DEFAULT + 2)
+  void failedHookLeavesNoWriteInFlightAtAPromotedCopy() throws Exception {
+    TableName name = TableName.valueOf("observed:promoted");
+    admin.createTable(describeTable(name).setCoprocessor(TenantObserver.class.getName()).build());
+    cli.waitUntilCurrent(List.of("observed"), System.currentTimeMillis(), TIMEOUT);
+    FIXTURE.runJson("standby", "promote", "observed");
+
+    try (Table table =
+        FIXTURE
+            .getConnection(Site.REMOTE)
+            .getTableBuilder(name, null)
+            .setOperationTimeout(15_000)
+            .build()) {
+      byte[] row = Bytes.toBytes(TenantObserver.FAILING_ROW);
+      assertThatThrownBy(() -> table.delete(new Delete(row)))
+          .hasMessageContaining("fails postDelete");
+
+      // A failback sends this request, which waits for the writes in flight.
+      assertThat(table.get(new Get(row).setAttribute(Fence.RELOAD_ATTRIBUTE, NAME)).isEmpty())
+          .isFalse();
+    }
+  }
+
   private static UserPermission createGrant(String user, Permission.Builder permission) {
     return new UserPermission(
         user, permission.withActions(Permission.Action.READ, Permission.Action.WRITE).build());
@@ -289,6 +386,8 @@ class TenantIsolationIT {
     CommandResult events = FIXTURE.runCommand("events");
     assertThat(events.exitCode()).isZero();
     assertThat(events.stdout()).doesNotContain("capture_loss", "rebaseline", "chain_mismatch");
-    return cli.restoreTime(tenant, time);
+    String namespace = "restored_" + time;
+    FIXTURE.runJson("restore", tenant, "--time", Long.toString(time), "--to-namespace", namespace);
+    return namespace;
   }
 }
