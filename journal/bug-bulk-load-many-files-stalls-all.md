@@ -14,3 +14,5 @@ continues once its agent is upgraded.
 **Cost.** None.
 
 **Test.** `DocumentFormatTest.roundTripsLongKeysAndStrings` and `encodesAMessageThatWasTruncatedInsideASurrogatePair`.
+
+**Result.** The script that showed the bug on a running cluster passed once after the fix.

@@ -16,3 +16,5 @@ retried.
 
 **Test.** `BulkLoadFilesTest.damagedBlockIsReportedAsCorruption`, `damagedTrailerIsReportedAsCorruption` and
 `failureOfTheFileSystemIsNoCorruption`; `SegmentBuilderTest`.
+
+**Result.** The script that showed the bug on a running cluster passed once after the fix.

@@ -14,3 +14,5 @@ of one idle tenant's check is logged like a checked one.
 **Cost.** None. Processes that share a directory must not mix UTF-8 with a locale such as ISO 8859-1.
 
 **Test.** `ObjectNameTest.namesAreTheSameUnderTheCLocale`.
+
+**Result.** The script that showed the bug on a running cluster passed once after the fix.

@@ -18,3 +18,5 @@ it, and the master's sample holds that tenant (`TenantIsolationIT.unreadableMark
 
 **Test.** `RecordDirectoryTest.nameThatEndsWithAPlusIsListed`, and
 `TenantIsolationIT.randomNamesAttributesAndCellsAreCopiedWithoutAGap`.
+
+**Result.** The script that showed the bug on a running cluster passed once after the fix.

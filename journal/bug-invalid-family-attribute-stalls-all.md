@@ -17,3 +17,5 @@ compare the limits.
 
 **Test.** `JournalReaderTest.invalidDescriptorCostsAtMostItsTable`, and
 `TenantIsolationIT.attributesThatStopARegionOrItsServerAreSuspended`.
+
+**Result.** The script that showed the bug on a running cluster passed once after the fix.

@@ -13,3 +13,5 @@ same table covers. Only losses of more than 1,000 distinct tables become one los
 **Cost.** A sample can hold 1,000 losses for each tenant.
 
 **Test.** `ServerLossesTest`.
+
+**Result.** The script that showed the bug on a running cluster passed once after the fix.

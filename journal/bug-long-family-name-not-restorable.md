@@ -12,3 +12,5 @@ Found by an independent tester (a model).
 
 **Test.** `TenantIsolationIT.randomNamesAttributesAndCellsAreCopiedWithoutAGap`; each of its tables has a family of 127
 bytes.
+
+**Result.** The script that showed the bug on a running cluster passed once after the fix.

@@ -15,3 +15,5 @@ already loops.
 **Cost.** The limit is fixed, also where `dfs.namenode.fs-limits.max-component-length` is higher.
 
 **Test.** `TenantIsolationIT.nameThatHdfsRefusesNeverReachesTheMaster`.
+
+**Result.** The script that showed the bug on a running cluster passed once after the fix.

@@ -14,3 +14,5 @@ journal. A read of the journal returns its progress after 2 s, and a read of a W
 
 **Test.** `JournalReaderTest.settingsAreReadOncePerTenantAndSample` and `slowReadReturnsItsProgress`;
 `TenantIsolationIT.scannedGrantsEqualThoseThatTheMasterLists`.
+
+**Result.** The script that showed the bug on a running cluster passed once after the fix.

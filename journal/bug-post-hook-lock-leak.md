@@ -17,3 +17,5 @@ failback or its fulls. A write whose call was answered no longer counts (`Runnin
 **Cost.** A batch with a version delete uses one more sequence id.
 
 **Test.** `TenantIsolationIT.tenantsCoprocessorCannotKeepThePluginsLock` and `failedHookLeavesNoWriteInFlightAtAPromotedCopy`.
+
+**Result.** The script that showed the bug on a running cluster passed once after the fix.

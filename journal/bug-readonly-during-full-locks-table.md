@@ -15,3 +15,5 @@ change and the snapshot then does not matter.
 now end too.
 
 **Test.** `TenantIsolationIT.flushingSnapshotOfAReadOnlyTableEnds`.
+
+**Result.** The script that showed the bug on a running cluster passed once after the fix.

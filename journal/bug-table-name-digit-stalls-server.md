@@ -17,3 +17,5 @@ fulls fail, with that cause, until the table is dropped; other tenants are unaff
 
 **Test.** `BulkLoadFilesTest.fileOfATableWithANonAsciiDigitIsRead`, `InvalidEntryTest` and
 `TenantIsolationIT.tableWithANonAsciiDigitIsLoadedAndRestored`.
+
+**Result.** The script that showed the bug on a running cluster passed once after the fix.

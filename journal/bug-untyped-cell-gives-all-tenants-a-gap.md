@@ -17,3 +17,5 @@ before other cells of its timestamp at the source only: a later put or delete at
 copies, and not at the source.
 
 **Test.** `InvalidEntryTest`, and `TenantIsolationIT.randomNamesAttributesAndCellsAreCopiedWithoutAGap`.
+
+**Result.** The script that showed the bug on a running cluster passed once after the fix.

@@ -14,3 +14,5 @@ ends with `.class` or `.classes`.
 **Cost.** A restore or promotion leaves the attribute suspended, with a warning.
 
 **Test.** `TenantIsolationIT.attributesThatStopARegionOrItsServerAreSuspended`.
+
+**Result.** The script that showed the bug on a running cluster passed once after the fix.

@@ -13,3 +13,5 @@ exclusive lock.
 columns.
 
 **Test.** `UncoveredVersionsTest.workForAWideRowGrowsLinearly`.
+
+**Result.** The script that showed the bug on a running cluster passed once after the fix.
