@@ -47,4 +47,3 @@ It covers the agents, the servers and the commands. It omits the plugin's own re
 
 - An older copy of the repository lacks the holds and longer retentions that followed it, and expiry resumes before an operator can repeat a hold.
 - A catalog's newest commit can be lost without a report. A hold survives that.
-- `SegmentBuilder` takes an `EOFException` from a bulk-loaded or uncovered store file for its loss, although a closed NameNode connection throws it too. The result is a reported gap.
