@@ -39,7 +39,6 @@ final class PurgeRecorder extends ForwardingScanner {
   private long retainedSequenceId = Long.MAX_VALUE;
   private long retainedTimestamp = Long.MAX_VALUE;
   private @Nullable PurgeIntent intent;
-  private volatile boolean flushedBeforeCommit;
 
   PurgeRecorder(
       HStore store,
@@ -134,57 +133,39 @@ final class PurgeRecorder extends ForwardingScanner {
     return !Collections.disjoint(request.getFiles(), other.getFiles());
   }
 
-  /**
-   * Logs the purge. The output is complete and has not yet replaced the input files.
-   *
-   * @param completionListener runs when this purge needs {@link #trackFlush} no longer
-   */
-  void logPurge(Runnable completionListener) {
-    PurgeIntent begun = intent;
-    if (begun == null) {
-      completionListener.run();
+  /** Logs the purge. The output is complete and has not yet replaced the input files. */
+  void logPurge() {
+    if (intent == null) {
       return;
     }
-    Hook afterCommit;
     try {
-      appendMarker(begun);
-      afterCommit = () -> repeatMarker(begun);
+      appendMarker(intent);
     } catch (IOException e) {
       // Without a WAL, the store keeps its input files until the next opening, which logs the
       // purge. One during a pause of this server has deleted the intent.
-      recorder.beginPurge(store.getRegionInfo(), begun);
-      afterCommit = () -> recordLoss("a major compaction could not be logged: " + e);
+      recorder.beginPurge(store.getRegionInfo(), intent);
+      runAfterCommit(
+          () -> {
+            recordLoss("a major compaction could not be logged: " + e);
+            endPurge();
+          });
+      return;
     }
-    Hook action = afterCommit;
-    runAfterCommit(
-        () -> {
-          completionListener.run();
-          Hook.runGuarded(action, this::recordLoss);
-          endPurge();
-        });
+    // Renaming the output into the store already commits it.
+    if (store.getStoreEngine().requireWritingToTmpDirFirst()) {
+      endPurge();
+    } else {
+      runAfterCommit(this::endPurge);
+    }
   }
 
   /**
-   * Notes a flush, after which a snapshot may list the input files although the purge is logged.
+   * Logs the purge again, which is harmless. A snapshot that begins now still has the input files,
+   * and its full's log begins after the first marker. The region must stay open meanwhile.
    */
-  void trackFlush() {
-    if (!isCommitted()) {
-      flushedBeforeCommit = true;
-    }
-  }
-
-  /** A full's log may begin after the first marker. Logging a purge twice is harmless. */
-  private void repeatMarker(PurgeIntent begun) throws IOException {
-    if (!flushedBeforeCommit) {
-      return;
-    }
-    HRegion region = store.getHRegion();
-    // No marker may follow the region's close marker.
-    region.startRegionOperation();
-    try {
-      appendMarker(begun);
-    } finally {
-      region.closeRegionOperation();
+  void repeatMarker() throws IOException {
+    if (intent != null) {
+      appendMarker(intent);
     }
   }
 
@@ -196,7 +177,7 @@ final class PurgeRecorder extends ForwardingScanner {
     begun.marker().withUncoveredAge(ageMillis).appendTo(store.getHRegion());
   }
 
-  private boolean isCommitted() {
+  boolean isCommitted() {
     return request.getFiles().stream().anyMatch(file -> ((HStoreFile) file).isCompactedAway());
   }
 

@@ -45,7 +45,7 @@ final class StoreFileChanges {
   /** Each store's smallest read point when its last compaction of all files was selected. */
   private final Map<String, Long> selectionReadPoints = new ConcurrentHashMap<>();
 
-  /** The purges that are logged and have not yet replaced their input files. */
+  /** The purges that are logged and may not yet have replaced their input files. */
   private final Set<PurgeRecorder> committingPurges = ConcurrentHashMap.newKeySet();
 
   /** At least the sequence id of every finished load's marker in this epoch. */
@@ -217,14 +217,18 @@ final class StoreFileChanges {
   void logPurge(CompactionRequest request) {
     PurgeRecorder purge = purges.remove(request);
     if (purge != null) {
+      committingPurges.removeIf(PurgeRecorder::isCommitted);
       committingPurges.add(purge);
-      purge.logPurge(() -> committingPurges.remove(purge));
+      purge.logPurge();
     }
   }
 
-  /** Every snapshot of a region that can compact begins with a flush. */
-  void trackFlush() {
-    committingPurges.forEach(PurgeRecorder::trackFlush);
+  /** Every snapshot of a region that can compact begins with a flush, which delays a close. */
+  void trackFlush() throws IOException {
+    committingPurges.removeIf(PurgeRecorder::isCommitted);
+    for (PurgeRecorder purge : committingPurges) {
+      purge.repeatMarker();
+    }
   }
 
   /** Deletes the intents of the closed region's compactions that never reached their commit. */

@@ -11,6 +11,9 @@ import dev.tallow.tests.plugin.LocalFiles;
 import dev.tallow.tests.restore.InterferingObserver.Hook;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.TableName;
@@ -111,12 +114,18 @@ abstract class StoreFileCases extends BulkLoadCases {
     startBlocked(Hook.LOGGED_COMPACTION, table, () -> admin.majorCompact(table, FAMILY)).get();
     tenant.waitUntilCurrent();
     TableChangeIT.FIXTURE.runJson("backup", "start", "committing", "--full", "--wait");
+    // The region closes as soon as the compaction has committed.
+    Future<Void> disabling = admin.disableTableAsync(table);
+    assertThatThrownBy(() -> disabling.get(2, TimeUnit.SECONDS))
+        .isInstanceOf(TimeoutException.class);
     endInterference(Hook.LOGGED_COMPACTION, table);
-    Compactions.waitUntilIdle(admin, table);
+    disabling.get();
+    admin.enableTable(table);
     tenant.putCell("t", "purged", "a", 50);
     assertThat(tenant.recordCut().tables().get("t")).hasSize(2);
     tenant.assertCopiesEqualSource();
-    assertThat(tenant.listEventTypes()).doesNotContain("capture_loss", "chain_mismatch");
+    assertThat(tenant.listEventTypes())
+        .doesNotContain("capture_loss", "chain_mismatch", "rebaseline");
   }
 
   @Test
