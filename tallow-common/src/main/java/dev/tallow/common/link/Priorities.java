@@ -1,9 +1,11 @@
 package dev.tallow.common.link;
 
+import com.google.common.math.LongMath;
 import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.config.LinkSettings;
 import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Settings;
+import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HashMap;
@@ -95,6 +97,24 @@ public final class Priorities {
   public synchronized void recordSent(String tenant, Lane lane, long byteCount) {
     Usage usage = getUsage(tenant);
     (lane == Lane.LOG ? usage.log : usage.full).add(byteCount, clock.millis());
+    if (lane == Lane.LOG && getOldestSegmentBytes(usage) > getLiveLimitBytes()) {
+      // A bulk load is one segment for hours, so its progress is its share of the link.
+      long linkMillis =
+          LongMath.divide(
+              byteCount * MIN_PROGRESS_DIVISOR * 1000,
+              Math.max(1, getLinkRate()),
+              RoundingMode.CEILING);
+      usage.progressTime =
+          Math.min(clock.millis(), Math.max(usage.progressTime, linkDownTime) + linkMillis);
+    }
+  }
+
+  private static long getOldestSegmentBytes(Usage usage) {
+    return usage
+        .queue
+        .findOldest()
+        .map(range -> usage.queue.getBytesUntil(range.from() + 1))
+        .orElse(0L);
   }
 
   public synchronized TrafficClass classifyLog(String tenant) {
@@ -123,11 +143,7 @@ public final class Priorities {
     Usage usage = getUsage(tenant);
     Urgency urgency = getUrgency(tenant);
     if (isStarved(usage, clock.millis()) && classifyLog(tenant) == TrafficClass.BACKLOG) {
-      return usage
-          .queue
-          .findOldest()
-          .map(range -> usage.queue.getBytesUntil(range.from() + 1))
-          .orElse(0L);
+      return Math.min(getOldestSegmentBytes(usage), getLiveLimitBytes());
     }
     return urgency == Urgency.DUE || urgency == Urgency.OUTSIDE_TARGET
         ? getWeightedBacklog(tenant, urgency)
@@ -190,8 +206,11 @@ public final class Priorities {
   }
 
   private long getLiveLimitBytes() {
-    return settings.get().get(LinkSettings.BANDWIDTH).getRate(clock.millis())
-        * LIVE_BACKLOG_SECONDS;
+    return getLinkRate() * LIVE_BACKLOG_SECONDS;
+  }
+
+  private long getLinkRate() {
+    return settings.get().get(LinkSettings.BANDWIDTH).getRate(clock.millis());
   }
 
   /** Describes a tenant's queue for {@link CatchUpForecast}; a caught-up tenant has no backlog. */

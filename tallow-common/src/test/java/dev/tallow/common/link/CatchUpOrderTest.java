@@ -150,4 +150,22 @@ class CatchUpOrderTest {
           .isCloseTo(caughtUpSeconds, within(15 + caughtUpSeconds / 10));
     }
   }
+
+  @Test
+  void bulkLoadThatIsBeingSentDoesNotOutrankAHigherPriority() {
+    Tenant steady = new Tenant(40_000_000, 60, 5);
+    List<QueuedLog.Range> load = List.of(new QueuedLog.Range(0, 1000, 1000 * LINK_RATE));
+    QueuedLog backlog = new QueuedLog(List.of(new QueuedLog.Range(0, 600_000, 20 * LINK_RATE)), 0);
+    long sentBytes = 0;
+    for (; seconds < 600; seconds++) {
+      priorities.setBacklog("loader", new QueuedLog(load, sentBytes));
+      priorities.setBacklog(steady.name, backlog);
+      if (priorities.getLogRank("loader") < priorities.getLogRank(steady.name)) {
+        priorities.recordSent("loader", Lane.LOG, LINK_RATE);
+        sentBytes += LINK_RATE;
+      }
+    }
+
+    assertThat(sentBytes / LINK_RATE).isBetween(50L, 60L);
+  }
 }

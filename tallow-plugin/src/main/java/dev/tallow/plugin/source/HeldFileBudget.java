@@ -14,6 +14,7 @@ final class HeldFileBudget {
 
   private long shareBytes;
   private long borrowedBytes;
+  private boolean hasInheritedLoan;
 
   long getLimitBytes() {
     return shareBytes + borrowedBytes;
@@ -27,8 +28,11 @@ final class HeldFileBudget {
       borrowedBytes = 0;
       return false;
     }
-    // A former master that was paused may have published a lower value.
-    borrowedBytes = Math.min(borrowedBytes, flags.readBorrowedBytes());
+    // The agents still reserve the loan of the previous master, whose files this one now holds.
+    // Later, a former master that was paused may have published a lower value.
+    long publishedBytes = flags.readBorrowedBytes();
+    borrowedBytes = hasInheritedLoan ? Math.min(borrowedBytes, publishedBytes) : publishedBytes;
+    hasInheritedLoan = true;
     shareBytes = ControlDirectory.open(configuration).readBudget();
     return true;
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,6 +47,7 @@ final class HeldFiles {
 
   private final Map<String, Hold> holds = new HashMap<>();
   private final HeldFileBudget budget = new HeldFileBudget();
+  private final Set<Class<?>> finishedCleaners = new HashSet<>();
   private long heldBytes;
 
   static void markLoaded(Class<?> cleaner) {
@@ -75,6 +77,14 @@ final class HeldFiles {
     } catch (IOException | RuntimeException e) {
       LOG.warn(
           "Tallow cannot read the spool; it holds at most {} bytes", budget.getLimitBytes(), e);
+    }
+  }
+
+  /** A new master knows which files it holds only after a pass of each cleaner. */
+  synchronized void finishPass(Class<?> cleaner, Configuration configuration) {
+    finishedCleaners.add(cleaner);
+    if (finishedCleaners.containsAll(LOADED_CLEANERS)) {
+      publishHeldBytes(configuration);
     }
   }
 

@@ -15,7 +15,7 @@ interface HoldingCleaner extends FileCleanerDelegate, HeldFiles.Policy {
 
   @Override
   default void postClean() {
-    runIfLinked(() -> HeldFiles.SHARED.publishHeldBytes(getConf()));
+    runIfLinked(() -> HeldFiles.SHARED.finishPass(getClass(), getConf()));
   }
 
   @Override

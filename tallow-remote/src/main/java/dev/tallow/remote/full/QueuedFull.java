@@ -5,26 +5,39 @@ import dev.tallow.common.config.Settings;
 import dev.tallow.common.full.FullRemote;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Chains;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One unstored full at one moment. */
+/**
+ * One unstored full at one moment.
+ *
+ * @param isBaseline whether the tenant's recovery point waits for this full, whatever started it
+ */
 record QueuedFull(
     FullRemote.FullId id,
     Backup backup,
     FullState state,
     CatalogState catalog,
     long remainingBytes,
-    boolean seeded) {
+    boolean seeded,
+    boolean isBaseline) {
   QueuedFull(FullRemote.FullId id, Backup backup, FullState state, CatalogState catalog) {
-    this(id, backup, state, catalog, state.getRemainingBytes(), false);
+    this(
+        id,
+        backup,
+        state,
+        catalog,
+        state.getRemainingBytes(),
+        false,
+        blocksRecoveryPoint(backup, catalog));
   }
 
   /** Returns this full for a tenant that has an imported seed. */
   QueuedFull withSeed() {
-    return new QueuedFull(id, backup, state, catalog, remainingBytes, true);
+    return new QueuedFull(id, backup, state, catalog, remainingBytes, true, isBaseline);
   }
 
   /**
@@ -43,10 +56,13 @@ record QueuedFull(
     return isBaseline() ? settings.get(PolicySettings.PRIORITY, id.tenant().name()) : 0;
   }
 
-  /** Whether the tenant's recovery point waits for this full, whatever started it. */
-  boolean isBaseline() {
+  /** No other full of a tenant starts before its queued one, which therefore repairs any gap. */
+  private static boolean blocksRecoveryPoint(Backup backup, CatalogState catalog) {
     return Objects.requireNonNull(backup.full()).reason() == Backup.Reason.BASELINE
-        || backup.isTableFull();
+        || backup.isTableFull()
+        || Chains.findLiveChain(catalog)
+            .map(chain -> !chain.listInvalidTables(catalog.logEnd()).isEmpty())
+            .orElse(true);
   }
 
   /** Lists the tables that need a snapshot now; null for every table. */

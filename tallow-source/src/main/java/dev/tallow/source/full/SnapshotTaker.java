@@ -105,6 +105,15 @@ public final class SnapshotTaker {
     return stalls;
   }
 
+  /** Lists the tenants whose attempts have long waited for their capture, which reports why. */
+  Set<String> listTenantsAwaitingCapture() {
+    long deadline = context.clock().millis() - STALL_DEADLINE.toMillis();
+    return attempts.values().stream()
+        .filter(attempt -> attempt.captureWaitStart <= deadline)
+        .map(attempt -> attempt.tenant)
+        .collect(Collectors.toSet());
+  }
+
   /** Lists the snapshots that exist, or may soon, and that no server knows of yet. */
   Set<String> listUncommittedSnapshots() {
     long deadline = context.clock().millis() - ABANDON_TIMEOUT.toMillis();
@@ -128,6 +137,7 @@ public final class SnapshotTaker {
     private long retryTime;
     private volatile @Nullable Stall stall;
     private volatile long advancedAt = Long.MAX_VALUE;
+    private volatile long captureWaitStart = Long.MAX_VALUE;
 
     Attempt(SnapshotRequest request, long minLogFrom) {
       this.request = request;
@@ -152,7 +162,7 @@ public final class SnapshotTaker {
         barrier = context.captureClock().startBarrier(tenant);
       }
       OptionalLong cut = barrier.poll();
-      if (cut.isPresent() && listing != null) {
+      if (!recordCaptureWait(cut.isEmpty()) && listing != null) {
         context
             .remote()
             .addSnapshots(
@@ -180,7 +190,8 @@ public final class SnapshotTaker {
       }
       while (listing == null || !listing.pendingTables().isEmpty()) {
         OptionalLong resolvedTime = context.captureClock().getResolvedTime(tenant);
-        if (resolvedTime.orElse(Long.MIN_VALUE) < minLogFrom || !gate.tryEnter()) {
+        if (recordCaptureWait(resolvedTime.orElse(Long.MIN_VALUE) < minLogFrom)
+            || !gate.tryEnter()) {
           return false;
         }
         try {
@@ -221,6 +232,13 @@ public final class SnapshotTaker {
       }
       stall = null;
       pendingTables.remove();
+    }
+
+    /** Returns {@code isWaiting}. */
+    private boolean recordCaptureWait(boolean isWaiting) {
+      captureWaitStart =
+          isWaiting ? Math.min(captureWaitStart, context.clock().millis()) : Long.MAX_VALUE;
+      return isWaiting;
     }
 
     private void recordFailure(String cause, String nextStep) {

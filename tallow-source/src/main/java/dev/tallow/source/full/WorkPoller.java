@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Keeps an agent's view of the work that the reachable servers have for it. Thread-safe. */
 public final class WorkPoller {
@@ -35,8 +36,9 @@ public final class WorkPoller {
             ownership.getSelf(),
             ownership.getMembers(),
             heldTenants,
-            taker.listStalls().stream()
-                .map(Stall::tenant)
+            Stream.concat(
+                    taker.listStalls().stream().map(Stall::tenant),
+                    taker.listTenantsAwaitingCapture().stream())
                 .collect(Collectors.toCollection(TreeSet::new)),
             Set.copyOf(known.keySet()));
     Map<Long, Assignments> current = new LinkedHashMap<>();

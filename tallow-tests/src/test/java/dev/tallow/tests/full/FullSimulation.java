@@ -65,6 +65,7 @@ final class FullSimulation implements CaptureClock {
   /** The servers that have compared a chunk. */
   final Set<String> comparingServers = new TreeSet<>();
 
+  final Set<String> uncapturedTenants = new TreeSet<>();
   final SimulatedSource source = new SimulatedSource();
   final Storage repositoryStorage;
   final Repository repository;
@@ -213,7 +214,7 @@ final class FullSimulation implements CaptureClock {
   @Override
   public OptionalLong getResolvedTime(String tenant) {
     beforeResolvedTime.run();
-    return OptionalLong.of(now);
+    return uncapturedTenants.contains(tenant) ? OptionalLong.empty() : OptionalLong.of(now);
   }
 
   @Override

@@ -382,4 +382,43 @@ class FullSimulationTest extends FullSimulationTestBase {
         .isGreaterThan(progress.get(large.id()).etaSeconds());
     assertThat(simulation.source.listSnapshots().values()).containsExactly("acme");
   }
+
+  @Test
+  void queuedFullBecomesABaselineWhenItsTenantGetsAGap() throws Exception {
+    start(1, Map.of("full.chunk-size", "256KB", "full.admission-size", "1MB"));
+    putRows(simulation.source.getTable("small", TABLE), 10, 1, 100);
+    TenantCatalog small = simulation.addTenant("small");
+    simulation.runFull(small);
+    putRows(table, 20_000, 1, 100);
+    simulation.chunkBudget = 0;
+    catalog.startFull(Backup.Reason.BASELINE, false);
+    simulation.step();
+    small.startFull(Backup.Reason.SCHEDULED, false);
+
+    simulation.appendGap(small, simulation.now + 1000);
+    for (int i = 0; i < 10; i++) {
+      simulation.step();
+    }
+
+    assertThat(simulation.source.listSnapshots().values()).contains("acme", "small");
+  }
+
+  @Test
+  void baselineThatWaitsForItsCaptureDelaysNoOtherFull() throws Exception {
+    start(1, Map.of("full.chunk-size", "256KB", "full.admission-size", "1MB"));
+    putRows(table, 20_000, 1, 100);
+    simulation.uncapturedTenants.add("acme");
+    catalog.startFull(Backup.Reason.BASELINE, false);
+    simulation.step();
+    putRows(simulation.source.getTable("larger", TABLE), 30_000, 1, 100);
+    TenantCatalog larger = simulation.addTenant("larger");
+    Backup queued = larger.startFull(Backup.Reason.BASELINE, false);
+
+    for (int i = 0; i < 40 && larger.refresh().findRunningFull().isPresent(); i++) {
+      simulation.step();
+    }
+
+    assertThat(larger.refresh().findBackup(queued.id()).orElseThrow().state())
+        .isEqualTo(Backup.State.COMPLETE);
+  }
 }
