@@ -83,6 +83,7 @@ record LaterChangeCases(ClusterFixture fixture, RevertCases reverts) {
 
       reverts.requireRevert(table, from, to, "--yes");
       table.incrementColumnValue(ROW, toBytes("ttl"), toBytes("counter"), 1);
+      admin.flush(table.getName());
 
       SoftAssertions checks = new SoftAssertions();
       checks
