@@ -34,9 +34,9 @@ final class ConditionalWrites {
       for (Cell cell : column.puts()) {
         put.add(CellConverter.toHBase(cell));
       }
-      column
-          .deletedTimestamps()
-          .forEach(timestamp -> delete.addColumn(column.family(), column.qualifier(), timestamp));
+      for (long timestamp : column.deletedTimestamps()) {
+        delete.add(CellConverter.toHBase(row.createTombstone(column, timestamp)));
+      }
     }
     RowMutations mutations =
         RowMutations.of(

@@ -132,9 +132,12 @@ final class ColumnPlanner {
         unrelatedTimestamps.add(put.timestamp());
       }
     }
+    Set<Cell> ofEarlierReverts = new TreeSet<>(Cell::compareKeys);
+    history.laterLog().stream().filter(RowRevert::isRevertTombstone).forEach(ofEarlierReverts::add);
     return visible.isEmpty()
         && laterTombstones.stream()
             .filter(tombstone -> tombstone.type() == CellType.DELETE_VERSION)
+            .filter(tombstone -> !ofEarlierReverts.contains(tombstone))
             .anyMatch(
                 tombstone ->
                     revertedTimestamps.contains(tombstone.timestamp())

@@ -103,6 +103,22 @@ record LaterChangeCases(ClusterFixture fixture, RevertCases reverts) {
     }
   }
 
+  void checkWiderSecondRevert() throws Exception {
+    try (Table table = reverts.createTable("twice", newFamily("d"))) {
+      putRows(table, 0, 10, "expected");
+      long beforeDelete = markTime();
+      deleteRows(table, 0);
+      long beforePut = markTime();
+      putRows(table, 0, 10, "mistaken");
+      long to = markTime();
+
+      reverts.requireRevert(table, beforePut, to, "--yes");
+      reverts.requireRevert(table, beforeDelete, to, "--yes");
+
+      assertThat(readValues(table).values()).hasSize(10).containsOnly(List.of("expected"));
+    }
+  }
+
   void checkTableThatBecameWritable() throws Exception {
     try (Admin admin = fixture.getConnection(Site.SOURCE).getAdmin();
         Table table = reverts.createTable("readonly", newFamily("d"))) {

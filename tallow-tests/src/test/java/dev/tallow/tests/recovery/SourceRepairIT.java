@@ -111,6 +111,12 @@ class SourceRepairIT {
   }
 
   @Test
+  @Order(5)
+  void widerRevertFollowsANarrowerOne() throws Exception {
+    new LaterChangeCases(FIXTURE, reverts).checkWiderSecondRevert();
+  }
+
+  @Test
   @Order(6)
   void restoreIntoAnotherTenantNeedsAFlag() throws Exception {
     waitUntilCurrent(TENANT);
