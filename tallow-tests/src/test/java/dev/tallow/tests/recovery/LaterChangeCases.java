@@ -77,6 +77,7 @@ record LaterChangeCases(ClusterFixture fixture, RevertCases reverts) {
               .modifyColumnFamily(newFamily("raisedVersions").setMaxVersions(3).build())
               .build());
       admin.majorCompact(table.getName(), toBytes("d"));
+      admin.majorCompact(table.getName(), toBytes("raisedTtl"));
       Compactions.waitUntilIdle(admin, table.getName());
       table.delete(new Delete(ROW).addColumn(toBytes("d"), toBytes("versionDeleted")));
       await().atMost(TIMEOUT).until(() -> System.currentTimeMillis() > expiryTime);
