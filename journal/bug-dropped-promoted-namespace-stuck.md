@@ -6,4 +6,4 @@
 - **Fix:** A failback sends the newest full and lifts the fence. The tenant can then be dropped at the source and erased.
 - **Cost:** Erasure still needs that failback first.
 - **Test:** `CopyReconcilerTest.lostCopyFailsBackFromItsNewestFull`.
-- **The tester's script:** not rerun.
+- **The tester's script:** no verdict. Its failback now succeeds, so its next command promotes the tenant again, and it then fails to create the existing namespace. An erasure was not shown.

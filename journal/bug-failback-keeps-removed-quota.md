@@ -6,4 +6,4 @@
 - **Fix:** It removes the source's quotas first.
 - **Cost:** None.
 - **Test:** `SourceReplacerIT.quotaThatTheCopyLacksIsRemoved`.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes.

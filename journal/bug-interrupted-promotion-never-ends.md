@@ -6,4 +6,4 @@
 - **Fix:** Each new epoch suspends the attributes and quotas of the existing tables.
 - **Cost:** One descriptor read per table and epoch.
 - **Test:** `StaleTableIT.logAfterAnInterruptedPromotionMeetsSuspendedAttributes`.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** A held copy is promoted at its sync point. Without a hold, the dry run prints the end of the log that will be applied.
 - **Cost:** None.
 - **Test:** `StaleTableIT.keptCopyOnHoldIsPromotedAtItsSyncPoint`.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** A held copy is verified like any other, and is reloaded after the release.
 - **Cost:** None.
 - **Test:** `StaleTableIT.lostCopyOnHoldHasNoSyncPoint`.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** The plugin keeps the fence in a client's descriptor. A recreated namespace with tables gets a new one, after a reported loss.
 - **Cost:** None.
 - **Test:** `StaleTableIT.promotedFenceSurvivesAClientsModificationAndEarlierEpochs`, `CopyReconcilerTest`.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** The branch records the source's id, and the copy is frozen under the lower incarnation.
 - **Cost:** None. A standby that is already recorded as dropped is not repaired.
 - **Test:** `CopyReconcilerTest.adoptedCopyIsFrozenUnderTheSourcesId`.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** A name whose id has neither a standby nor a backup is adopted.
 - **Cost:** None.
 - **Test:** `CopyReconcilerTest.nameWithoutABackupIsAdopted`.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** The source's id gets the divergence too, before `protected` is committed.
 - **Cost:** None.
 - **Test:** `CopyReconcilerTest.rebuiltSourceGetsTheDivergence`.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** A finished failback also ends the namespace's earlier fences.
 - **Cost:** None.
 - **Test:** `SourceFencesTest.failbackRemovesTheFenceOfAPromotionThatTheRepositoryLost`.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes.

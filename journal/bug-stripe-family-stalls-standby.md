@@ -6,4 +6,4 @@
 - **Fix:** A standby uses the default engine until its promotion.
 - **Cost:** The promoted store has to rebuild its stripes.
 - **Test:** `StaleTableIT.stripeEngineIsSuspendedUntilThePromotion`.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes.

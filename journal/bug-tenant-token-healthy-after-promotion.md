@@ -6,4 +6,4 @@
 - **Fix:** The token's recovery point stays at the promotion, its status is `stalled`, and its restore by name refuses diverged cuts.
 - **Cost:** None.
 - **Test:** `PromotedScopeTest`, `CopyReconcilerTest.divergedCutIsNotTheTenantsHistory`.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes.
