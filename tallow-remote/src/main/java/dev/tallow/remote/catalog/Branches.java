@@ -53,7 +53,8 @@ public final class Branches {
     TenantRepository branch = repository.open(divergence.branch());
     Failover failover = branch.getState().controls().failover();
     if (failover == null) {
-      branch.commit(update -> createBranch(origin, divergence, update));
+      Controls.Hold hold = state.controls().hold();
+      branch.commit(update -> createBranch(origin, divergence, hold, update));
       repository.refreshTenants();
     } else if (!failover.isActive()) {
       catalog.commit(update -> closeDivergence(divergence, failover, update));
@@ -63,7 +64,7 @@ public final class Branches {
   /** Creates the branch of a namespace that began at the remote site. It is its own origin. */
   public void createOriginlessBranch(TenantId branch) throws IOException {
     var divergence = new Controls.Divergence(branch, branch.incarnation(), Long.MAX_VALUE);
-    repository.open(branch).commit(update -> createBranch(branch, divergence, update));
+    repository.open(branch).commit(update -> createBranch(branch, divergence, null, update));
     repository.refreshTenants();
   }
 
@@ -89,14 +90,18 @@ public final class Branches {
   }
 
   private static void createBranch(
-      TenantId origin, Controls.Divergence divergence, CatalogUpdate update) {
+      TenantId origin,
+      Controls.Divergence divergence,
+      Controls.@Nullable Hold hold,
+      CatalogUpdate update) {
     Controls controls = update.getState().controls();
     if (controls.failover() == null) {
       long syncPoint = divergence.from();
       update.setControls(
-          controls.withFailover(
-              new Failover(
-                  origin, syncPoint, Phase.PROMOTED, update.getTime(), null, 0, null, null)));
+          (hold == null ? controls : controls.withHold(hold))
+              .withFailover(
+                  new Failover(
+                      origin, syncPoint, Phase.PROMOTED, update.getTime(), null, 0, null, null)));
       update.add(
           new CatalogChange.SetStandby(
               StandbyState.INITIAL

@@ -117,7 +117,7 @@ public final class StandbyApplier implements Closeable {
         return false;
       }
       verifier.commitInterruptedStep();
-      return catalog.getState().standby().hasPendingStep();
+      return !isStopped(catalog.getState());
     }
     if (!state.dropped() && verifier.isCheckDue(standby) && !verifier.verifyCopy(state)) {
       return true;
@@ -145,21 +145,23 @@ public final class StandbyApplier implements Closeable {
     StandbyState standby = state.standby();
 
     return standby.isFinal()
+        || (state.dropped() && isHeldAtSyncPoint(state))
         || (!standby.promotionRequested()
             && (isHeldAtSyncPoint(state) || standby.phase() == Phase.DISABLED));
   }
 
+  /** Outside phase FOLLOWING, only a new baseline could end a pending step. */
   private static boolean isHeldAtSyncPoint(CatalogState state) {
     StandbyState standby = state.standby();
     return state.controls().hold() != null
-        && !standby.hasPendingStep()
+        && (!standby.hasPendingStep() || standby.phase() != Phase.FOLLOWING)
         && standby.progress() == null;
   }
 
   /** Also ends phase FOLLOWING if the log cannot continue it. */
   private Optional<Work> selectWork(CatalogState state) throws IOException {
     StandbyState standby = state.standby();
-    if (state.dropped()) {
+    if (state.dropped() && state.controls().hold() == null) {
       return selectDrop();
     }
     long syncPoint = standby.replica().limitSyncPoint(standby.watermark());
@@ -183,8 +185,7 @@ public final class StandbyApplier implements Closeable {
         && syncPoint > 0
         && (skipsLoads
             || (window.isEmpty() && Suspects.findUnrepairedDisproof(state).isEmpty())
-            || (!standby.hasPendingStep()
-                && window.filter(newest -> newest.to() <= syncPoint).isPresent()))) {
+            || window.filter(newest -> isCopyPreferred(state, syncPoint, newest)).isPresent())) {
       return Optional.of(() -> promoteCopy(standby, standby.watermark()));
     }
     return (standby.promotionRequested()
@@ -192,6 +193,16 @@ public final class StandbyApplier implements Closeable {
             : Chains.findLiveChain(state).filter(chain -> !chain.lacksProof()).isEmpty())
         ? Optional.empty()
         : Optional.of(() -> loader.startBaseline(standby));
+  }
+
+  /**
+   * A load of an older cut would delete the only copy of the later writes. Only a suspect copy is
+   * worth less. At the same cut, a load removes what an abandoned step has applied.
+   */
+  private static boolean isCopyPreferred(CatalogState state, long syncPoint, Window newest) {
+    return state.standby().hasPendingStep()
+        ? newest.to() < syncPoint && Suspects.findUnrepairedDisproof(state).isEmpty()
+        : newest.to() <= syncPoint;
   }
 
   private Optional<Work> selectLogWork(CatalogState state, boolean skipsLoads) throws IOException {

@@ -6,6 +6,7 @@ import dev.tallow.operations.monitor.AlertSource;
 import dev.tallow.operations.status.RemoteReporter;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.full.FullProgressReader;
+import dev.tallow.remote.standby.Predecessors;
 import dev.tallow.rpc.api.AccessControl;
 import dev.tallow.rpc.api.ApiServer;
 import dev.tallow.rpc.api.HttpSiteReader;
@@ -51,7 +52,13 @@ public final class ServerApi {
                 settings,
                 context.clock())
             .listRoutes());
-    routes.addAll(new StandbyRoutes(repository, context.clock(), context.site()).listRoutes());
+    routes.addAll(
+        new StandbyRoutes(
+                repository,
+                context.clock(),
+                context.site(),
+                new Predecessors(repository, context.storage()))
+            .listRoutes());
     routes.addAll(MonitoringRoutes.start(context, reporter).listRoutes());
     routes.addAll(DashboardRoutes.listRoutes());
     routes.addAll(recoveryRoutes);

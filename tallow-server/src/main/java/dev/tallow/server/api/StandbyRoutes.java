@@ -14,6 +14,7 @@ import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.catalog.Window;
+import dev.tallow.remote.standby.Predecessors;
 import dev.tallow.remote.standby.StandbyControl;
 import dev.tallow.remote.standby.StandbyStatus;
 import dev.tallow.rpc.api.ApiRequest;
@@ -24,7 +25,8 @@ import java.time.InstantSource;
 import java.util.List;
 
 /** Promotes standby copies. The request is idempotent, so a client polls by repeating it. */
-record StandbyRoutes(Repository catalog, InstantSource clock, HBaseSite site) {
+record StandbyRoutes(
+    Repository catalog, InstantSource clock, HBaseSite site, Predecessors predecessors) {
   List<Route> listRoutes() {
     return List.of(
         Route.ofPost(
@@ -40,7 +42,7 @@ record StandbyRoutes(Repository catalog, InstantSource clock, HBaseSite site) {
   }
 
   private Promotion requestPromotion(ApiRequest request) throws IOException {
-    TenantId tenant = requireTenant(catalog, request);
+    TenantId tenant = predecessors.selectTenantToPromote(requireTenant(catalog, request));
     TenantCatalog tenantCatalog = catalog.open(tenant);
     Branches branches = new Branches(catalog);
     CatalogState state = tenantCatalog.refresh();

@@ -102,15 +102,26 @@ record RecoveryRoutes(
   private RecoveryViews.Hold setHold(ApiRequest request, Controls.@Nullable Hold hold)
       throws IOException {
     List<TenantId> tenants = listIds(request.findParameter("tenant"));
+    List<String> changedIds = new ArrayList<>(setHolds(tenants, hold));
+    // A concurrent promotion may have copied the origin's previous hold to its branch.
+    List<TenantId> newTenants = new ArrayList<>(listIds(request.findParameter("tenant")));
+    newTenants.removeAll(tenants);
+    changedIds.addAll(setHolds(newTenants, hold));
+    return new RecoveryViews.Hold(hold != null, changedIds);
+  }
+
+  private List<String> setHolds(List<TenantId> tenants, Controls.@Nullable Hold hold)
+      throws IOException {
     List<Callable<String>> calls = new ArrayList<>();
     for (TenantId tenant : tenants) {
       calls.add(
           () -> {
             repository.open(tenant).setHold(hold);
+            new Branches(repository).reconcileOrigin(tenant);
             return tenant.toString();
           });
     }
-    return new RecoveryViews.Hold(hold != null, IoFutures.callAll(calls, holdExecutor));
+    return IoFutures.callAll(calls, holdExecutor);
   }
 
   private RecoveryViews.Erasure eraseTenant(ApiRequest request)

@@ -6,6 +6,7 @@ import dev.tallow.common.work.KeyedJob;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.remote.catalog.CompletedSteps;
 import dev.tallow.remote.standby.JobWorkers;
+import dev.tallow.remote.standby.Predecessors;
 import dev.tallow.remote.standby.StandbyApplier;
 import dev.tallow.remote.standby.StandbyContext;
 import dev.tallow.remote.standby.StandbyControl;
@@ -113,7 +114,7 @@ public final class StandbyService implements Closeable {
     applier.close();
   }
 
-  /** Whether the namespace holds the promoted copy of another id with the same name. */
+  /** Whether the namespace holds a promoted or protected copy of another id with the same name. */
   private boolean isShadowed(TenantId tenant) throws IOException {
     for (TenantId other : context.catalog().listTenants()) {
       if (other.name().equals(tenant.name())
@@ -121,7 +122,7 @@ public final class StandbyService implements Closeable {
         return true;
       }
     }
-    return false;
+    return new Predecessors(context.catalog(), context.storage()).blockStandby(tenant);
   }
 
   private StandbyContext createContext(TenantId tenant) {

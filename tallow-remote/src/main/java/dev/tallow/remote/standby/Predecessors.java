@@ -1,0 +1,103 @@
+package dev.tallow.remote.standby;
+
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.Storage;
+import dev.tallow.remote.catalog.Catalog;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.image.TenantImage;
+import dev.tallow.remote.image.TenantImages;
+import java.io.IOException;
+import java.util.Optional;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Protects the standby copy of a namespace's earlier id. All ids of a name share one namespace at
+ * the standby, so a later id's first baseline deletes that copy.
+ */
+public record Predecessors(Catalog catalog, Storage storage) {
+  /** An earlier id whose copy must stay. */
+  private record Predecessor(TenantId tenant, CatalogState state) {
+    String describeConflict() {
+      return state.controls().hold() != null
+          ? "the standby keeps the copy of %s, which is on hold; 'tallow release %s' lets the new namespace replace it"
+              .formatted(tenant, tenant.name())
+          : "the standby keeps the copy of %s, which the source lost without a drop; run 'tallow standby promote %s' before the new namespace gets a table"
+              .formatted(tenant, tenant.name());
+    }
+  }
+
+  /** Returns whether the applier of {@code tenant} must wait, and records why as its error. */
+  public boolean blockStandby(TenantId tenant) throws IOException {
+    String conflict = findPredecessor(tenant).map(Predecessor::describeConflict).orElse(null);
+    if (conflict != null && !conflict.equals(catalog.open(tenant).getState().standby().error())) {
+      catalog.open(tenant).updateStandby(standby -> standby.withError(conflict));
+    }
+    return conflict != null;
+  }
+
+  /**
+   * Returns the id whose copy the standby has for the name of {@code tenant}.
+   *
+   * @throws RefusedException if that id is dropped and on hold
+   */
+  public TenantId selectTenantToPromote(TenantId tenant) throws IOException {
+    Predecessor predecessor = findPredecessor(tenant).orElse(null);
+    if (predecessor != null && predecessor.state().dropped()) {
+      throw new RefusedException(predecessor.describeConflict());
+    }
+    return predecessor == null ? tenant : predecessor.tenant();
+  }
+
+  private Optional<Predecessor> findPredecessor(TenantId tenant) throws IOException {
+    Predecessor newest = null;
+    for (TenantId other : catalog.listTenants()) {
+      if (other.name().equals(tenant.name()) && other.incarnation() < tenant.incarnation()) {
+        try {
+          CatalogState state = catalog.open(other).getRecent();
+          if (isProtected(state, catalog.open(tenant))) {
+            newest = new Predecessor(other, state);
+          }
+        } catch (CorruptObjectException e) {
+          LoggerFactory.getLogger(Predecessors.class)
+              .debug("cannot tell whether {} has a standby copy: {}", other, e.getMessage());
+        }
+      }
+    }
+    return Optional.ofNullable(newest);
+  }
+
+  private boolean isProtected(CatalogState earlier, TenantCatalog successor) throws IOException {
+    StandbyState copy = earlier.standby();
+    if (copy.watermark() == 0 || earlier.controls().failover() != null) {
+      return false;
+    }
+    CatalogState later = successor.getRecent();
+    if (later.standby().watermark() > 0 || later.standby().isFinal()) {
+      return false;
+    }
+    if (!earlier.dropped() && copy.promotionRequested()) {
+      return true;
+    }
+    return !copy.isFinal()
+        && (earlier.controls().hold() != null
+            || (!earlier.dropped()
+                && !copy.replica().tables().isEmpty()
+                && !hasRestorableTable(successor, later)));
+  }
+
+  private boolean hasRestorableTable(TenantCatalog tenant, CatalogState state) throws IOException {
+    if (Chains.findNewestWindow(state).isEmpty()) {
+      return false;
+    }
+    try (TenantImage image =
+        TenantImages.open(
+            storage, tenant, Chains.planLatest(tenant.getTenant(), state), Runnable::run)) {
+      return !image.getTables().isEmpty();
+    }
+  }
+}

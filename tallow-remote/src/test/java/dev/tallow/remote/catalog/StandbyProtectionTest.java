@@ -1,0 +1,254 @@
+package dev.tallow.remote.catalog;
+
+import static dev.tallow.remote.catalog.RepositoryFixture.TABLE;
+import static dev.tallow.remote.catalog.RepositoryFixture.TENANT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.model.TimedOperation;
+import dev.tallow.remote.catalog.StandbyState.Phase;
+import dev.tallow.remote.standby.JobRecords;
+import dev.tallow.remote.standby.JobWorker;
+import dev.tallow.remote.standby.Predecessors;
+import dev.tallow.remote.standby.StandbyApplier;
+import dev.tallow.remote.standby.StandbyCluster;
+import dev.tallow.remote.standby.StandbyContext;
+import dev.tallow.remote.standby.StandbyControl;
+import dev.tallow.remote.standby.StandbyReplica;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What may replace or delete a standby copy, decided against a cluster that records its calls. */
+class StandbyProtectionTest {
+  private static final TenantId SUCCESSOR = new TenantId(TENANT.name(), 2);
+  private static final StandbyState.Replica CONTENT =
+      StandbyState.Replica.NONE.withTables(Map.of(TABLE, true));
+
+  private final List<String> replicaCalls = new ArrayList<>();
+  private RepositoryFixture fixture;
+  private Predecessors predecessors;
+  private long syncPoint;
+  private long fencedEpoch = 1;
+
+  @BeforeEach
+  void createCopy(@TempDir Path directory) throws IOException {
+    fixture = new RepositoryFixture(directory);
+    predecessors = new Predecessors(fixture.repository, fixture.storage);
+    syncPoint = fixture.completeFull().requireCut();
+    setStandby(Phase.FOLLOWING, syncPoint, syncPoint);
+  }
+
+  @Test
+  void promotionKeepsACopyThatIsNewerThanEveryCutDespiteAnAbandonedStep() throws Exception {
+    fixture.appendGap();
+    long newerSyncPoint = fixture.appendRow();
+    setStandby(Phase.NEEDS_BASELINE, newerSyncPoint, fixture.appendRow());
+    StandbyControl.requestPromotion(fixture.catalog);
+
+    runApplierOnce();
+
+    assertThat(getStandby().phase()).isEqualTo(Phase.PROMOTED);
+    assertThat(getStandby().watermark()).isEqualTo(newerSyncPoint);
+    assertThat(replicaCalls).contains("promote").doesNotContain("dropTable");
+  }
+
+  @Test
+  void promotionReloadsTheCutOfTheSyncPointAfterAnAbandonedStep() throws Exception {
+    setStandby(Phase.NEEDS_BASELINE, syncPoint, fixture.appendGap());
+    StandbyControl.requestPromotion(fixture.catalog);
+
+    runApplierOnce();
+
+    assertThat(getStandby().phase()).isEqualTo(Phase.BASELINING);
+  }
+
+  @Test
+  void holdPreventsTheReloadAfterAnAbandonedStep() throws Exception {
+    setStandby(Phase.NEEDS_BASELINE, syncPoint, fixture.appendRow());
+    holdTenant();
+
+    runApplierOnce();
+    assertThat(getStandby().phase()).isEqualTo(Phase.NEEDS_BASELINE);
+
+    fixture.repository.open(TENANT).setHold(null);
+    runApplierOnce();
+    assertThat(getStandby().phase()).isEqualTo(Phase.BASELINING);
+  }
+
+  @Test
+  void dropKeepsAHeldCopyAndEndsItsPendingStep() throws Exception {
+    long target = fixture.time.addAndGet(1_000);
+    appendOperation(new Operation.DefineNamespace(NamespaceSettings.DEFAULT));
+    setStandby(Phase.FOLLOWING, syncPoint, target);
+    holdTenant();
+    dropNamespace();
+
+    runApplierOnce();
+    runApplierOnce();
+    assertThat(replicaCalls).doesNotContain("dropNamespace");
+    assertThat(getStandby().watermark()).isEqualTo(target);
+
+    fixture.repository.open(TENANT).setHold(null);
+    runApplierOnce();
+    assertThat(replicaCalls).contains("dropNamespace");
+  }
+
+  @Test
+  void recreatedNamespaceWaitsForTheReleaseOfAHeldCopy() throws IOException {
+    holdTenant();
+    dropNamespace();
+    createEmptySuccessor();
+
+    assertThat(predecessors.blockStandby(SUCCESSOR)).isTrue();
+    assertThat(fixture.repository.open(SUCCESSOR).refresh().standby().error()).contains("on hold");
+    assertThatThrownBy(() -> predecessors.selectTenantToPromote(SUCCESSOR))
+        .hasMessageContaining("on hold");
+
+    fixture.repository.open(TENANT).setHold(null);
+    assertThat(predecessors.blockStandby(SUCCESSOR)).isFalse();
+    assertThat(predecessors.selectTenantToPromote(SUCCESSOR)).isEqualTo(SUCCESSOR);
+  }
+
+  @Test
+  void emptyNamespaceOfARebuiltSourceLeavesTheCopyToBePromoted() throws Exception {
+    createEmptySuccessor();
+
+    assertThat(predecessors.blockStandby(TENANT)).isFalse();
+    assertThat(predecessors.blockStandby(SUCCESSOR)).isTrue();
+    assertThat(predecessors.selectTenantToPromote(SUCCESSOR)).isEqualTo(TENANT);
+
+    StandbyControl.requestPromotion(fixture.catalog);
+    runApplierOnce();
+    assertThat(getStandby().phase()).isEqualTo(Phase.PROMOTED);
+    assertThat(predecessors.selectTenantToPromote(SUCCESSOR)).isEqualTo(TENANT);
+  }
+
+  @Test
+  void promotedCopyInheritsTheHold() throws IOException {
+    holdTenant();
+    setStandby(Phase.PROMOTED, syncPoint, syncPoint);
+    Branches branches = new Branches(fixture.repository);
+    branches.reconcileOrigin(TENANT);
+    TenantId branch = fixture.repository.findTenant(TENANT.name()).orElseThrow();
+
+    assertThat(branch).isNotEqualTo(TENANT);
+    assertThatThrownBy(() -> branches.requestFailback(branch)).hasMessageContaining("on hold");
+  }
+
+  private StandbyState getStandby() throws IOException {
+    return fixture.catalog.refresh().standby();
+  }
+
+  private void setStandby(Phase phase, long watermark, long target) throws IOException {
+    fixture.catalog.updateStandby(
+        state -> new StandbyState(phase, 1, watermark, target, CONTENT, false, false, null, null));
+  }
+
+  private void holdTenant() throws IOException {
+    fixture.repository.open(TENANT).setHold(new Controls.Hold(fixture.time.get(), "test"));
+  }
+
+  private void dropNamespace() throws IOException {
+    fixture.time.addAndGet(1_000);
+    appendOperation(new Operation.DropNamespace());
+  }
+
+  /** Extends the log to the present time, with {@code operation} at its end. */
+  private void appendOperation(Operation operation) throws IOException {
+    TenantCatalog catalog = fixture.catalog;
+    long to = fixture.time.get();
+    catalog.appendSegments(
+        List.of(
+            new Segment(
+                catalog.refresh().logEnd(),
+                to,
+                List.of(),
+                List.of(new TimedOperation(to, operation)),
+                null)),
+        0);
+  }
+
+  private void createEmptySuccessor() throws IOException {
+    TenantCatalog catalog = fixture.repository.open(SUCCESSOR);
+    String id = catalog.startFull(Backup.Reason.OPERATOR, false).id();
+    long cut = fixture.time.addAndGet(1_000);
+    catalog.appendSegments(List.of(Segment.ofIdle(0, cut)), 0);
+    Backup.Stored stored = new Backup.Stored("manifest", cut, cut);
+    fixture.writeManifest(SUCCESSOR, id, stored);
+    catalog.storeFull(id, stored, 1, 1);
+    assertThat(Chains.findNewestWindow(catalog.refresh())).isPresent();
+    fixture.repository.refreshTenants();
+  }
+
+  private void runApplierOnce() throws IOException, InterruptedException {
+    StandbyContext context =
+        new StandbyContext(
+            fixture.catalog,
+            fixture.storage,
+            createCluster(),
+            () -> new Settings(Map.of()),
+            fixture.clock,
+            RepositoryFixture.ONLY_SERVER,
+            Runnable::run,
+            Runnable::run);
+    try (StandbyApplier applier =
+        new StandbyApplier(new JobWorker(context), (tenant, step) -> false)) {
+      applier.runOnce();
+    }
+  }
+
+  private StandbyCluster createCluster() {
+    StandbyCluster.Holder holder =
+        new StandbyCluster.Holder(
+            TENANT.incarnation(),
+            fencedEpoch,
+            false,
+            Set.of(TABLE),
+            Long.MAX_VALUE,
+            StandbyCluster.Target.NONE);
+    return Reflection.newProxy(
+        StandbyCluster.class,
+        (proxy, method, arguments) ->
+            switch (method.getName()) {
+              case "inspect" -> Optional.of(holder);
+              case "claim" -> claimReplica((long) arguments[1]);
+              case "openJob" -> createJobRecords();
+              default -> throw new UnsupportedOperationException(method.getName());
+            });
+  }
+
+  private StandbyReplica claimReplica(long epoch) {
+    fencedEpoch = epoch;
+    return Reflection.newProxy(
+        StandbyReplica.class,
+        (proxy, method, arguments) -> {
+          replicaCalls.add(method.getName());
+          return method.getName().equals("listTables") ? Set.of(TABLE) : null;
+        });
+  }
+
+  private static JobRecords createJobRecords() {
+    return Reflection.newProxy(
+        JobRecords.class,
+        (proxy, method, arguments) ->
+            switch (method.getName()) {
+              case "readAll" -> Map.of();
+              case "compareAndSet" -> true;
+              default -> null;
+            });
+  }
+}
