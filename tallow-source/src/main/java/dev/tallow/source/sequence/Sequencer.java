@@ -273,14 +273,18 @@ public final class Sequencer implements CaptureClock {
       return false;
     }
     long sealedTo = queue.getState().sealedTo();
-    boolean droppedLater =
-        timeline.hasContentAfter(sealedTo)
-            && timeline.findDropTime(sealedTo, Long.MAX_VALUE).isPresent();
+    OptionalLong dropTime = timeline.findDropTime(sealedTo, Long.MAX_VALUE);
+    boolean droppedLater = timeline.hasContentAfter(sealedTo) && dropTime.isPresent();
     boolean mayExist = namespaces.contains(tenant) || !timeline.listSlices().isEmpty();
     // A listing from before the drop was sealed would bring the namespace back.
     return (droppedLater || (mayExist && source.hasTenant(tenant)))
         && queue.refresh().sealedTo() == sealedTo
-        && queue.register(droppedLater ? OptionalLong.empty() : identity.findIncarnation()).tenant()
+        && queue
+                .register(
+                    droppedLater
+                        ? identity.findPredecessorIncarnation(dropTime.getAsLong())
+                        : identity.findIncarnation())
+                .tenant()
             != null;
   }
 

@@ -44,6 +44,16 @@ final class TenantIdentity {
     return findIncarnation(source, name);
   }
 
+  /**
+   * Returns an incarnation for a namespace that was dropped at {@code dropTime}, if its successor
+   * already has one, as after an older spool. It is the lower one, so the successor keeps its id.
+   */
+  OptionalLong findPredecessorIncarnation(long dropTime) throws IOException {
+    return findIncarnation().orElse(0) >= dropTime
+        ? OptionalLong.of(dropTime - 1)
+        : OptionalLong.empty();
+  }
+
   static OptionalLong findIncarnation(WalSource source, String name) throws IOException {
     OptionalLong namespaceId = source.findNamespaceId(name);
     return namespaceId.isEmpty()

@@ -400,11 +400,15 @@ final class SimulatedCluster {
     }
   }
 
-  void recreateNamespace(String name) {
+  void dropNamespace(String name) {
     scheduler.count("namespace drop");
     clearTable(tables.get(name), new Operation.DropTable(NamespaceHistory.TABLE));
     journal(name, null, new Operation.DropNamespace());
     tables.remove(name);
+  }
+
+  void recreateNamespace(String name) {
+    dropNamespace(name);
     scheduler.schedule(scheduler.drawMillis(3), () -> createNamespace(name));
   }
 }

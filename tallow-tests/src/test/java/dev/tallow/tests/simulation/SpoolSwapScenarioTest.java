@@ -2,6 +2,7 @@ package dev.tallow.tests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallow.common.model.TenantId;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.remote.catalog.Chains;
@@ -13,10 +14,12 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A tenant's mode or id changes, and a copy from before that replaces the spool. */
 @ExtendWith(SimulationLogging.class)
@@ -71,6 +74,57 @@ class SpoolSwapScenarioTest {
             });
 
     assertThat(counts).containsKeys("namespace drop", "old spool");
+  }
+
+  @Test
+  void recreatedNamespaceKeepsItsIdAlthoughTheCopyHasAPredecessorWithoutOne() {
+    Simulation.run(
+        SCENARIO,
+        simulation -> {
+          Scheduler scheduler = simulation.scheduler;
+          SimulatedCluster cluster = simulation.cluster;
+          simulation.onceExcluded.addAll(cluster.listTenants());
+          scheduler.schedule(10_000, () -> simulation.stopAgents(12_000));
+          scheduler.schedule(11_000, () -> cluster.recreateNamespace(TENANT));
+          scheduler.schedule(16_000, () -> cluster.recreateNamespace(TENANT));
+          scheduler.schedule(21_000, simulation.spoolSwap::takeCopy);
+          scheduler.schedule(
+              40_000,
+              () -> {
+                TenantId expectedId = openQueue(simulation).refresh().tenant();
+                simulation.spoolSwap.swapStore(cluster::restoreServerRecords);
+                scheduler.schedule(
+                    39_000,
+                    () -> {
+                      assertThat(openQueue(simulation).refresh().tenant()).isEqualTo(expectedId);
+                      assertThat(simulation.repository.findTenant(TENANT)).contains(expectedId);
+                      assertMode(simulation, Mode.ACTIVE);
+                    });
+              });
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the spool knows which namespaces had a tenant id",
+      withExceptions = AssertionError.class)
+  void dropThatAnEmptiedSpoolLostEndsTheTenant() throws IOException {
+    AtomicReference<Simulation> finished = new AtomicReference<>();
+    Simulation.run(
+        SCENARIO,
+        simulation -> {
+          finished.set(simulation);
+          Scheduler scheduler = simulation.scheduler;
+          simulation.onceExcluded.addAll(simulation.cluster.listTenants());
+          scheduler.schedule(20_000, () -> simulation.stopAgents(5_000));
+          scheduler.schedule(21_000, () -> simulation.cluster.dropNamespace(TENANT));
+          scheduler.schedule(
+              22_000,
+              () -> simulation.spoolSwap.swapStore(simulation.cluster::restoreServerRecords));
+        });
+
+    TenantId tenant = finished.get().repository.findTenant(TENANT).orElseThrow();
+    assertThat(finished.get().peekCatalog(tenant).dropped()).as("the drop is recorded").isTrue();
   }
 
   @Test
