@@ -10,7 +10,6 @@ import dev.tallow.common.work.Backoff;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -42,7 +41,7 @@ public final class ChainScheduler {
     if (new Branches(repository).isBeingReplaced(catalog.getState())) {
       return;
     }
-    boolean hasSuccessor = hasSuccessor(tenant);
+    boolean hasSuccessor = repository.hasSuccessor(tenant);
     catalog.commitIfDue(
         update -> {
           if (hasSuccessor) {
@@ -51,25 +50,6 @@ public final class ChainScheduler {
             addDueChanges(catalog, update);
           }
         });
-  }
-
-  /**
-   * Whether the source ships the namespace under a later id. The log of {@code tenant} has then
-   * ended, even if an older copy of the repository or the spool has lost its drop.
-   */
-  private boolean hasSuccessor(TenantId tenant) throws IOException {
-    List<TenantId> tenants = repository.listTenants();
-    int index = Collections.binarySearch(tenants, tenant);
-    for (TenantId later : tenants.subList(index < 0 ? -index - 1 : index + 1, tenants.size())) {
-      if (!later.name().equals(tenant.name())) {
-        break;
-      }
-      CatalogState state = repository.open(later).getState();
-      if (state.logEnd() > 0 && state.controls().failover() == null) {
-        return repository.findControls(tenant).failover() == null;
-      }
-    }
-    return false;
   }
 
   private static void cancelRunningFull(CatalogUpdate update) {

@@ -39,7 +39,8 @@ public final class Eraser {
 
   /** Throws {@link RefusedException} unless the tenant has departed and nothing retains it. */
   public static void checkErasable(
-      TenantId tenant, CatalogState state, Settings settings, long now) {
+      Repository repository, TenantId tenant, CatalogState state, Settings settings, long now)
+      throws IOException {
     Controls controls = state.controls();
     controls.requireNoHold(tenant, "erasing it");
     if (controls.isActiveBranch() || controls.findOpenDivergence().isPresent()) {
@@ -47,7 +48,7 @@ public final class Eraser {
           "tenant %s is promoted; run 'tallow standby failback %1$s' first"
               .formatted(tenant.name()));
     }
-    if (controls.failover() == null && !state.dropped()) {
+    if (controls.failover() == null && !state.dropped() && !repository.hasSuccessor(tenant)) {
       throw new RefusedException(
           "tenant %s still has its namespace; drop it at the source, wait until 'tallow status %s' reports that, and repeat"
               .formatted(tenant, tenant.name()));

@@ -7,6 +7,7 @@ import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
 import java.io.IOException;
 import java.time.InstantSource;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +85,25 @@ public final class Repository implements Catalog {
       newest = controls.failover() == null && !finishedBranches.contains(tenant) ? tenant : newest;
     }
     return Optional.of(newest);
+  }
+
+  /**
+   * Whether the source ships the namespace under a later id. The log of {@code tenant} has then
+   * ended, even if an older copy of the repository or the spool has lost its drop.
+   */
+  public boolean hasSuccessor(TenantId tenant) throws IOException {
+    List<TenantId> tenants = listTenants();
+    int index = Collections.binarySearch(tenants, tenant);
+    for (TenantId later : tenants.subList(index < 0 ? -index - 1 : index + 1, tenants.size())) {
+      if (!later.name().equals(tenant.name())) {
+        break;
+      }
+      CatalogState state = open(later).getState();
+      if (state.logEnd() > 0 && state.controls().failover() == null) {
+        return findControls(tenant).failover() == null;
+      }
+    }
+    return false;
   }
 
   /** As {@link #listTenants}, with every tenant created before this call. */

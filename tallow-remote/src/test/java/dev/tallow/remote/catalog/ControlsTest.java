@@ -18,12 +18,15 @@ import dev.tallow.remote.standby.StandbyControl;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ControlsTest {
   private RepositoryFixture fixture;
@@ -96,11 +99,63 @@ class ControlsTest {
   }
 
   @Test
+  void idWithoutADropIsErasableOnceTheSourceShipsASuccessor() throws IOException {
+    Settings settings = new Settings(Map.of());
+    TenantId branch = promoteTenant();
+    fixture.catalog.updateControls(
+        controls -> controls.withDivergence(new Controls.Divergence(branch, 1, 2)));
+    long now = fixture.time.addAndGet(1_000);
+    assertThatThrownBy(
+            () ->
+                Eraser.checkErasable(
+                    fixture.repository, TENANT, fixture.catalog.refresh(), settings, now))
+        .hasMessageContaining("still has its namespace");
+
+    TenantId rebuilt = new TenantId(TENANT.name(), now);
+    fixture.repository.open(rebuilt).appendSegments(List.of(Segment.ofIdle(0, now)), 0);
+    fixture.repository.refreshTenants();
+
+    Eraser.checkErasable(fixture.repository, TENANT, fixture.catalog.refresh(), settings, now);
+    assertThatThrownBy(
+            () ->
+                Eraser.checkErasable(
+                    fixture.repository,
+                    rebuilt,
+                    fixture.repository.open(rebuilt).refresh(),
+                    settings,
+                    now))
+        .hasMessageContaining("still has its namespace");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a release does not name the hold request that it ends",
+      withExceptions = AssertionError.class)
+  void releaseThatWaitedAtAPausedServerDoesNotEndALaterHold() throws IOException {
+    TenantRepository tenant = fixture.repository.open(TENANT);
+    tenant.setHold(new Controls.Hold(fixture.time.get(), "first"));
+    long releaseTime = fixture.time.addAndGet(1_000);
+    Repository pausedServer =
+        new Repository(fixture.storage, InstantSource.fixed(Instant.ofEpochMilli(releaseTime)));
+    tenant.setHold(new Controls.Hold(fixture.time.addAndGet(15_000), "second"));
+
+    pausedServer.open(TENANT).setHold(null);
+
+    assertThat(tenant.refresh().controls().hold()).isNotNull();
+  }
+
+  @Test
   void erasureWaitsForTheDropAndTheMinimumRetention() throws IOException {
     long from = fixture.appendRow();
     Settings settings = new Settings(Map.of("repository.minimum-retention", "1m"));
     assertThatThrownBy(
-            () -> Eraser.checkErasable(TENANT, fixture.catalog.refresh(), settings, from + 120_000))
+            () ->
+                Eraser.checkErasable(
+                    fixture.repository,
+                    TENANT,
+                    fixture.catalog.refresh(),
+                    settings,
+                    from + 120_000))
         .hasMessageContaining("still has its namespace");
 
     fixture.catalog.appendSegments(
@@ -113,15 +168,22 @@ class ControlsTest {
                 null)),
         0);
     assertThatThrownBy(
-            () -> Eraser.checkErasable(TENANT, fixture.catalog.refresh(), settings, from + 30_000))
+            () ->
+                Eraser.checkErasable(
+                    fixture.repository, TENANT, fixture.catalog.refresh(), settings, from + 30_000))
         .hasMessageContaining("repository.minimum-retention");
-    Eraser.checkErasable(TENANT, fixture.catalog.refresh(), settings, from + 120_000);
+    Eraser.checkErasable(
+        fixture.repository, TENANT, fixture.catalog.refresh(), settings, from + 120_000);
 
     fixture.collect(settings.getTexts());
     assertThatThrownBy(
             () ->
                 Eraser.checkErasable(
-                    TENANT, fixture.catalog.refresh(), new Settings(Map.of()), from + 30_000))
+                    fixture.repository,
+                    TENANT,
+                    fixture.catalog.refresh(),
+                    new Settings(Map.of()),
+                    from + 30_000))
         .hasMessageContaining("repository.minimum-retention");
   }
 

@@ -169,8 +169,11 @@ class RepairTest {
     CatalogState verifying = fixture.catalog.pin("verify-1", Duration.ofDays(1));
     CatalogState restoring = fixture.catalog.pin("restore-1", Duration.ofDays(1));
 
-    Eraser.checkErasable(TENANT, verifying, settings, fixture.time.get());
-    assertThatThrownBy(() -> Eraser.checkErasable(TENANT, restoring, settings, fixture.time.get()))
+    Eraser.checkErasable(fixture.repository, TENANT, verifying, settings, fixture.time.get());
+    assertThatThrownBy(
+            () ->
+                Eraser.checkErasable(
+                    fixture.repository, TENANT, restoring, settings, fixture.time.get()))
         .hasMessageContaining("a restore or drill");
   }
 }

@@ -130,7 +130,8 @@ record RecoveryRoutes(
     int backupCount = 0;
     for (TenantId tenant : tenants) {
       CatalogState state = repository.open(tenant).refresh();
-      Eraser.checkErasable(tenant, state, context.settings().get(), context.clock().millis());
+      Eraser.checkErasable(
+          repository, tenant, state, context.settings().get(), context.clock().millis());
       backupCount +=
           (int)
               state.backups().stream()
