@@ -6,4 +6,4 @@
 - **Fix.** The new id begins with its origin's hold. `hold` and `release` also reach an id that a concurrent promotion creates. A tenant that was promoted before this fix needs `tallow hold` again.
 - **Cost.** Each `hold` and `release` lists the tenants twice.
 - **Test.** `StandbyProtectionTest.promotedCopyInheritsTheHold`. It failed without the fix.
-- **The tester's case** was not run again.
+- **The tester's case** passed on a cluster, in one run.

@@ -3,7 +3,7 @@
 - **Found by** an independent tester (a model), on a running cluster.
 - **Symptom.** The namespace lost its hold, and its backups were no longer listed under its name.
 - **Cause.** The spool's copy held a dropped predecessor without an id. It got an incarnation from the clock, greater than the one recorded for the present namespace, which was then not used.
-- **Fix.** If the present namespace has a recorded incarnation that follows the drop, the predecessor gets one from the time of its drop.
+- **Fix.** If the present namespace has a recorded incarnation, the predecessor gets a lower one. The drop's time cannot serve, because a repeated capture gives it a later one.
 - **Cost.** The dropped predecessor may appear under two ids.
 - **Test.** `SpoolSwapScenarioTest.recreatedNamespaceKeepsItsIdAlthoughTheCopyHasAPredecessorWithoutOne`. It failed without the fix.
 - **The tester's case** was not run again.

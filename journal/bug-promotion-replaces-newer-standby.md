@@ -6,4 +6,4 @@
 - **Fix.** A promotion keeps a copy that is newer than every restorable cut, unless an unrepaired mismatch makes it suspect. A hold ignores a pending step that only a baseline could end.
 - **Cost.** The promoted copy may also hold a part of the abandoned step, as with `--keep-copy`.
 - **Test.** `StandbyProtectionTest.promotionKeepsACopyThatIsNewerThanEveryCutDespiteAnAbandonedStep`, and `holdPreventsTheReloadAfterAnAbandonedStep` for the hold. It failed without the fix.
-- **The tester's case** was not run again.
+- **The tester's case** passed on a cluster, in one run.

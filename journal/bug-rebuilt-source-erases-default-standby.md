@@ -6,4 +6,4 @@
 - **Fix.** A new id without a table does not replace such a copy, and a promotion by name takes that copy. **Still open:** a table that is created in the rebuilt namespace before the promotion lets the new id replace the copy, unless it is on hold. The earlier id's backups stay.
 - **Cost.** The empty namespace has no sync point meanwhile.
 - **Test.** `StandbyProtectionTest.emptyNamespaceOfARebuiltSourceLeavesTheCopyToBePromoted`. It failed without the fix.
-- **The tester's case** was not run again.
+- **The tester's case** passed on a cluster, in one run.

@@ -6,4 +6,4 @@
 - **Fix.** `Predecessors` makes the new id's standby wait, with an error that names the hold, and refuses its promotion.
 - **Cost.** The new tenant has backups but no standby until the release.
 - **Test.** `StandbyProtectionTest.recreatedNamespaceWaitsForTheReleaseOfAHeldCopy`. It failed without the fix.
-- **The tester's case** was not run again.
+- **The tester's case** passed on a cluster, in one run.

@@ -273,8 +273,9 @@ public final class Sequencer implements CaptureClock {
       return false;
     }
     long sealedTo = queue.getState().sealedTo();
-    OptionalLong dropTime = timeline.findDropTime(sealedTo, Long.MAX_VALUE);
-    boolean droppedLater = timeline.hasContentAfter(sealedTo) && dropTime.isPresent();
+    boolean droppedLater =
+        timeline.hasContentAfter(sealedTo)
+            && timeline.findDropTime(sealedTo, Long.MAX_VALUE).isPresent();
     boolean mayExist = namespaces.contains(tenant) || !timeline.listSlices().isEmpty();
     // A listing from before the drop was sealed would bring the namespace back.
     return (droppedLater || (mayExist && source.hasTenant(tenant)))
@@ -282,7 +283,7 @@ public final class Sequencer implements CaptureClock {
         && queue
                 .register(
                     droppedLater
-                        ? identity.findPredecessorIncarnation(dropTime.getAsLong())
+                        ? identity.findPredecessorIncarnation(queue.getState().lastIncarnation())
                         : identity.findIncarnation())
                 .tenant()
             != null;

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * the namespace has a later id by then, the spool has lost the drop, and the queue gets one.
  */
 final class TenantIdentity {
+  private static final int MAX_PREDECESSOR_COUNT = 1000;
   private static final Gap LOST_DROP =
       new Gap(Gap.Cause.CAPTURE_LOSS, "an older copy of the spool lacks the namespace's drop");
 
@@ -45,13 +46,14 @@ final class TenantIdentity {
   }
 
   /**
-   * Returns an incarnation for a namespace that was dropped at {@code dropTime}, if its successor
-   * already has one, as after an older spool. It is the lower one, so the successor keeps its id.
+   * Returns an incarnation for a dropped namespace whose successor already has one, as after an
+   * older spool. It lies between {@code lastIncarnation} and that one, so the successor keeps its
+   * id.
    */
-  OptionalLong findPredecessorIncarnation(long dropTime) throws IOException {
-    return findIncarnation().orElse(0) >= dropTime
-        ? OptionalLong.of(dropTime - 1)
-        : OptionalLong.empty();
+  OptionalLong findPredecessorIncarnation(long lastIncarnation) throws IOException {
+    long successor = findIncarnation().orElse(0);
+    long incarnation = Math.max(lastIncarnation + 1, successor - MAX_PREDECESSOR_COUNT);
+    return incarnation < successor ? OptionalLong.of(incarnation) : OptionalLong.empty();
   }
 
   static OptionalLong findIncarnation(WalSource source, String name) throws IOException {
