@@ -6,4 +6,4 @@
 - **Fix.** Under a hold the applier ends the step and stops. The drop follows the release.
 - **Cost.** None.
 - **Test.** `StandbyProtectionTest.dropKeepsAHeldCopyAndEndsItsPendingStep`. It failed without the fix.
-- **The tester's case** was not run again.
+- **The tester's case** passed on a cluster, in one run.
