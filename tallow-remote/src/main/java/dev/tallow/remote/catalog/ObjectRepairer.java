@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,9 +27,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rewrites damaged objects of fulls. A lost run is encoded again from the same rows of another
- * full, and is accepted only with the size and checksum of the original. The object keeps its name
- * and its offsets, so no index changes, and a repeated or delayed repair writes the same runs.
+ * Rewrites damaged objects of fulls. A lost run is copied, or encoded again from the same rows,
+ * from another full, and is accepted only with the size and checksum of the original. The object
+ * keeps its name and its offsets, so no index changes, and a repeated or delayed repair writes the
+ * same runs.
  */
 final class ObjectRepairer {
   private static final Logger LOG = LoggerFactory.getLogger(ObjectRepairer.class);
@@ -71,19 +73,26 @@ final class ObjectRepairer {
       catalog.reportDamage(path, "a run in it is missing or fails its checksum");
     }
     ObjectRepairer repairer = new ObjectRepairer(catalog);
-    Map<String, Map<Long, UsedRun>> runsByPath;
-    try {
-      for (Backup full : StoredChunks.listFulls(catalog.refresh())) {
-        repairer.fulls.add(StoredChunks.readManifest(catalog, full));
+    Map<String, Map<Long, UsedRun>> runsByPath = new TreeMap<>();
+    Set<String> blockedPaths = new HashSet<>();
+    for (Backup full : StoredChunks.listFulls(catalog.refresh())) {
+      try {
+        StoredChunks chunks = StoredChunks.readManifest(catalog, full);
+        repairer.fulls.add(chunks);
+        addUsedRuns(chunks, paths, runsByPath);
+      } catch (FileNotFoundException | CorruptObjectException e) {
+        for (String path : paths) {
+          if (mayUseObject(catalog, full, path) && blockedPaths.add(path)) {
+            LOG.warn(
+                "object {} is not repaired, because the runs that full {} uses are unknown: {}",
+                path,
+                full.id(),
+                e.toString());
+          }
+        }
       }
-      runsByPath = repairer.listUsedRuns(paths);
-    } catch (FileNotFoundException | CorruptObjectException e) {
-      LOG.warn(
-          "no object of {} is repaired, because the used runs are unknown: {}",
-          catalog.getTenant(),
-          e.toString());
-      return false;
     }
+    runsByPath.keySet().removeAll(blockedPaths);
     boolean repaired = false;
     for (Map.Entry<String, Map<Long, UsedRun>> object : runsByPath.entrySet()) {
       repaired |= repairer.tryRewriteObject(object.getKey(), object.getValue().values());
@@ -91,26 +100,29 @@ final class ObjectRepairer {
     return repaired;
   }
 
-  /** Returns the runs that any full uses in each of {@code paths}, by offset. */
-  private Map<String, Map<Long, UsedRun>> listUsedRuns(Set<String> paths) throws IOException {
-    Map<String, Map<Long, UsedRun>> runsByPath = new TreeMap<>();
-    for (StoredChunks full : fulls) {
-      full.visitChunks(
-          (table, chunk) -> {
-            for (ObjectRef run : chunk.runs()) {
-              String path = full.resolveDirectory(chunk) + "/" + run.name();
-              if (paths.contains(path)) {
-                runsByPath
-                    .computeIfAbsent(path, key -> new TreeMap<>())
-                    .merge(
-                        chunk.getOffset(),
-                        new UsedRun(run, Math.toIntExact(chunk.getOffset()), table, chunk.range()),
-                        UsedRun::extendKeys);
-              }
+  private static boolean mayUseObject(TenantRepository catalog, Backup full, String path) {
+    return path.startsWith(catalog.getFullDirectory(full.id()) + "/")
+        || SharedObjects.mayUse(full, path.substring(catalog.getDirectory().length() + 1));
+  }
+
+  /** Adds the runs that {@code full} uses in each of {@code paths}, by offset. */
+  private static void addUsedRuns(
+      StoredChunks full, Set<String> paths, Map<String, Map<Long, UsedRun>> runsByPath)
+      throws IOException {
+    full.visitChunks(
+        (table, chunk) -> {
+          for (ObjectRef run : chunk.runs()) {
+            String path = full.resolveDirectory(chunk) + "/" + run.name();
+            if (paths.contains(path)) {
+              runsByPath
+                  .computeIfAbsent(path, key -> new TreeMap<>())
+                  .merge(
+                      chunk.getOffset(),
+                      new UsedRun(run, Math.toIntExact(chunk.getOffset()), table, chunk.range()),
+                      UsedRun::extendKeys);
             }
-          });
-    }
-    return runsByPath;
+          }
+        });
   }
 
   private boolean tryRewriteObject(String path, Collection<UsedRun> runs) throws IOException {
@@ -147,12 +159,30 @@ final class ObjectRepairer {
 
     for (StoredChunks full : fulls) {
       try {
+        Optional<byte[]> stored = findEqualRun(full, run);
+        if (stored.isPresent()) {
+          return stored;
+        }
         byte[] content = Rows.encode(format, run.table(), readCells(full, run)).content();
         if (run.matches(content)) {
           return Optional.of(content);
         }
       } catch (FileNotFoundException | CorruptObjectException e) {
         LOG.debug("{} has no intact copy of rows {}", full.indexes().directory(), run.keys(), e);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The current encoder does not reproduce every run of an earlier release. */
+  private Optional<byte[]> findEqualRun(StoredChunks full, UsedRun run) throws IOException {
+    for (Chunk chunk : full.listChunks(run.table(), run.keys())) {
+      for (ObjectRef copy : chunk.runs()) {
+        if (copy.size() == run.getSize() && copy.checksum() == run.reference().checksum()) {
+          UsedRun equal =
+              new UsedRun(copy, Math.toIntExact(chunk.getOffset()), run.table(), chunk.range());
+          return readIntactRun(full.resolveDirectory(chunk) + "/" + copy.name(), equal);
+        }
       }
     }
     return Optional.empty();
