@@ -1,7 +1,10 @@
 package dev.tallow.common.crypto;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.reflect.Reflection;
 import dev.tallow.common.model.TenantId;
@@ -17,11 +20,13 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EncryptedObjectStoreTest {
   private static final String NAME = "tenants/acme@1/log/part";
@@ -246,5 +251,35 @@ class EncryptedObjectStoreTest {
     server.publishKeys("backup1", masterKeys);
 
     assertThat(server.listServersLackingFirst(MasterKeys.generate())).containsExactly("backup1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a key that is stored after its master key was retired cannot be unwrapped",
+      withExceptions = AssertionError.class)
+  void tenantWhoseKeyIsCreatedDuringARetirementCanWrite() throws IOException {
+    open(masterKeys).create("tenants/other@1/a", SECRET);
+    MasterKeys rotated = MasterKeys.generate().concat(masterKeys);
+    AtomicReference<MasterKeys> keyFile = new AtomicReference<>(rotated);
+    AtomicBoolean hasRetired = new AtomicBoolean();
+    ObjectStore keyFiles =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("create") && !hasRetired.getAndSet(true)) {
+                new KeyRing(files, () -> rotated).rewrapKeys();
+                keyFile.set(rotated.retainFirst());
+              }
+              try {
+                return method.invoke(files, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+    ObjectStore store = new EncryptedObjectStore(files, new KeyRing(keyFiles, keyFile::get));
+    Throwable firstFailure = catchThrowable(() -> store.create(NAME, SECRET));
+    checkState(hasRetired.get(), "no key was created: %s", firstFailure);
+
+    assertThatCode(() -> store.create(NAME + "-retry", SECRET)).doesNotThrowAnyException();
   }
 }

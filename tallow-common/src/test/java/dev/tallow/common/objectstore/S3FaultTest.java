@@ -1,7 +1,9 @@
 package dev.tallow.common.objectstore;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.Headers;
@@ -10,16 +12,21 @@ import com.sun.net.httpserver.HttpServer;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.store.ObjectStore;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The responses of a failing S3 server or network, which a real server cannot be made to give. */
 class S3FaultTest {
@@ -44,6 +51,10 @@ class S3FaultTest {
           }
         });
     server.start();
+    return connectStore(server.getAddress().getPort());
+  }
+
+  private ObjectStore connectStore(int port) throws IOException {
     Path credentials =
         Files.writeString(
             directory.resolve("credentials"),
@@ -53,7 +64,7 @@ class S3FaultTest {
         new Settings(
             Map.of(
                 "repository.s3.endpoint",
-                "http://127.0.0.1:" + server.getAddress().getPort(),
+                "http://127.0.0.1:" + port,
                 "repository.s3.region",
                 "us-east-1",
                 "repository.s3.credentials-file",
@@ -62,7 +73,9 @@ class S3FaultTest {
 
   @AfterEach
   void stopServer() {
-    server.stop(0);
+    if (server != null) {
+      server.stop(0);
+    }
   }
 
   private static HttpHandler sendBody(int status, String body) {
@@ -160,5 +173,25 @@ class S3FaultTest {
     ObjectStore store = openStore(sendBody(200, ""), sendBody(204, ""));
 
     assertThatThrownBy(() -> store.delete("keys/acme")).hasMessageContaining("no listing");
+  }
+
+  /** The limit of 40 s exceeds the client's read timeout of 30 s. */
+  @Test
+  @ExpectedToFail(
+      value = "a write to the connection has no timeout",
+      withExceptions = AssertionError.class)
+  void uploadThatTheServerStopsReadingIsRetried() throws IOException {
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+      listener.setSoTimeout(40_000);
+      ObjectStore store = connectStore(listener.getLocalPort());
+      Thread upload = new Thread(new FutureTask<>(() -> store.create("part", new byte[32 << 20])));
+      upload.setDaemon(true);
+      upload.start();
+      try (Socket stalled = listener.accept()) {
+        checkState(stalled.getInputStream().read() == 'P', "the request is no PUT");
+
+        assertThatCode(() -> listener.accept().close()).doesNotThrowAnyException();
+      }
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.tallow.remote.catalog;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +22,7 @@ import dev.tallow.common.store.Checksums;
 import dev.tallow.remote.image.NetSegmentProver;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -29,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NetSegmentsTest {
   private static final TenantId TENANT = RepositoryFixture.TENANT;
@@ -255,5 +258,28 @@ class NetSegmentsTest {
     assertThat(fixture.catalog.refresh().backups())
         .extracting(Backup::state)
         .containsExactly(Backup.State.COMPLETE, Backup.State.RUNNING);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cap_breach reports only the range of the net segment",
+      withExceptions = AssertionError.class)
+  void lostBackfillReportsEveryCutThatItMakesUnrestorable() throws IOException {
+    Segment segment = appendAfterTombstone('r', 10_000);
+    runProver();
+    long laterCut = fixture.appendRow();
+    fixture.appendRow();
+    receiver.receiveWatermark(new BackfillRemote.Watermark(TENANT, segment.to(), BREACH));
+    checkState(
+        fixture.completeFull().state() == Backup.State.COMPLETE, "the full did not complete");
+
+    List<Window> restorableOrReported = new ArrayList<>(listWindows());
+    for (Event event : fixture.catalog.refresh().events()) {
+      if (event.gapFrom() != null && event.gapTo() != null) {
+        restorableOrReported.add(new Window(event.gapFrom(), event.gapTo()));
+      }
+    }
+    assertThat(restorableOrReported)
+        .anyMatch(range -> range.from() <= laterCut && laterCut <= range.to());
   }
 }

@@ -18,6 +18,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How the catalog treats a table that the log cannot reproduce. */
 class TableGapTest {
@@ -177,5 +178,21 @@ class TableGapTest {
         full.id(),
         new Backup.Stored("manifest", fixture.appendRow(), fixture.appendRow(), Set.of(tables)));
     return fixture.getBackup(full.id());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no table full starts while another full runs",
+      withExceptions = AssertionError.class)
+  void tableFullDoesNotWaitForARunningFull() throws IOException {
+    catalog.startFull(Backup.Reason.SCHEDULED, false);
+    invalidateTable("clone");
+    for (int minute = 0; minute < 60; minute++) {
+      fixture.time.addAndGet(60_000);
+      fixture.appendRow();
+      scheduleFull();
+    }
+
+    assertThat(catalog.refresh().backups()).anyMatch(Backup::isTableFull);
   }
 }

@@ -9,6 +9,7 @@ import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.model.TimedOperation;
 import dev.tallow.common.objectstore.FileObjectStore;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CappedSpoolTest {
   private static final long CAP_BYTES = 2_000_000;
@@ -397,5 +399,24 @@ class CappedSpoolTest {
     SpoolState state = newAgent().open("acme").refresh();
     assertThat(state.mode()).isEqualTo(SpoolState.Mode.ACTIVE);
     assertThat(state.getRetainedBytes()).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the operations in a queue count against no cap",
+      withExceptions = AssertionError.class)
+  void schemaChangesCountAgainstTheCap() throws IOException {
+    TenantSpool queue = spool.open("acme");
+    for (int index = 0; index < 40; index++) {
+      byte[] descriptor = new byte[(int) CAP_BYTES / 20];
+      random.nextBytes(descriptor);
+      long from = queue.register().sealedTo();
+      long to = time.addAndGet(1_000);
+      Operation change = new Operation.AlterTable(new TableSchema("t", descriptor, List.of()));
+      queue.append(new Segment(from, to, List.of(), List.of(new TimedOperation(to, change)), null));
+      new SpoolCollector(spool).runOnce("acme");
+    }
+
+    assertThat(queue.refresh().events()).extracting(Event::type).contains(Event.Type.CAP_BREACH);
   }
 }

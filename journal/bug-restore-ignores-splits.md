@@ -1,0 +1,7 @@
+# A restore lacks the splits after the newest full
+
+**Open.** Found by an independent tester (a model). A table that had split into 4 regions after its full was restored with 1. No row was affected.
+
+**Cause.** The log has no operation for a split or merge.
+
+**Test.** None yet: it needs a split on a cluster.

@@ -1,0 +1,79 @@
+package dev.tallow.operations.monitor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.link.LinkStatus;
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.operations.status.SiteReader;
+import dev.tallow.operations.status.SourceReport;
+import dev.tallow.operations.status.SourceTenant;
+import dev.tallow.source.spool.SpoolState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class AlertSourceTest {
+  @Test
+  @ExpectedToFail(
+      value = "the source has no alert for log that the servers do not accept",
+      withExceptions = AssertionError.class)
+  void sourceAlertsWhenNoLogIsConfirmedWhileTheLinkIsUp() throws Exception {
+    long now = System.currentTimeMillis();
+    long releasedTo = now - Duration.ofHours(3).toMillis();
+    SourceTenant tenant =
+        new SourceTenant(
+            "acme",
+            now,
+            0,
+            new TenantId("acme", 1),
+            SpoolState.Mode.ACTIVE,
+            null,
+            now,
+            null,
+            releasedTo,
+            1_000_000,
+            100);
+    LinkStatus link =
+        new LinkStatus(
+            true,
+            1_000_000,
+            0,
+            Map.of(),
+            Map.of("acme", new LinkStatus.Backlog(1_000_000, null, null)),
+            null);
+    SourceReport report =
+        new SourceReport(
+            1_000_000,
+            null,
+            2_000_000_000,
+            100,
+            1_000_000_000,
+            link,
+            List.of(),
+            List.of(),
+            Map.of(),
+            List.of(),
+            List.of(tenant));
+    SiteReader<SourceReport> site =
+        new SiteReader<>() {
+          @Override
+          public SourceReport readReport(String name) {
+            return report;
+          }
+
+          @Override
+          public List<Event> readEvents(String name, int limit) {
+            return List.of();
+          }
+        };
+
+    assertThat(
+            new AlertSource.Source(site, () -> new Settings(Map.of("policy.target", "1h")))
+                .readConditions())
+        .isNotEmpty();
+  }
+}

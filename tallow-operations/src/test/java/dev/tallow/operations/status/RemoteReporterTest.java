@@ -1,0 +1,100 @@
+package dev.tallow.operations.status;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Ownership;
+import dev.tallow.remote.catalog.Backup;
+import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.catalog.TenantCatalog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a server reports about a tenant that another server owns. */
+class RemoteReporterTest {
+  private static final TenantId TENANT = new TenantId("acme", 1);
+
+  private final AtomicLong time = new AtomicLong(1_000_000);
+  private final InstantSource clock = () -> Instant.ofEpochMilli(time.get());
+  private Storage storage;
+  private Repository repository;
+
+  /** The components implement the methods of {@link Ownership}. */
+  private record Membership(String getSelf, List<String> getMembers) implements Ownership {}
+
+  @BeforeEach
+  void openRepository(@TempDir Path directory) throws IOException {
+    storage = Storages.open(new FileObjectStore(directory));
+    repository = new Repository(storage, clock);
+    appendGap();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "every read compares the log with the last report of its owner",
+      withExceptions = AssertionError.class)
+  void logOfAnOwnerThatStoppedPublishingIsNotReportedAsAdvancing() throws Exception {
+    createReporter().publish(new Membership("owner", List.of("owner")));
+    appendGap();
+    RemoteReporter reporter = createReporter();
+    long firstReadTime = time.get();
+    reporter.readReport(null);
+
+    time.addAndGet(100_000);
+
+    assertThat(reporter.readReport(null).lastReceivedAt()).isLessThanOrEqualTo(firstReadTime);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a tenant's token sees the unchanged message of each event",
+      withExceptions = AssertionError.class)
+  void tenantSeesNoExceptionInTheEventOfADamagedObject() throws Exception {
+    TenantCatalog catalog = repository.open(TENANT);
+    String fullId = catalog.startFull(Backup.Reason.OPERATOR, false).id();
+    catalog.reportDamage(
+        catalog.getFullDirectory(fullId) + "/chunk",
+        "java.io.FileNotFoundException: File does not exist: /tallow/repository/tenants/acme@1\n"
+            + "\tat org.apache.hadoop.hdfs.server.namenode.INodeFile.valueOf(INodeFile.java:87)");
+
+    List<Event> events =
+        new TenantScope(TENANT).restrictRemote(createReporter()).readEvents(null, 100);
+    checkState(
+        events.stream().anyMatch(event -> event.type() == Event.Type.CORRUPTION),
+        "no corruption is in %s",
+        events);
+
+    assertThat(events)
+        .extracting(Event::message)
+        .noneMatch(message -> message.contains("Exception") || message.contains("/tallow/"));
+  }
+
+  private RemoteReporter createReporter() {
+    return new RemoteReporter(
+        storage, repository, () -> new Settings(Map.of()), clock, Runnable::run);
+  }
+
+  private void appendGap() throws IOException {
+    TenantCatalog catalog = repository.open(TENANT);
+    Gap gap = new Gap(Gap.Cause.CAP_BREACH, "cap reached");
+    catalog.appendSegments(
+        List.of(Segment.ofGap(catalog.refresh().logEnd(), time.addAndGet(1_000), gap)), 0);
+  }
+}

@@ -1,0 +1,105 @@
+package dev.tallow.source.ship;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.link.AgentLinkReport;
+import dev.tallow.common.link.LogTransport;
+import dev.tallow.common.link.Priorities;
+import dev.tallow.common.link.Shipment;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.model.TimedOperation;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Ownership;
+import dev.tallow.source.spool.CappedSpool;
+import dev.tallow.source.spool.TenantSpool;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class ShipperTest {
+  private static final List<String> AGENTS = List.of("connected", "disconnected");
+
+  private final AtomicLong time = new AtomicLong(1_000_000);
+  private final InstantSource clock = () -> Instant.ofEpochMilli(time.get());
+  private final Supplier<Settings> settings =
+      () -> new Settings(Map.of("link.bandwidth", "8Mbps", "log.cap", "1GB"));
+  private final Set<String> shippedTenants = new HashSet<>();
+
+  /** The components implement the methods of {@link Ownership}. */
+  private record Membership(String getSelf, List<String> getMembers) implements Ownership {}
+
+  private record RecordingTransport(boolean isUp, Set<String> tenants) implements LogTransport {
+    @Override
+    public CompletableFuture<Shipment.Receipt> sendShipment(Shipment shipment, byte[] payload) {
+      tenants.add(shipment.tenant().name());
+      return new CompletableFuture<>();
+    }
+
+    @Override
+    public CompletableFuture<?> sendIdleRanges(Map<TenantId, Segment> ranges) {
+      return CompletableFuture.completedFuture(null);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an agent without a link keeps its tenants",
+      withExceptions = AssertionError.class)
+  void agentShipsTheTenantsOfAnAgentWithoutALink(@TempDir Path directory) throws IOException {
+    Storage storage = Storages.open(new FileObjectStore(directory));
+    CappedSpool spool = new CappedSpool(storage, settings, clock);
+    List<String> tenants = IntStream.range(0, 8).mapToObj(index -> "tenant" + index).toList();
+    for (String tenant : tenants) {
+      TenantSpool queue = spool.open(tenant);
+      long from = queue.register().sealedTo();
+      long to = time.addAndGet(1_000);
+      TimedOperation drop = new TimedOperation(to, new Operation.DropTable("t"));
+      queue.append(new Segment(from, to, List.of(), List.of(drop), null));
+    }
+    List<Shipper> shippers = new ArrayList<>();
+    for (String agent : AGENTS) {
+      boolean isUp = agent.equals("connected");
+      new AgentLinkReport(Long.MAX_VALUE, isUp, 1_000_000, 0, Map.of(), 0, Map.of(), null)
+          .store(storage, agent);
+      shippers.add(
+          new Shipper(
+              spool,
+              new Membership(agent, AGENTS),
+              new RecordingTransport(isUp, shippedTenants),
+              new Priorities(settings, clock),
+              settings,
+              clock,
+              Runnable::run));
+    }
+
+    for (int minute = 0; minute < 10; minute++) {
+      time.addAndGet(60_000);
+      for (Shipper shipper : shippers) {
+        shipper.updateTenants();
+        shipper.runOnce();
+      }
+    }
+    checkState(!shippedTenants.isEmpty(), "the connected agent shipped nothing");
+
+    assertThat(shippedTenants).containsAll(tenants);
+  }
+}
