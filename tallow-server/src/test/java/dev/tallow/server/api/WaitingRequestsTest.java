@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -43,6 +44,15 @@ class WaitingRequestsTest {
   private final Set<Thread> handlerThreads = ConcurrentHashMap.newKeySet();
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  /** An interrupted handler still writes its audit entry into {@code directory}. */
+  @AfterEach
+  void waitForHandlers() throws InterruptedException {
+    for (Thread thread : handlerThreads) {
+      thread.join(Duration.ofMinutes(1).toMillis());
+      checkState(!thread.isAlive(), "thread %s did not end", thread);
+    }
+  }
 
   @Test
   @ExpectedToFail(
