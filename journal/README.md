@@ -3,6 +3,8 @@
 Each entry records one decision: the problem, the options that were tried, their numbers and the choice. An entry describes the code as it was then;
 the [manual](../README.md#documentation) describes the present.
 
+[Bugs](bugs.md) lists the file of each bug, open ones first.
+
 ## Capture and the cap
 
 - [Segments are contiguous by time, not by index](architecture-time-contiguity.md)
@@ -150,4 +152,6 @@ the [manual](../README.md#documentation) describes the present.
 - [Audit of the second release](audit-second-release.md)
 - [Audit of shared sealing, scrubs and late commits](audit-shared-work.md)
 - [Audit of the assumptions about HDFS, ZooKeeper and S3](audit-storage-assumptions.md)
+- [Irreversible steps and their evidence](irreversible-steps.md)
+- [Tests of release 0.3.0 and of its fixes](audit-release-0.3.0.md)
 - [Review of structure and vocabulary](style-review.md)

@@ -1,0 +1,116 @@
+# Bugs
+
+Each file has the finder, the symptom, the cause, and the fix with its cost and test. The [known issues](../README.md#known-issues) also name open bugs without a file.
+
+## Open
+
+- [A promoted copy keeps tombstones that the source had purged](bug-purged-tombstone-after-promotion.md)
+- [A rollback of the source's HDFS is noticed only by the next full](bug-source-rollback-undetected.md)
+
+## Fixed
+
+- [An agent clock that was briefly ahead shifted all later commit times](bug-agent-clock-step-persists.md)
+- [The audit log omitted a padded request's parameters](bug-audit-omits-padded-request.md)
+- [Two files of one bulk load shared a key, and copies kept the wrong value](bug-bulk-load-equal-keys.md)
+- [A bulk load of 1,200 files into a region stalled every tenant](bug-bulk-load-many-files-stalls-all.md)
+- [Loading a MOB family's store files made its copies unreadable](bug-bulk-load-mob-references.md)
+- [Rows that were loaded under another family name were missing from every backup](bug-bulk-load-other-family.md)
+- [One expired cell TTL withdrew a chain](bug-cell-ttl-suspects-chain.md)
+- [A smaller `full.chunk-size` on the servers withdrew every chain](bug-chunk-size-false-mismatch.md)
+- [A full stayed complete after the collector deleted its shared pack](bug-collector-deletes-from-older-copy.md)
+- [Compacting a backfill exhausted the heap](bug-compaction-heap-after-outage.md)
+- [A bulk-loaded file with one corrupt block stalled its tenant](bug-corrupt-bulk-load-stalls-tenant.md)
+- [A damaged catalog of a finished promotion captured the tenant's name](bug-corrupt-finished-promotion-blocks-tenant.md)
+- [One damaged job record failed every drill](bug-damaged-job-record-fails-drills.md)
+- [One lost object deleted a whole kept full](bug-damaged-kept-full-deleted.md)
+- [An earlier tenant's page restored the newer tenant](bug-dashboard-restores-newer-tenant.md)
+- [Under the C locale, a directory repository omitted a tenant and stalled an idle one](bug-directory-repository-depends-on-locale.md)
+- [A full of a disabled table read a compacted file](bug-disabled-full-reads-compacted-file.md)
+- [A dropped promoted namespace could not be retired](bug-dropped-promoted-namespace-stuck.md)
+- [An erasure left the tenant's key](bug-erase-leaves-data-key.md)
+- [A failback brought back removed quotas](bug-failback-keeps-removed-quota.md)
+- [An agent restart after the seal stalled a failback](bug-failback-restart-after-seal.md)
+- [Three failover steps lacked a check](bug-failover-steps-without-evidence.md)
+- [Raising the limits of a family named `c++` stalled every tenant](bug-family-name-plus-stalls-all.md)
+- [A full just before a compaction's commit kept its purged tombstones](bug-full-keeps-purged-tombstones.md)
+- [`backup start --incremental --wait` confirmed a full that was already running](bug-incremental-wait-returns-running-full.md)
+- [An interrupted promotion left coprocessors active for the applier](bug-interrupted-promotion-never-ends.md)
+- [One mistyped family attribute stalled every tenant](bug-invalid-family-attribute-stalls-all.md)
+- [One tenant's 1,001st table invalidation gave its RegionServer's tenants a gap](bug-invalidations-give-other-tenants-a-gap.md)
+- [`promote --keep-copy` applied the log that a hold kept out](bug-keep-copy-applies-held-log.md)
+- [Tombstones that the source had dropped withdrew a chain](bug-kept-deletes-false-mismatch.md)
+- [A key rotation during a read failed an intact full](bug-key-rotation-fails-intact-backup.md)
+- [A restore of one table's latest cut was refused during a backfill](bug-latest-table-ignores-proof.md)
+- [A family name of 111 to 127 bytes made complete backups unrestorable](bug-long-family-name-not-restorable.md)
+- [A namespace of more than 241 bytes got no backup](bug-long-namespace-has-no-backup.md)
+- [A restore to a long namespace made the remote master loop and fill HDFS](bug-long-namespace-loops-remote-master.md)
+- [One lost commit file discarded the hold after it](bug-lost-commit-discards-hold.md)
+- [The loss of the newest commit ended a hold](bug-lost-newest-commit-ends-hold.md)
+- [Empty fulls of a lost promoted copy expired its real ones](bug-lost-site-expires-promoted-backups.md)
+- [A held tenant kept its sync point without a standby](bug-lost-site-keeps-held-sync-point.md)
+- [A tenant that created hundreds of tables under authorization stalled every tenant](bug-many-tables-with-grants-stall-all.md)
+- [DDL under a master without the plugin was lost without a gap](bug-master-without-plugin-loses-ddl.md)
+- [Moving a family out of MOB replaced the standby's values with file names](bug-mob-migration-corrupts-standby.md)
+- [`modifyNamespace` removed a promoted copy's fence](bug-modify-promoted-namespace.md)
+- [A closed NameNode connection failed an intact full](bug-namenode-disconnect-fails-intact-backup.md)
+- [An adopted tenant had no standby after its failback](bug-no-standby-after-adopted-failback.md)
+- [Lowering VERSIONS under NEW_VERSION_BEHAVIOR left extra rows in copies](bug-nvb-lowered-versions.md)
+- [Under NEW_VERSION_BEHAVIOR, one request was applied twice](bug-nvb-put-and-delete-in-one-request.md)
+- [Under NEW_VERSION_BEHAVIOR, two row deletes in one request hid rows in copies](bug-nvb-two-family-deletes.md)
+- [An older repository copy repeated a finished failback](bug-older-repository-repeats-failback.md)
+- [An older spool made a revoked token valid](bug-older-spool-revives-revoked-token.md)
+- [A resumed master logged an old truncation again](bug-paused-master-stale-ddl.md)
+- [A paused RegionServer confirmed a cut that it had lost](bug-paused-regionserver-corrupts-promoted-full.md)
+- [A POST ignored its body](bug-post-body-ignored.md)
+- [An exception in a tenant's `postDelete` leaked the plugin's lock](bug-post-hook-lock-leak.md)
+- [A promoted copy stayed read-only](bug-promoted-copy-stays-read-only.md)
+- [With one promoted tenant, a wrong remote clock expired other tenants' backups](bug-promoted-tenant-lifts-clock-bound.md)
+- [A promoted copy had neither name of a renamed table](bug-promotion-loses-renamed-table.md)
+- [Copies kept a tombstone that a compaction during a scan had dropped](bug-purge-keeps-dropped-tombstone.md)
+- [Raising a limit of a disabled table withdrew a chain](bug-raise-on-disabled-table-suspects-backups.md)
+- [Setting `READONLY` during a full stopped the full and locked the table](bug-readonly-during-full-locks-table.md)
+- [A recreated tenant with an unfinished baseline was not adopted](bug-recreated-tenant-not-adopted.md)
+- [A tenant that was included late after a reinstall had no gap](bug-reinstall-late-inclusion-hides-gap.md)
+- [A removal after a drop hid the next namespace of that name](bug-remove-after-drop-hides-successor.md)
+- [Removing a `keep-*` key deleted the kept fulls](bug-removed-keep-key-expires.md)
+- [A restore by name returned a rebuilt source's empty table](bug-restore-by-name-after-rebuilt-source.md)
+- [A restore completed although another table had its target name](bug-restore-complete-without-its-table.md)
+- [A failed restore dropped tables that it had published](bug-restore-drops-published-tables.md)
+- [A resumed restore wrote into another tenant's namespace](bug-resume-skips-tenant-check.md)
+- [A resumed server promoted a live tenant's standby](bug-resumed-server-promotes-standby.md)
+- [`keys retire` ignored running servers after the repository was emptied](bug-retire-ignores-server-after-empty-repository.md)
+- [A raised limit blocked a revert](bug-revert-blocked-by-raised-limit.md)
+- [Increments inherited a revert's shortened TTL](bug-revert-cell-ttl-expires-later-writes.md)
+- [A revert kept a cell TTL that the range had set](bug-revert-ignores-ttl-change.md)
+- [A running revert brought back deleted rows](bug-revert-misses-compacted-delete.md)
+- [An old tombstone made a revert empty a column](bug-revert-nvb-old-tombstone.md)
+- [A running revert refilled a truncated table](bug-revert-refills-truncated-table.md)
+- [A revert made a writable table `READONLY`](bug-revert-sets-readonly-again.md)
+- [One frequently written column failed a revert](bug-revert-stalls-on-hot-column.md)
+- [A revert refilled a column that a version delete had emptied](bug-revert-undoes-later-version-delete.md)
+- [A revert emptied columns after their TTL was raised](bug-revert-uses-old-ttl.md)
+- [Reverting one wide row stopped the server](bug-revert-wide-row-exhausts-heap.md)
+- [A cancelled revert wrote another batch](bug-revert-writes-after-cancel.md)
+- [A revert wrote a value that had been replaced](bug-revert-writes-replaced-value.md)
+- [A revoked token became valid at the source](bug-revoked-token-created-late.md)
+- [A failback left the fence of a forgotten promotion](bug-rollback-leaves-source-fenced.md)
+- [A new configuration expired the backups of an intact repository](bug-runbook-init-expires-backups.md)
+- [A server clock that was briefly ahead stopped scheduled fulls and drills](bug-server-clock-step-stops-fulls.md)
+- [Writes while HBase ran without the plugin were lost without a gap](bug-site-without-plugin-loses-writes.md)
+- [A split during a scan brought back deleted rows at the source](bug-split-revives-compacted-file.md)
+- [A new owner declared intact backfill lost](bug-stale-backfill-watermark.md)
+- [A differential full kept the sequence ids of a table's former regions](bug-stale-tombstone-sequence-ids.md)
+- [A version delete removed loaded cells with the greatest timestamp from the standby](bug-standby-drops-max-timestamp-cells.md)
+- [A family with stripe compaction stalled the standby](bug-stripe-family-stalls-standby.md)
+- [A region that reopened without the plugin caused no gap](bug-table-attribute-unloads-plugin.md)
+- [A bulk load into a table named `sales２` stalled its RegionServer's tenants](bug-table-name-digit-stalls-server.md)
+- [A tenant's token reported unprotected writes as protected](bug-tenant-token-healthy-after-promotion.md)
+- [Two lost commit files deleted all of a tenant's backups](bug-two-lost-commits-delete-backups.md)
+- [One cell of type `Maximum` gave a RegionServer's other tenants a gap](bug-untyped-cell-gives-all-tenants-a-gap.md)
+- [A standby table of release 0.2.0 kept its row size limit](bug-upgraded-standby-keeps-size-limit.md)
+- [One table attribute aborted every RegionServer of the remote site](bug-user-coprocessors-abort-remote-hbase.md)
+- [An object that returned late broke `verify`](bug-verify-crashes-after-late-put-back.md)
+- [A crashed verification blocked an erasure](bug-verify-pin-blocks-erase.md)
+- [HBase's WAL replay brought back cells that backups lacked](bug-wal-replay-not-logged.md)
+- [An unacknowledged alert was forgotten](bug-webhook-drops-unacknowledged-alerts.md)
+- [One delete of 100,000 columns blocked its region for over 30 s](bug-wide-row-delete-blocks-region.md)
