@@ -258,7 +258,7 @@ public final class StandbyApplier implements Closeable {
   /**
    * Selects a stale table that is restorable at the time that the other tables have reached. A
    * table's rows may have moved to one that is still invalid, so a load begins only when none is,
-   * and the tables that the copy lacks come first.
+   * and the tables that the copy lacks come first. A promotion cannot wait, and loads those anyway.
    */
   private static Optional<String> selectTableToLoad(CatalogState state, boolean hasStep) {
     Set<String> tables = new TreeSet<>(state.standby().replica().staleTables().keySet());
@@ -274,7 +274,11 @@ public final class StandbyApplier implements Closeable {
     if (partial == null || !tables.contains(partial.name())) {
       StandbyState.Replica content = state.standby().replica();
       return tables.stream()
-          .filter(table -> tables.size() == content.staleTables().size())
+          .filter(
+              table ->
+                  tables.size() == content.staleTables().size()
+                      || (state.standby().promotionRequested()
+                          && !content.tables().containsKey(table)))
           .min(
               Comparator.<String, Boolean>comparing(content.tables()::containsKey)
                   .thenComparingLong(table -> content.staleTables().getOrDefault(table, 0L)));

@@ -179,6 +179,32 @@ class StaleTableIT {
   }
 
   @Test
+  void promotionLoadsARestorableCloneWhileAnotherIsInvalid() throws Exception {
+    cluster = openCluster();
+    ScriptedTenant tenant =
+        resources.register(
+            new ScriptedTenant(
+                new TenantId("two_clones", 1),
+                directory,
+                cluster,
+                FIXTURE.getConnection(Site.REMOTE)));
+    tenant.sealSegment();
+    tenant.runApplier();
+    tenant.logOperation(new Operation.InvalidateTable(ScriptedTenant.TABLE, "cloned"));
+    tenant.logOperation(new Operation.InvalidateTable("second", "cloned"));
+    tenant.completeTableFull("r1", "r2");
+    tenant.sealSegment();
+    tenant.runApplier();
+
+    StandbyControl.requestPromotion(tenant.catalog);
+    tenant.runApplier();
+
+    assertThat(tenant.getState().phase()).isEqualTo(StandbyState.Phase.PROMOTED);
+    assertThat(listTables(tenant)).containsExactly(ScriptedTenant.TABLE);
+    assertThat(tenant.scanStandby()).hasSize(2);
+  }
+
+  @Test
   void deferredDropIsAppliedOnceNoTableIsInvalid() throws Exception {
     ScriptedTenant tenant =
         createClonedTenant("deferred", new Operation.DropTable(ScriptedTenant.TABLE));
