@@ -23,3 +23,26 @@ Not checked: RegionServer, NameNode and ZooKeeper faults at that size; seeds; in
 - An agent that is cut off from ZooKeeper keeps its member list, so two agents could run one failback.
 - A hold does not stop a failback that has started. A failback of a paused tenant waits instead of being refused.
 - During a second promotion, `restore NAME --backup ID` looks for the first promotion's fulls in the wrong catalog.
+
+## The fixes
+
+Two more testers read the changes for 30 minutes, and found five regressions. Four are fixed.
+
+| part | exercised without a failure | only read |
+| --- | --- | --- |
+| source | a rolling upgrade of the source from 0.3.0 under load; master failovers and RegionServer kills; splits, merges and 489 moves with open scanners; loads with equal keys; DDL during fulls | clock verification, invalid WAL entries, refused loads |
+| remote | reverts; three promotions and failbacks; restores to both sites; retention and erasure. No fault was injected. | request bodies, tokens, lost commits, key loads, the backfill watermark |
+
+Nobody independent has tested the fixes of holds, of the queue of fulls, of link ranks, of held WALs, of alerts and of repairs, or most of those for unusual names at the remote site.
+
+Both found no changed test weaker, with one remark: `ControlsTest.pendingCommitOfAFailedHoldCannotFollowARelease` no longer runs `setHold`.
+
+Leads:
+
+- MOB store files that are loaded into a family without MOB read as references at the source, and as values in copies (one run).
+- A compaction that fails after `logPurge` stays in `committingPurges`, so each flush logs its marker again.
+- Lowering `VERSIONS` under `NEW_VERSION_BEHAVIOR` is a table gap above 512 stores, 16 GiB or a search of 5 s.
+- Restored tables with coprocessors keep the attribute `tallow.restore.snapshot`.
+- `repository.minimum-retention` cannot be set to zero.
+- A failure between a revert's write and its check skips the check, and loses that batch's counts.
+- On a link of 1 Mbps that was configured as 800 Mbps, a table full of 2 MB stayed at 0% for two minutes, once, under heavy load.
