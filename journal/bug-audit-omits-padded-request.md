@@ -6,4 +6,4 @@
 - **Fix:** An executed request is stored whole. Denied ones are still truncated. A listing of over 32 Mi characters is refused, with the limit that fits.
 - **Cost:** An entry can be as large as its request.
 - **Test:** `ApiServerTest.auditLogHasTheParametersOfAPaddedRequest`.
-- **The tester's script:** not run again.
+- **The tester's script:** passes.

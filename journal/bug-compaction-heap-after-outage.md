@@ -6,4 +6,4 @@
 - **Fix:** Every segment merge goes through `TableLog`, which first merges the excess runs on disk. It now counts a block of one large cell at its size, also after a merge. `TableLog` moved to the common module, because the catalog and the agent need it. Leaving such a segment uncompacted was rejected: the selection reads no index, so it would choose the same group forever.
 - **Cost:** Temporary disk space in `java.io.tmpdir` for such a segment, on agents too.
 - **Test:** `SegmentMergerTest`.
-- **The tester's script:** not run again.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** It omits that job, and logs a warning. The adoption of new namespaces still stops at such a record.
 - **Cost:** None.
 - **Test:** `JobDirectoryTest`.
-- **The tester's script:** not run again.
+- **The tester's script:** passes.

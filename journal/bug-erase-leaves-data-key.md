@@ -6,4 +6,4 @@
 - **Fix:** Listings and deletes share one check. The request then fails with the tenant's objects in place, so maintenance repeats the erasure. A key that 0.3.0 left must be deleted by hand.
 - **Cost:** None.
 - **Test:** `S3FaultTest.deleteFailsIfItsListingHasNoBody`.
-- **The tester's script:** not run again.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** Each revocation is first recorded under `HBASE_ROOTDIR/.tallow`, and that record overrides the spool. Agents copy earlier revocations there each minute. An older *repository* still revives tokens at the remote site, which has no second store.
 - **Cost:** One NameNode listing per second and agent while issued tokens are in use.
 - **Test:** `SourceRevocationsTest`.
-- **The tester's script:** gave no verdict.
+- **The tester's script:** passes.

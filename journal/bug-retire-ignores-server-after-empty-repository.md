@@ -6,4 +6,4 @@
 - **Fix:** It compares with the stored record.
 - **Cost:** One small read per second and server.
 - **Test:** `EncryptedObjectStoreTest.serverPublishesItsKeysAgainAfterTheRepositoryLostThem`.
-- **The tester's script:** not run again.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** Cells of that store with the commit time of its `UncoverCells` are left out of the later log.
 - **Cost:** None.
 - **Test:** `LaterChangeCases.checkChangesBeforeTheJob`.
-- **The tester's script:** not run again.
+- **The tester's script:** passes.

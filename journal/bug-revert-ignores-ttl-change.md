@@ -6,4 +6,4 @@
 - **Fix:** Versions are compared by value and expiry time.
 - **Cost:** In a family with a TTL, a put of the same value is now undone too.
 - **Test:** `LaterChangeCases.checkChangesBeforeTheJob`.
-- **The tester's script:** not run again.
+- **The tester's script:** passes.

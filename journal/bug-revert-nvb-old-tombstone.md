@@ -6,4 +6,4 @@
 - **Fix:** The log decides. A stored tombstone counts only if its timestamp lies between the log's end and the present.
 - **Cost:** None.
 - **Test:** `LaterChangeCases.checkChangesBeforeTheJob`.
-- **The tester's script:** not run again.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** The log is checked before and after each write, as for [deletes](bug-revert-misses-compacted-delete.md). Puts that a truncation may have preceded are deleted again, and the job fails; no test reaches that deletion.
 - **Cost:** As there.
 - **Test:** `LaterChangeCases.checkChangesDuringTheJob`.
-- **The tester's script:** not run again.
+- **The tester's script:** passes.

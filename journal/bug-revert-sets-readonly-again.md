@@ -6,4 +6,4 @@
 - **Fix:** The change that clears the flag also marks the table, and only a marked table gets it back.
 - **Cost:** None.
 - **Test:** `LaterChangeCases.checkTableThatBecameWritable`.
-- **The tester's script:** not run again.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** Columns with a later write are left out of the condition.
 - **Cost:** None.
 - **Test:** `ConditionalWritesTest`.
-- **The tester's script:** not run again.
+- **The tester's script:** passes.

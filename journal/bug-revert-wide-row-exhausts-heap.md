@@ -6,4 +6,4 @@
 - **Fix:** A row has at most 200,000 cells, or the job fails and names it. A batch ends at 50,000 cells.
 - **Cost:** Rows between that and 64 MiB can no longer be reverted; a restore brings them back.
 - **Test:** `ColumnPlannerTest.rowOfManySmallCellsIsRefusedByName`.
-- **The tester's script:** not run again.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** A conditional commit precedes each write. A cancellation either prevents it, or waits until the write has ended; the job is shown as running until then.
 - **Cost:** One commit for each batch. `reverts cancel` can take seconds, and fails after 20 s although it takes effect.
 - **Test:** `LaterChangeCases.checkChangesDuringTheJob`.
-- **The tester's script:** not run again.
+- **The tester's script:** passes.

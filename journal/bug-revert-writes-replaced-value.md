@@ -6,4 +6,4 @@
 - **Fix:** As in [the old TTL](bug-revert-uses-old-ttl.md).
 - **Cost:** None.
 - **Test:** `LaterChangeCases.checkChangesBeforeTheJob`.
-- **The tester's script:** not run again.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** If only one site knows the name, the command creates it at the other with a discarded secret and revokes it. The late creation is then refused. A mistyped name stays free. A program that calls the API itself must do the same.
 - **Cost:** Two more requests in that case.
 - **Test:** `TokenRevocationTest`.
-- **The tester's script:** not run again.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** Such a segment is not repaired. It stays in the quarantine until the kept full before it expires.
 - **Cost:** That object is read by each verification until then.
 - **Test:** `RepairTest.objectThatReturnsAfterItsBackupsExpiredLeavesVerificationWorking`.
-- **The tester's script:** not run again.
+- **The tester's script:** passes.

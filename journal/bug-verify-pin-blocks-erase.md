@@ -6,4 +6,4 @@
 - **Fix:** A verification's pin no longer counts. It still delays the collector until it expires.
 - **Cost:** A verification that runs during an erasure fails.
 - **Test:** `RepairTest.pinOfAnInterruptedVerificationDoesNotBlockAnErasure`.
-- **The tester's script:** not run again.
+- **The tester's script:** passes.
