@@ -175,6 +175,16 @@ final class ScriptedTenant implements Closeable {
    * Stores a table full in which the table has one chunk with one cell for each of {@code rows}.
    */
   void completeTableFull(String... rows) throws IOException {
+    cutTableFull(rows).commitFull();
+  }
+
+  /** A table full that has its cut, and that the catalog does not have yet. */
+  @FunctionalInterface
+  interface PendingFull {
+    void commitFull() throws IOException;
+  }
+
+  PendingFull cutTableFull(String... rows) throws IOException {
     sealSegment();
     new ChainScheduler(repository, () -> new Settings(settings)).runOnce(id);
     String backupId = catalog.refresh().findRunningFull().orElseThrow().id();
@@ -202,7 +212,8 @@ final class ScriptedTenant implements Closeable {
             chunks);
     FullManifest manifest = new FullManifest(cut, cut, NamespaceSettings.DEFAULT, List.of(table));
     storage.objects().create(directory + "/manifest", storage.documents().encode(manifest));
-    catalog.storeFull(backupId, new Backup.Stored("manifest", cut, cut, Set.of(TABLE)), 1, 1);
+    return () ->
+        catalog.storeFull(backupId, new Backup.Stored("manifest", cut, cut, Set.of(TABLE)), 1, 1);
   }
 
   void runApplierUntil(Predicate<StandbyState> condition) throws IOException, InterruptedException {

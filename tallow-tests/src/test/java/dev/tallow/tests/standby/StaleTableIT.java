@@ -75,12 +75,15 @@ class StaleTableIT {
     return new FailingCluster(resources.register(new HBaseStandby(openSite())));
   }
 
-  private ScriptedTenant createTenant(String name) throws Exception {
+  private ScriptedTenant openTenant(String name) throws Exception {
     cluster = openCluster();
-    ScriptedTenant tenant =
-        resources.register(
-            new ScriptedTenant(
-                new TenantId(name, 1), directory, cluster, FIXTURE.getConnection(Site.REMOTE)));
+    return resources.register(
+        new ScriptedTenant(
+            new TenantId(name, 1), directory, cluster, FIXTURE.getConnection(Site.REMOTE)));
+  }
+
+  private ScriptedTenant createTenant(String name) throws Exception {
+    ScriptedTenant tenant = openTenant(name);
     tenant.settings.put("standby.load-batch-size", "1B");
     tenant.logCreateTable(tenant.describeTable());
     tenant.logCell(PUT, "r1", "d:old", 1);
@@ -180,28 +183,7 @@ class StaleTableIT {
 
   @Test
   void promotionLoadsARestorableCloneWhileAnotherIsInvalid() throws Exception {
-    cluster = openCluster();
-    ScriptedTenant tenant =
-        resources.register(
-            new ScriptedTenant(
-                new TenantId("two_clones", 1),
-                directory,
-                cluster,
-                FIXTURE.getConnection(Site.REMOTE)));
-    tenant.sealSegment();
-    tenant.runApplier();
-    tenant.logOperation(new Operation.InvalidateTable(ScriptedTenant.TABLE, "cloned"));
-    tenant.logOperation(new Operation.InvalidateTable("second", "cloned"));
-    tenant.completeTableFull("r1", "r2");
-    tenant.sealSegment();
-    tenant.runApplier();
-
-    StandbyControl.requestPromotion(tenant.catalog);
-    tenant.runApplier();
-
-    assertThat(tenant.getState().phase()).isEqualTo(StandbyState.Phase.PROMOTED);
-    assertThat(listTables(tenant)).containsExactly(ScriptedTenant.TABLE);
-    assertThat(tenant.scanStandby()).hasSize(2);
+    TwoClonesCase.checkPromotion(openTenant("two_clones"));
   }
 
   @Test
