@@ -6,4 +6,4 @@
 - **Fix:** It takes over the recorded loan, and gives none back before each cleaner has made a pass. No test covers that delay.
 - **Cost:** Unused borrowed space returns after the first pass of both cleaners.
 - **Test:** `HeldFileBudgetTest`.
-- **The tester's script:** not run again.
+- **The tester's script:** passes.

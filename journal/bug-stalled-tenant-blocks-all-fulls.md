@@ -6,4 +6,4 @@
 - **Fix:** After 20 s of such waiting, the agent lists the tenant as blocked. **Still open:** the tester also saw `status` call an unaffected tenant on the same RegionServer `stalled`.
 - **Cost:** While all capture is behind, more fulls are admitted.
 - **Test:** `FullSimulationTest.baselineThatWaitsForItsCaptureDelaysNoOtherFull`.
-- **The tester's script:** not run again.
+- **The tester's script:** passes.
