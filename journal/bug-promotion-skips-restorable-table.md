@@ -6,4 +6,4 @@
 - **Fix:** A promotion loads each restorable table that the copy lacks, which removes nothing. Its reported sync point can still precede the dry run's.
 - **Cost:** None.
 - **Test:** `StaleTableIT.promotionLoadsARestorableCloneWhileAnotherIsInvalid`.
-- **The tester's script:** not run again.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** Each change of a condition is committed to a queue first, and leaves it when acknowledged. The queue keeps three changes of each condition.
 - **Cost:** One more commit for each alert.
 - **Test:** `AlertNotifierTest.outageThatEndsWhileTheReceiverFailsIsStillDelivered`.
-- **The tester's script:** not run again.
+- **The tester's script:** passes.

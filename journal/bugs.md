@@ -13,6 +13,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [Large batches of small cells exhaust the agent's heap](bug-large-batches-exhaust-agent-heap.md)
 - [A lost backfill is reported as a shorter gap than it causes](bug-lost-backfill-gap-too-short.md)
 - [A master that dies while it takes over gives every tenant a false gap](bug-master-dies-before-plugin-gaps-all.md)
+- [An older spool gave a recreated namespace a new id](bug-older-spool-changes-tenant-id.md)
 - [The pinned cap does not count the files of a cloned table](bug-pinned-cap-ignores-cloned-table.md)
 - [A waiting promotion fills the day's audit directory](bug-promote-polling-fills-audit-directory.md)
 - [A promoted copy keeps tombstones that the source had purged](bug-purged-tombstone-after-promotion.md)
@@ -91,7 +92,6 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [Under NEW_VERSION_BEHAVIOR, one request was applied twice](bug-nvb-put-and-delete-in-one-request.md)
 - [Under NEW_VERSION_BEHAVIOR, two row deletes in one request hid rows in copies](bug-nvb-two-family-deletes.md)
 - [An older repository copy repeated a finished failback](bug-older-repository-repeats-failback.md)
-- [An older spool gave a recreated namespace a new id](bug-older-spool-changes-tenant-id.md)
 - [An older spool made a revoked token valid](bug-older-spool-revives-revoked-token.md)
 - [A resumed master logged an old truncation again](bug-paused-master-stale-ddl.md)
 - [A paused RegionServer confirmed a cut that it had lost](bug-paused-regionserver-corrupts-promoted-full.md)
