@@ -8,4 +8,4 @@ Found by an independent tester (a model). After one full lost its manifest, a lo
 
 **Cost.** None.
 
-**Test.** `ObjectRepairerTest.lostManifestOfAnUnrelatedFullPreventsNoRepair`. It failed before the fix. The reproduction on a cluster was not run again.
+**Test.** `ObjectRepairerTest.lostManifestOfAnUnrelatedFullPreventsNoRepair`. It failed before the fix. The reproduction on a cluster passes.

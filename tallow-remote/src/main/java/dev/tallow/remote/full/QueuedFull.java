@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One unstored full at one moment.
  *
- * @param isBaseline whether the tenant's recovery point waits for this full, whatever started it
+ * @param blocksRecoveryPoint whether the tenant's recovery point waits for this full, whatever
+ *     started it
  */
 record QueuedFull(
     FullRemote.FullId id,
@@ -23,7 +24,7 @@ record QueuedFull(
     CatalogState catalog,
     long remainingBytes,
     boolean seeded,
-    boolean isBaseline) {
+    boolean blocksRecoveryPoint) {
   QueuedFull(FullRemote.FullId id, Backup backup, FullState state, CatalogState catalog) {
     this(
         id,
@@ -37,7 +38,7 @@ record QueuedFull(
 
   /** Returns this full for a tenant that has an imported seed. */
   QueuedFull withSeed() {
-    return new QueuedFull(id, backup, state, catalog, remainingBytes, true, isBaseline);
+    return new QueuedFull(id, backup, state, catalog, remainingBytes, true, blocksRecoveryPoint);
   }
 
   /**
@@ -45,7 +46,7 @@ record QueuedFull(
    * for large.
    */
   static Comparator<QueuedFull> createOrder(Settings settings) {
-    return Comparator.comparing((QueuedFull full) -> !full.isBaseline())
+    return Comparator.comparing((QueuedFull full) -> !full.blocksRecoveryPoint())
         .thenComparing(full -> full.getPriority(settings), Comparator.reverseOrder())
         .thenComparingLong(QueuedFull::remainingBytes)
         .thenComparingLong(full -> full.backup().started());
@@ -53,16 +54,25 @@ record QueuedFull(
 
   /** Returns the tenant's {@code policy.priority} for a baseline, and otherwise zero. */
   int getPriority(Settings settings) {
-    return isBaseline() ? settings.get(PolicySettings.PRIORITY, id.tenant().name()) : 0;
+    return blocksRecoveryPoint ? settings.get(PolicySettings.PRIORITY, id.tenant().name()) : 0;
   }
 
   /** No other full of a tenant starts before its queued one, which therefore repairs any gap. */
   private static boolean blocksRecoveryPoint(Backup backup, CatalogState catalog) {
-    return Objects.requireNonNull(backup.full()).reason() == Backup.Reason.BASELINE
-        || backup.isTableFull()
+    return isBaseline(backup)
         || Chains.findLiveChain(catalog)
             .map(chain -> !chain.listInvalidTables(catalog.logEnd()).isEmpty())
             .orElse(true);
+  }
+
+  /** Whether this full was started for a gap. Any other one reads every file of the source. */
+  boolean isBaseline() {
+    return isBaseline(backup);
+  }
+
+  private static boolean isBaseline(Backup backup) {
+    return Objects.requireNonNull(backup.full()).reason() == Backup.Reason.BASELINE
+        || backup.isTableFull();
   }
 
   /** Lists the tables that need a snapshot now; null for every table. */
