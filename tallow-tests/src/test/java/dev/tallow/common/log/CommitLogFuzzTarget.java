@@ -25,6 +25,8 @@ public final class CommitLogFuzzTarget extends SelectingFuzzTarget {
         ClassPath.from(getClass().getClassLoader()).getAllClasses().stream()
             .map(ClassPath.ClassInfo::getName)
             .filter(name -> name.startsWith("dev.tallow.") && name.endsWith("Machine"))
+            // It needs a repository, and delegates its types and transitions to CatalogMachine.
+            .filter(name -> !name.endsWith(".StoredCatalogMachine"))
             .sorted()
             .toList();
     for (String name : names) {
