@@ -39,7 +39,7 @@ export function renderRestores(tenant, jobs, timeline, session) {
     ['Namespace', '', (job) => job.namespace],
     ['Result', '', describeOutcome],
     ['', 'action', (job) => canRestore(session) && createJobButton(job)],
-  ], jobs?.filter((job) => job.tenant === tenantId).reverse(), 'No restores.');
+  ], jobs?.filter((job) => job.tenant.split('@')[0] === tenant.name).reverse(), 'No restores.');
 }
 
 function selectPoint(point, value) {
