@@ -12,6 +12,7 @@ import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.store.DocumentFormat;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.operations.access.AccessDeniedException;
 import dev.tallow.operations.access.Actor;
@@ -26,12 +27,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves a table of routes. Every request passes through {@link #dispatch}. */
+/**
+ * Serves a table of routes. Every request passes through {@link #dispatch}. Each authenticated
+ * route has its own executor, so requests that block in one handler delay no other route.
+ */
 public final class ApiServer implements Closeable {
   static final String HEALTH_PATH = "/v1/health";
 
@@ -48,6 +56,7 @@ public final class ApiServer implements Closeable {
   private final HttpServer server;
   private final AccessControl access;
   private final List<Route> routes = new ArrayList<>();
+  private final Map<Route, Executor> routeExecutors = new HashMap<>();
 
   /** Starts serving on {@code api.listen}. */
   public ApiServer(
@@ -59,6 +68,8 @@ public final class ApiServer implements Closeable {
             .withAccess(Route.Access.PUBLIC));
     routes.addAll(access.listRoutes());
     routes.addAll(siteRoutes);
+    routes.forEach(
+        route -> routeExecutors.put(route, tasks.newExecutor("api-route", THREAD_COUNT)));
     server = createServer(settings, tasks);
     server.setExecutor(tasks.newExecutor("api", THREAD_COUNT));
     server.createContext("/", this::respond);
@@ -92,19 +103,35 @@ public final class ApiServer implements Closeable {
     return server.getAddress().getPort();
   }
 
-  private void respond(HttpExchange exchange) throws IOException {
-    int statusCode = 200;
-    Object response;
-    try {
-      response = dispatch(exchange);
-    } catch (IOException | InterruptedException | RuntimeException e) {
-      statusCode = getStatusCode(e);
-      if (statusCode >= 500) {
-        LOG.warn("{} {} failed", exchange.getRequestMethod(), exchange.getRequestURI(), e);
-      }
-      boolean isExplained = statusCode < 500 || e instanceof ApiException;
-      response = new ApiException.Body(isExplained ? String.valueOf(e.getMessage()) : e.toString());
+  private void respond(HttpExchange exchange) {
+
+    IoFutures.call(() -> dispatch(exchange), Runnable::run)
+        .thenCompose(response -> response)
+        .whenCompleteAsync(
+            (response, failure) -> {
+              if (failure == null) {
+                sendResponse(exchange, 200, response);
+              } else {
+                sendFailure(exchange, IoFutures.unwrap(failure));
+              }
+            },
+            server.getExecutor());
+  }
+
+  private static void sendFailure(HttpExchange exchange, Throwable failure) {
+    int statusCode = getStatusCode(failure);
+    if (statusCode >= 500) {
+      LOG.warn("{} {} failed", exchange.getRequestMethod(), exchange.getRequestURI(), failure);
     }
+    boolean isExplained = statusCode < 500 || failure instanceof ApiException;
+    sendResponse(
+        exchange,
+        statusCode,
+        new ApiException.Body(
+            isExplained ? String.valueOf(failure.getMessage()) : failure.toString()));
+  }
+
+  private static void sendResponse(HttpExchange exchange, int statusCode, Object response) {
     try (exchange) {
       Content content =
           response instanceof Content given
@@ -123,10 +150,12 @@ public final class ApiServer implements Closeable {
       }
       exchange.sendResponseHeaders(statusCode, body.length);
       exchange.getResponseBody().write(body);
+    } catch (IOException | RuntimeException e) {
+      LOG.info("cannot send the response to {}: {}", exchange.getRequestURI(), e.toString());
     }
   }
 
-  private static int getStatusCode(Exception failure) {
+  private static int getStatusCode(Throwable failure) {
     if (failure instanceof ApiException api) {
       return api.getStatusCode();
     }
@@ -142,7 +171,7 @@ public final class ApiServer implements Closeable {
     return failure instanceof RuntimeException ? 500 : ApiException.UNAVAILABLE;
   }
 
-  private Object dispatch(HttpExchange exchange) throws IOException, InterruptedException {
+  private CompletableFuture<Object> dispatch(HttpExchange exchange) {
     URI uri = exchange.getRequestURI();
     List<String> segments =
         Splitter.on('/').splitToStream(uri.getRawPath()).map(ApiServer::decode).toList();
@@ -151,7 +180,7 @@ public final class ApiServer implements Closeable {
       if (parameters != null && route.method().equals(exchange.getRequestMethod())) {
         parameters.putAll(parseQuery(route, uri.getRawQuery()));
         return route.access() == Route.Access.PUBLIC
-            ? route.handler().handle(new ApiRequest(parameters, new byte[0], null))
+            ? callHandler(route, new ApiRequest(parameters, new byte[0], null))
             : handleAuthenticated(exchange, route, parameters);
       }
     }
@@ -164,36 +193,41 @@ public final class ApiServer implements Closeable {
             + "; see docs/api.md");
   }
 
-  private Object handleAuthenticated(
-      HttpExchange exchange, Route route, Map<String, String> parameters)
-      throws IOException, InterruptedException {
-    AccessControl.Credential credential = null;
+  private CompletableFuture<Object> handleAuthenticated(
+      HttpExchange exchange, Route route, Map<String, String> parameters) {
+    AccessControl.Credential credential;
     try {
       credential = access.authenticate(exchange.getRequestHeaders().getFirst("Authorization"));
-      return handleRequest(exchange, route, parameters, credential);
     } catch (IOException | RuntimeException e) {
-      if (getStatusCode(e) < 500 || (credential != null && credential.actor().tenant() == null)) {
-        throw e;
-      }
-      // The cause can name hosts and paths, which neither a tenant nor a stranger may learn.
-      ApiException hidden =
-          new ApiException(
-              getStatusCode(e),
-              (credential == null
-                      ? "the site cannot read its tokens"
-                      : "the site cannot answer now")
-                  + "; try again, or ask the operator");
-      hidden.addSuppressed(e);
-      throw hidden;
+      return hideFailure(e, "the site cannot read its tokens");
     }
+    CompletableFuture<Object> response =
+        IoFutures.call(() -> handleRequest(exchange, route, parameters, credential), Runnable::run)
+            .thenCompose(result -> result);
+    return credential.actor().tenant() == null
+        ? response
+        : response.exceptionallyCompose(
+            failure -> hideFailure(IoFutures.unwrap(failure), "the site cannot answer now"));
   }
 
-  private Object handleRequest(
+  /** The cause can name hosts and paths, which neither a tenant nor a stranger may learn. */
+  private static CompletableFuture<Object> hideFailure(Throwable failure, String message) {
+    int statusCode = getStatusCode(failure);
+    if (statusCode < 500) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    ApiException hidden =
+        new ApiException(statusCode, message + "; try again, or ask the operator");
+    hidden.addSuppressed(failure);
+    return CompletableFuture.failedFuture(hidden);
+  }
+
+  private CompletableFuture<Object> handleRequest(
       HttpExchange exchange,
       Route route,
       Map<String, String> parameters,
       AccessControl.Credential credential)
-      throws IOException, InterruptedException {
+      throws IOException {
     Actor actor = credential.actor();
     String address = exchange.getRemoteAddress().getAddress().getHostAddress();
     String requestLine = route.method() + " " + exchange.getRequestURI();
@@ -205,26 +239,35 @@ public final class ApiServer implements Closeable {
     }
     byte[] body = route.isChange() ? readBody(exchange) : new byte[0];
     ApiRequest request = new ApiRequest(parameters, body, credential);
-    if (!route.isChange() || request.isSet("dry_run")) {
-      return callHandler(route, request);
-    }
-    String auditEntry = access.recordRequest(actor, address, requestLine, body);
-    try {
-      Object response = callHandler(route, request);
-      access.recordOutcome(auditEntry, 200);
-      return response;
-    } catch (IOException | InterruptedException | RuntimeException e) {
-      access.recordOutcome(auditEntry, getStatusCode(e));
-      throw e;
-    }
+    Callable<CompletableFuture<Object>> call =
+        () -> {
+          if (!route.isChange() || request.isSet("dry_run")) {
+            return callHandler(route, request);
+          }
+          String auditEntry = access.recordRequest(actor, address, requestLine, body);
+          return callHandler(route, request)
+              .whenComplete(
+                  (response, failure) ->
+                      access.recordOutcome(
+                          auditEntry,
+                          failure == null ? 200 : getStatusCode(IoFutures.unwrap(failure))));
+        };
+    return IoFutures.call(call, Objects.requireNonNull(routeExecutors.get(route)))
+        .thenCompose(response -> response);
   }
 
-  private static Object callHandler(Route route, ApiRequest request)
-      throws IOException, InterruptedException {
-    if (!route.hasBody()) {
-      request.requireEmptyBody();
+  private static CompletableFuture<Object> callHandler(Route route, ApiRequest request) {
+    try {
+      if (!route.hasBody()) {
+        request.requireEmptyBody();
+      }
+      Object response = route.handler().handle(request);
+      return response instanceof CompletableFuture<?> pending
+          ? pending.thenApply(result -> result)
+          : CompletableFuture.completedFuture(response);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
     }
-    return route.handler().handle(request);
   }
 
   private static byte[] readBody(HttpExchange exchange) throws IOException {

@@ -35,7 +35,11 @@ public record Route(
     OPERATOR
   }
 
-  /** Returns the response, which is sent as JSON unless it is a {@link Content}. */
+  /**
+   * Returns the response, which is sent as JSON unless it is a {@link Content}. A handler that
+   * waits returns a {@link java.util.concurrent.CompletableFuture} of the response, and frees its
+   * thread.
+   */
   @FunctionalInterface
   public interface Handler {
     Object handle(ApiRequest request) throws IOException, InterruptedException;

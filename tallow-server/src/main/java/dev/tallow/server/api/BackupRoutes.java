@@ -30,6 +30,9 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -40,7 +43,8 @@ record BackupRoutes(
     FullProgressReader fulls,
     SealRequests seals,
     Supplier<Settings> settings,
-    InstantSource clock) {
+    InstantSource clock,
+    Executor pollExecutor) {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
   private static final long POLL_MILLIS = 100;
@@ -87,21 +91,22 @@ record BackupRoutes(
         backup.state() == Backup.State.RUNNING ? fulls.getProgress().get(backup.id()) : null);
   }
 
-  private BackupView startBackup(ApiRequest request) throws IOException, InterruptedException {
+  private CompletableFuture<BackupView> startBackup(ApiRequest request) throws IOException {
     long requestTime = clock.millis();
     BackupView.Request body = request.parseBody(BackupView.Request.class);
     Duration timeout = request.parseParameter("timeout", Units::parseDuration, DEFAULT_TIMEOUT);
     TenantCatalog catalog = repository.open(requireTenant(repository, request));
-    return BackupView.of(
-        catalog.getTenant(),
+    CompletableFuture<Backup> backup =
         body.type() == BackupView.Type.FULL
-            ? catalog.startFull(Backup.Reason.OPERATOR, body.resend())
-            : startIncremental(catalog, requestTime, timeout));
+            ? CompletableFuture.completedFuture(
+                catalog.startFull(Backup.Reason.OPERATOR, body.resend()))
+            : startIncremental(catalog, requestTime, timeout);
+    return backup.thenApply(started -> BackupView.of(catalog.getTenant(), started));
   }
 
   /** An incremental must hold every write that was acknowledged before its request. */
-  Backup startIncremental(TenantCatalog catalog, long requestTime, Duration timeout)
-      throws IOException, InterruptedException {
+  CompletableFuture<Backup> startIncremental(
+      TenantCatalog catalog, long requestTime, Duration timeout) throws IOException {
     CatalogState state = catalog.refresh();
     String name = catalog.getTenant().name();
     // A promoted copy has no log, so each of its backups is a full.
@@ -112,37 +117,58 @@ record BackupRoutes(
             "full %s of promoted tenant %s was already running and may lack recent writes; run 'tallow backup start %2$s --incremental --wait'"
                 .formatted(running.id(), name));
       }
-      return catalog.startFull(Backup.Reason.OPERATOR, false);
+      return CompletableFuture.completedFuture(catalog.startFull(Backup.Reason.OPERATOR, false));
     }
     if (state.logEnd() - clock.millis() > MAX_CLOCK_SKEW.toMillis()) {
       throw new RefusedException(
           "the log of tenant %s ends at %s, after this server's time %s, so it may lack recent writes; synchronize the sites' clocks"
               .formatted(name, Instant.ofEpochMilli(state.logEnd()), clock.instant()));
     }
-    waitForLog(catalog, requestTime, timeout);
-    return catalog.commitIncremental();
+    CompletableFuture<Backup> incremental = new CompletableFuture<>();
+    pollLog(catalog, requestTime, timeout, incremental);
+    return incremental;
   }
 
-  private void waitForLog(TenantCatalog catalog, long time, Duration timeout)
-      throws IOException, InterruptedException {
-    String name = catalog.getTenant().name();
-    for (CatalogState state = catalog.refresh(); state.logEnd() < time; state = catalog.refresh()) {
-      if (state.dropped()) {
-        throw new RefusedException(
-            "namespace " + name + " was dropped, so it has nothing to back up");
+  /** Completes {@code incremental} once the log reaches {@code time}. No thread waits meanwhile. */
+  private void pollLog(
+      TenantCatalog catalog, long time, Duration timeout, CompletableFuture<Backup> incremental) {
+    try {
+      if (hasLogReached(catalog, time, timeout)) {
+        incremental.complete(catalog.commitIncremental());
+      } else {
+        seals.add(catalog.getTenant().name());
+        CompletableFuture.delayedExecutor(POLL_MILLIS, TimeUnit.MILLISECONDS, pollExecutor)
+            .execute(() -> pollLog(catalog, time, timeout, incremental));
       }
-      if (clock.millis() > time + timeout.toMillis()) {
-        throw new RefusedException(
-            "the log of tenant %s ends at %s and did not reach %s within %s, so no incremental was made; run 'tallow explain %1$s'"
-                .formatted(
-                    name,
-                    Instant.ofEpochMilli(state.logEnd()),
-                    Instant.ofEpochMilli(time),
-                    Times.formatDuration(timeout.toMillis() / 1000.0)));
-      }
-      seals.add(name);
-      Thread.sleep(POLL_MILLIS);
+    } catch (IOException | RuntimeException e) {
+      incremental.completeExceptionally(e);
     }
+  }
+
+  /**
+   * Throws {@link RefusedException} if the log cannot reach {@code time} within {@code timeout}.
+   */
+  private boolean hasLogReached(TenantCatalog catalog, long time, Duration timeout)
+      throws IOException {
+    String name = catalog.getTenant().name();
+    CatalogState state = catalog.refresh();
+    if (state.logEnd() >= time) {
+      return true;
+    }
+    if (state.dropped()) {
+      throw new RefusedException(
+          "namespace " + name + " was dropped, so it has nothing to back up");
+    }
+    if (clock.millis() > time + timeout.toMillis()) {
+      throw new RefusedException(
+          "the log of tenant %s ends at %s and did not reach %s within %s, so no incremental was made; run 'tallow explain %1$s'"
+              .formatted(
+                  name,
+                  Instant.ofEpochMilli(state.logEnd()),
+                  Instant.ofEpochMilli(time),
+                  Times.formatDuration(timeout.toMillis() / 1000.0)));
+    }
+    return false;
   }
 
   private SealRequests.Tenants requestSeal(ApiRequest request) throws IOException {

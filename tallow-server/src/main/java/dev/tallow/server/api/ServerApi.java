@@ -23,6 +23,8 @@ import java.util.function.Supplier;
 /** The HTTP API of a server: the remote site's status, backups and restores. */
 public final class ServerApi {
 
+  private static final int POLL_THREAD_COUNT = 32;
+
   private ServerApi() {}
 
   /** Starts publishing reports and serving on {@code api.listen}. */
@@ -50,7 +52,8 @@ public final class ServerApi {
                     context.storage(), repository, context.settings(), context.clock()),
                 seals,
                 settings,
-                context.clock())
+                context.clock(),
+                context.tasks().newExecutor("incremental-poll", POLL_THREAD_COUNT))
             .listRoutes());
     routes.addAll(
         new StandbyRoutes(

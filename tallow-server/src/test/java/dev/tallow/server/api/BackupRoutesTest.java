@@ -32,7 +32,8 @@ class BackupRoutesTest {
   void openRepository(@TempDir Path directory) throws IOException {
     Storage storage = Storages.open(new FileObjectStore(directory));
     repository = new Repository(storage, CLOCK);
-    routes = new BackupRoutes(repository, storage, null, new SealRequests(), null, CLOCK);
+    routes =
+        new BackupRoutes(repository, storage, null, new SealRequests(), null, CLOCK, Runnable::run);
   }
 
   @Test
@@ -51,7 +52,7 @@ class BackupRoutesTest {
     assertThatThrownBy(this::startIncremental).hasMessageContaining("after this server's time");
   }
 
-  private Backup startIncremental() throws IOException, InterruptedException {
-    return routes.startIncremental(repository.open(TENANT), CLOCK.millis(), Duration.ZERO);
+  private Backup startIncremental() throws IOException {
+    return routes.startIncremental(repository.open(TENANT), CLOCK.millis(), Duration.ZERO).join();
   }
 }

@@ -1,7 +1,6 @@
 package dev.tallow.server.api;
 
-import static com.google.common.base.Preconditions.checkState;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.link.SealRequests;
@@ -15,6 +14,7 @@ import dev.tallow.operations.access.Tokens;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.rpc.api.AccessControl;
 import dev.tallow.rpc.api.ApiServer;
+import dev.tallow.rpc.api.Route;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -23,71 +23,110 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import org.junit.jupiter.api.AfterEach;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The API while requests for incrementals wait for log that does not arrive. */
+/**
+ * The API while more requests wait than one executor has threads. Timeouts only end a failed test.
+ */
+@Timeout(300)
 class WaitingRequestsTest {
   private static final int API_THREAD_COUNT = 128;
   private static final int REQUEST_COUNT = 140;
+  private static final String BACKUPS_PATH = "/v1/tenants/acme/backups";
 
   @TempDir private Path directory;
-  private final Set<Thread> handlerThreads = ConcurrentHashMap.newKeySet();
+  private final AtomicLong clockMillis = new AtomicLong(2_000);
+  private final Semaphore handlerCalls = new Semaphore(0);
+  private final CountDownLatch handlerRelease = new CountDownLatch(1);
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-  /** An interrupted handler still writes its audit entry into {@code directory}. */
-  @AfterEach
-  void waitForHandlers() throws InterruptedException {
-    for (Thread thread : handlerThreads) {
-      thread.join(Duration.ofMinutes(1).toMillis());
-      checkState(!thread.isAlive(), "thread %s did not end", thread);
+  @Test
+  void otherRequestsAreAnswered() throws Exception {
+    try (TaskRunner tasks = new TaskRunner();
+        ApiServer server = startServer(tasks)) {
+      List<CompletableFuture<HttpResponse<String>>> responses = new ArrayList<>();
+      for (int index = 0; index < REQUEST_COUNT; index++) {
+        responses.add(sendRequest(server, "POST", BACKUPS_PATH, "{\"type\":\"incremental\"}"));
+        handlerCalls.acquire();
+      }
+
+      assertOtherRequestsSucceed(server);
+      assertThat(responses).noneMatch(CompletableFuture::isDone);
+
+      clockMillis.addAndGet(Duration.ofHours(1).toMillis());
+      for (CompletableFuture<HttpResponse<String>> response : responses) {
+        assertThat(response.get().statusCode()).isEqualTo(409);
+        assertThat(response.get().body()).contains("no incremental was made");
+      }
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each waiting request occupies a thread of the API's only pool",
-      withExceptions = AssertionError.class)
-  void otherRequestsAreAnswered() throws Exception {
+  void blockedHandlersDelayNoOtherRoute() throws Exception {
     try (TaskRunner tasks = new TaskRunner();
         ApiServer server = startServer(tasks)) {
-      URI url = URI.create("http://127.0.0.1:" + server.getPort());
-      HttpRequest incremental =
-          HttpRequest.newBuilder(url.resolve("/v1/tenants/acme/backups"))
-              .header("Content-Type", "application/json")
-              .header(
-                  "Authorization", "Bearer " + Files.readString(directory.resolve("token")).strip())
-              .POST(HttpRequest.BodyPublishers.ofString("{\"type\":\"incremental\"}"))
-              .build();
-      List<CompletableFuture<?>> responses = new ArrayList<>();
-      for (int index = 0; index < REQUEST_COUNT; index++) {
-        responses.add(client.sendAsync(incremental, HttpResponse.BodyHandlers.discarding()));
+      List<CompletableFuture<HttpResponse<String>>> responses = new ArrayList<>();
+      for (int index = 0; index < API_THREAD_COUNT; index++) {
+        responses.add(sendRequest(server, "GET", "/v1/blocking", ""));
+        handlerCalls.acquire();
       }
-      long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
-      while (handlerThreads.size() < API_THREAD_COUNT && System.nanoTime() - deadlineNanos < 0) {
-        Thread.sleep(50);
-      }
-      checkState(!handlerThreads.isEmpty(), "no request reached its handler: %s", responses);
-      HttpRequest health =
-          HttpRequest.newBuilder(url.resolve("/v1/health")).timeout(Duration.ofSeconds(3)).build();
 
-      assertThatCode(() -> client.send(health, HttpResponse.BodyHandlers.discarding()))
-          .doesNotThrowAnyException();
+      assertOtherRequestsSucceed(server);
+
+      handlerRelease.countDown();
+      for (CompletableFuture<HttpResponse<String>> response : responses) {
+        assertThat(response.get().statusCode()).isEqualTo(200);
+      }
     }
   }
 
+  private void assertOtherRequestsSucceed(ApiServer server) throws Exception {
+    assertThat(sendRequest(server, "GET", "/v1/health", "").get().statusCode()).isEqualTo(200);
+    assertThat(sendRequest(server, "POST", BACKUPS_PATH, "{\"type\":\"full\"}").get().statusCode())
+        .isEqualTo(200);
+  }
+
+  private CompletableFuture<HttpResponse<String>> sendRequest(
+      ApiServer server, String method, String path, String body) throws IOException {
+    return client.sendAsync(
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.getPort() + path))
+            .header("Content-Type", "application/json")
+            .header(
+                "Authorization", "Bearer " + Files.readString(directory.resolve("token")).strip())
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+
+  /** Returns a route that releases {@code handlerCalls} after each call of its handler. */
+  private Route countCalls(Route route) {
+    return new Route(
+        route.method(),
+        route.path(),
+        route.queryParameters(),
+        route.hasBody(),
+        route.access(),
+        request -> {
+          Object response = route.handler().handle(request);
+          handlerCalls.release();
+          return response;
+        });
+  }
+
   private ApiServer startServer(TaskRunner tasks) throws IOException {
-    InstantSource clock = InstantSource.system();
+    InstantSource clock = () -> Instant.ofEpochMilli(clockMillis.get());
     Storage storage = Storages.open(new FileObjectStore(directory.resolve("repository")));
     Repository repository = new Repository(storage, clock);
     repository.open(new TenantId("acme", 1)).appendSegments(List.of(Segment.ofIdle(0, 1_000)), 0);
@@ -99,18 +138,26 @@ class WaitingRequestsTest {
                 "127.0.0.1:0",
                 "api.token-file",
                 directory.resolve("token").toString()));
-    InstantSource recordingClock =
-        () -> {
-          handlerThreads.add(Thread.currentThread());
-          return clock.instant();
-        };
-    BackupRoutes routes =
-        new BackupRoutes(
-            repository, storage, null, new SealRequests(), () -> settings, recordingClock);
+    List<Route> routes = new ArrayList<>();
+    new BackupRoutes(
+            repository,
+            storage,
+            null,
+            new SealRequests(),
+            () -> settings,
+            clock,
+            tasks.newExecutor("poll", 1))
+        .listRoutes()
+        .forEach(route -> routes.add(countCalls(route)));
+    routes.add(
+        Route.ofGet(
+            "/v1/blocking",
+            request -> {
+              handlerCalls.release();
+              handlerRelease.await();
+              return Map.of();
+            }));
     return new ApiServer(
-        settings,
-        routes.listRoutes(),
-        AccessControl.ofServer(() -> settings, storage, clock),
-        tasks);
+        settings, routes, AccessControl.ofServer(() -> settings, storage, clock), tasks);
   }
 }
