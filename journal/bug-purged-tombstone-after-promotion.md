@@ -1,9 +1,14 @@
-# A promoted copy keeps tombstones that the source had purged (open)
+# A promoted copy kept tombstones that the source had purged
 
-- **Found by:** an independent tester (a model).
-- **Symptom:** puts with old, explicit timestamps were acknowledged by a promoted copy, and stayed hidden.
-- **Cause:** a standby keeps every tombstone, and removes a purged one only when a logged put needs that.
-- **State:** open; no fix was built. Removing them during the promotion takes a scan and a major compaction of the whole tenant, during which neither site accepts its writes.
-  A fix without that downtime has to remove them in the background after each logged purge, and let a promotion wait only for the remainder.
-- **Workaround:** major-compact the promoted tables before such clients return.
-- **Test:** `StaleTableIT.promotedCopyShowsAPutBelowATombstoneThatTheSourcePurged`, which is expected to fail.
+- **Found by** an independent tester (a model), on a running cluster.
+- **Symptom.** Puts with old, explicit timestamps were acknowledged by a promoted copy, and stayed hidden.
+- **Cause.** A standby keeps every tombstone, and removed a purged one only when a logged put needed that.
+- **Fix.** If the standby may have such tombstones, `PromotionPurge` compares each table's with the repository's image. It marks those that
+  no tombstone of the source covers, writes the source's tombstones that only those covered, and waits for the major compactions. No scan changes.
+  Log is applied between its slices, and causes one more pass.
+- **Cost.** Such a promotion takes a scan of the tenant's keys on one server, a read of the ranges that have tombstones, and those compactions.
+  That was not measured, and will be hours for terabytes. `--keep-copy` skips it, also while it runs. Purging after each of the source's compactions
+  would spare that downtime, but repeats the scan and the compaction every time, and was not built.
+- **Not covered.** A table keeps its tombstones if the repository cannot restore it at its sync point, or if it holds part of an abandoned step.
+  So does a store that the source compacts during the second pass.
+- **Test.** `StaleTableIT.promotedCopyShowsAPutBelowATombstoneThatTheSourcePurged`, which failed without the fix, and `PromotionCases`.

@@ -399,6 +399,21 @@ final class HBaseReplica implements StandbyReplica {
   }
 
   @Override
+  public CellCursor scanTombstones(String table, KeyRange range) throws IOException {
+    return new CellClient(session, qualify(table)).scanTombstones(range);
+  }
+
+  @Override
+  public List<Cell> beginPurge(String table, List<Cell> tombstones) throws IOException {
+    return new CellClient(session, qualify(table)).beginPurge(tombstones);
+  }
+
+  @Override
+  public List<Cell> advancePurge(String table, List<Cell> samples) throws IOException {
+    return new CellClient(session, qualify(table)).advancePurge(samples);
+  }
+
+  @Override
   public void recordTarget(StandbyCluster.Target target) throws IOException {
     StandbyMarks.writeTarget(site.getConnection(), tenant, fence.epoch(), target);
   }

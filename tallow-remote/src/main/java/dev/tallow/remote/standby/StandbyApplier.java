@@ -43,6 +43,7 @@ public final class StandbyApplier implements Closeable {
   private final LogFollower follower;
   private final BaselineLoader loader;
   private final StagingCleaner cleaner;
+  private final PromotionPurge purge;
   private long retryTime;
   private int failureCount;
 
@@ -63,11 +64,16 @@ public final class StandbyApplier implements Closeable {
     this.follower = new LogFollower(copy, worker, jobs);
     this.loader = new BaselineLoader(context, copy, jobs);
     this.cleaner = new StagingCleaner(context, copy);
+    this.purge = new PromotionPurge(context, copy);
   }
 
   /** Takes at most one step, or one slice of a job, and returns whether another may be ready. */
   public boolean runOnce() throws IOException, InterruptedException {
-    if (context.clock().millis() < retryTime || catalog.getState().standby().isFinal()) {
+    StandbyState known = catalog.getState().standby();
+    if (known.isFinal() || !known.promotionRequested() || known.phase() == Phase.BASELINING) {
+      purge.resetProgress();
+    }
+    if (context.clock().millis() < retryTime || known.isFinal()) {
       return false;
     }
     try {
@@ -287,6 +293,9 @@ public final class StandbyApplier implements Closeable {
   }
 
   private boolean promoteCopy(StandbyState standby, long cut) throws IOException {
+    if (purge.runSlice(standby, cut)) {
+      return true;
+    }
     NamespaceSettings settings = null;
     try (PinnedImage image = new PinnedImage(context, cut, table -> false)) {
       settings = image.getImage().getSettings();

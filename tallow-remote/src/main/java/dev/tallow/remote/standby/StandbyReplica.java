@@ -79,6 +79,19 @@ public interface StandbyReplica extends Closeable {
    */
   void purgeTombstones(String table, List<Cell> tombstones) throws IOException;
 
+  /** Reads the stored tombstones in {@code range}, without their values. */
+  CellCursor scanTombstones(String table, KeyRange range) throws IOException;
+
+  /**
+   * As {@link #purgeTombstones}, but starts no compaction.
+   *
+   * @return sorted samples of {@code tombstones}; once none is stored, the purge is complete
+   */
+  List<Cell> beginPurge(String table, List<Cell> tombstones) throws IOException;
+
+  /** Requests the compactions that remove {@code samples}, and returns those still stored. */
+  List<Cell> advancePurge(String table, List<Cell> samples) throws IOException;
+
   /** Durably replaces the last target. It must precede the changes that it covers. */
   void recordTarget(StandbyCluster.Target target) throws IOException;
 

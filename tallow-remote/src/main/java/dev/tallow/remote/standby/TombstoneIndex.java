@@ -49,6 +49,12 @@ final class TombstoneIndex {
       return selectLast(range == null ? null : range.getValue(), versionTombstones.get(timestamp));
     }
 
+    boolean covers(Cell tombstone) {
+      return rangeTombstones.ceilingKey(tombstone.timestamp()) != null
+          || (!masksOlderVersions(tombstone)
+              && versionTombstones.containsKey(tombstone.timestamp()));
+    }
+
     Stream<Cell> streamMasking(long timestamp) {
       return Stream.concat(
           rangeTombstones.tailMap(timestamp).values().stream(),
@@ -63,14 +69,16 @@ final class TombstoneIndex {
         Scope scope =
             (cell.type().isFamilyTombstone() ? byFamily : byColumn)
                 .computeIfAbsent(cell, key -> new Scope());
-        boolean masksOlder =
-            cell.type() == CellType.DELETE_FAMILY || cell.type() == CellType.DELETE_COLUMN;
-        (masksOlder ? scope.rangeTombstones : scope.versionTombstones)
+        (masksOlderVersions(cell) ? scope.rangeTombstones : scope.versionTombstones)
             .merge(cell.timestamp(), cell, BinaryOperator.maxBy(Cell::compareCommitOrder));
       }
     }
     byFamily.values().forEach(Scope::computeLastRangeTombstones);
     byColumn.values().forEach(Scope::computeLastRangeTombstones);
+  }
+
+  private static boolean masksOlderVersions(Cell tombstone) {
+    return tombstone.type() == CellType.DELETE_FAMILY || tombstone.type() == CellType.DELETE_COLUMN;
   }
 
   static boolean isTombstone(Cell cell) {
@@ -108,6 +116,12 @@ final class TombstoneIndex {
   /** Whether a tombstone masks {@code put} by timestamp. */
   boolean masks(Cell put) {
     return findLastMasking(put) != null;
+  }
+
+  /** Whether one of these tombstones masks every put that {@code tombstone} can mask. */
+  boolean covers(Cell tombstone) {
+    return getFamily(tombstone).covers(tombstone)
+        || (!tombstone.type().isFamilyTombstone() && getColumn(tombstone).covers(tombstone));
   }
 
   /** Whether a tombstone whose timestamp exceeds {@code timestamp} masks {@code put}. */

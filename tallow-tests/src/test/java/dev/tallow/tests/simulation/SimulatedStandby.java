@@ -2,6 +2,7 @@ package dev.tallow.tests.simulation;
 
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.TableSchema;
@@ -345,6 +346,26 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
             copy.cells.clear();
             kept.forEach(cell -> copy.cells.put(cell, cell));
           });
+    }
+
+    @Override
+    public CellCursor scanTombstones(String table, KeyRange range) throws IOException {
+      standby.process.injectFault();
+      return CellCursor.of(
+          copy.cells.values().stream()
+              .filter(cell -> cell.type() != CellType.PUT && range.contains(cell.row()))
+              .toList());
+    }
+
+    @Override
+    public List<Cell> beginPurge(String table, List<Cell> tombstones) throws IOException {
+      purgeTombstones(table, tombstones);
+      return List.of();
+    }
+
+    @Override
+    public List<Cell> advancePurge(String table, List<Cell> samples) {
+      throw new UnsupportedOperationException("beginPurge returns no samples");
     }
 
     @Override

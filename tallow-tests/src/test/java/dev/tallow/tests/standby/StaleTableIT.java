@@ -46,10 +46,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs, re-baselines and invalidated tables at a real standby, fed with scripted logs. */
-class StaleTableIT {
+class StaleTableIT implements PromotionCases {
   @RegisterExtension
   static final ClusterFixture FIXTURE =
       new ClusterFixture(new ClusterSpec().withAgents(0).withServers(0).withRegionServers(1));
@@ -82,7 +81,13 @@ class StaleTableIT {
             new TenantId(name, 1), directory, cluster, FIXTURE.getConnection(Site.REMOTE)));
   }
 
-  private ScriptedTenant createTenant(String name) throws Exception {
+  @Override
+  public Connection getRemoteConnection() throws IOException {
+    return FIXTURE.getConnection(Site.REMOTE);
+  }
+
+  @Override
+  public ScriptedTenant createTenant(String name) throws Exception {
     ScriptedTenant tenant = openTenant(name);
     tenant.settings.put("standby.load-batch-size", "1B");
     tenant.logCreateTable(tenant.describeTable());
@@ -304,9 +309,6 @@ class StaleTableIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a promotion keeps the tombstones that the source has purged",
-      withExceptions = AssertionError.class)
   void promotedCopyShowsAPutBelowATombstoneThatTheSourcePurged() throws Exception {
     ScriptedTenant tenant = createTenant("purged");
     tenant.logCell(DELETE_COLUMN, "r1", "d:old", 10);

@@ -1,0 +1,110 @@
+package dev.tallow.tests.standby;
+
+import static dev.tallow.common.model.CellType.DELETE_COLUMN;
+import static dev.tallow.common.model.CellType.DELETE_FAMILY;
+import static dev.tallow.common.model.CellType.DELETE_FAMILY_VERSION;
+import static dev.tallow.common.model.CellType.DELETE_VERSION;
+import static dev.tallow.common.model.CellType.PUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.common.model.Operation;
+import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.standby.StandbyControl;
+import java.io.IOException;
+import java.util.List;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.junit.jupiter.api.Test;
+
+/** The tombstones that a promoted copy has. */
+interface PromotionCases {
+  /** Returns a tenant whose standby has the put {@code r1/d:old/1}. */
+  ScriptedTenant createTenant(String name) throws Exception;
+
+  Connection getRemoteConnection() throws IOException;
+
+  @Test
+  default void promotedCopyHasExactlyTheTombstonesOfTheSource() throws Exception {
+    ScriptedTenant tenant = createTenant("exact_tombstones");
+    tenant.logCell(DELETE_FAMILY, "r1", "d:", 10);
+    tenant.logCell(DELETE_FAMILY_VERSION, "r2", "d:", 5);
+    tenant.logCell(DELETE_VERSION, "r3", "d:q", 5);
+    tenant.logCell(DELETE_FAMILY, "r4", "d:", 10);
+    tenant.logPurge();
+    // The step omits the first of these tombstones, which the purged one covers.
+    tenant.logCell(DELETE_COLUMN, "r4", "d:q", 6);
+    tenant.logCell(DELETE_FAMILY, "r5", "d:", 10);
+    tenant.applyAndCompare();
+    tenant.logOperation(new Operation.SetTableEnabled(ScriptedTenant.TABLE, false));
+    tenant.sealSegment();
+
+    StandbyControl.requestPromotion(tenant.catalog);
+    tenant.runApplier();
+
+    try (Admin admin = getRemoteConnection().getAdmin()) {
+      assertThat(admin.isTableDisabled(tenant.getTableName())).isTrue();
+      admin.enableTable(tenant.getTableName());
+    }
+    writePuts(tenant, 5, "r1", "r2", "r3", "r4", "r5");
+    writePuts(tenant, 7, "r4");
+    assertThat(tenant.scanStandby())
+        .containsExactly("r1/d:q/5=v", "r2/d:q/5=v", "r3/d:q/5=v", "r4/d:q/7=v");
+  }
+
+  @Test
+  default void promotionAppliesTheLogThatArrivesDuringItsPurge() throws Exception {
+    ScriptedTenant tenant = createTenant("late_purge");
+    beginPromotion(tenant);
+    tenant.logCell(PUT, "r2", "d:late", 1);
+    tenant.logCell(DELETE_FAMILY, "r3", "d:", 10);
+    tenant.logPurge();
+    long logEnd = tenant.sealSegment();
+
+    tenant.runApplier();
+
+    writePuts(tenant, 5, "r1", "r3");
+    assertThat(tenant.getState().watermark()).isEqualTo(logEnd);
+    assertThat(tenant.scanStandby()).containsExactly("r1/d:q/5=v", "r2/d:late/1=v3", "r3/d:q/5=v");
+  }
+
+  @Test
+  default void promotionThatKeepsTheCopyWaitsForNoCompaction() throws Exception {
+    ScriptedTenant tenant = createTenant("skipped_purge");
+    try (Admin admin = getRemoteConnection().getAdmin()) {
+      admin.compactionSwitch(false, List.of());
+      try {
+        beginPromotion(tenant);
+        StandbyControl.requestPromotionWithoutLoads(tenant.catalog);
+        tenant.runApplierOnce();
+      } finally {
+        admin.compactionSwitch(true, List.of());
+      }
+    }
+
+    assertThat(tenant.getState().phase()).isEqualTo(StandbyState.Phase.PROMOTED);
+    assertThat(tenant.scanStandby()).isEmpty();
+  }
+
+  /** Returns once the promotion has marked a purged tombstone of row r1. */
+  private static void beginPromotion(ScriptedTenant tenant) throws Exception {
+    tenant.logCell(DELETE_FAMILY, "r1", "d:", 10);
+    tenant.logPurge();
+    tenant.applyAndCompare();
+    StandbyControl.requestPromotion(tenant.catalog);
+    assertThat(tenant.runApplierOnce()).isTrue();
+    assertThat(tenant.runApplierOnce()).isTrue();
+  }
+
+  private void writePuts(ScriptedTenant tenant, long timestamp, String... rows) throws IOException {
+    try (Table table = getRemoteConnection().getTable(tenant.getTableName())) {
+      for (String row : rows) {
+        table.put(
+            new Put(Bytes.toBytes(row))
+                .addColumn(Bytes.toBytes("d"), Bytes.toBytes("q"), timestamp, Bytes.toBytes("v")));
+      }
+    }
+  }
+}
