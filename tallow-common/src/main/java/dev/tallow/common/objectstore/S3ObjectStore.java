@@ -8,9 +8,11 @@ import dev.tallow.common.store.ObjectStore;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -25,7 +27,7 @@ import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.apache.ApacheHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
@@ -43,6 +45,8 @@ public final class S3ObjectStore implements ObjectStore {
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
+
   private final S3Client client;
   private final String bucket;
   private final String prefix;
@@ -54,6 +58,10 @@ public final class S3ObjectStore implements ObjectStore {
 
   /** Opens {@code s3://BUCKET/PREFIX} with the configured credentials, region and endpoint only. */
   public S3ObjectStore(URI uri, Settings settings) {
+    this(uri, settings, WRITE_TIMEOUT);
+  }
+
+  S3ObjectStore(URI uri, Settings settings, Duration writeTimeout) {
     Path credentialsFile = Path.of(settings.get(RepositorySettings.S3_CREDENTIALS_FILE));
     if (!Files.isReadable(credentialsFile)) {
       throw new ConfigException(
@@ -65,9 +73,17 @@ public final class S3ObjectStore implements ObjectStore {
 
     S3ClientBuilder builder =
         S3Client.builder()
-            .httpClientBuilder(UrlConnectionHttpClient.builder())
+            // The JDK's client cannot abort a blocked TLS write. The callers' pools bound the
+            // connections.
+            .httpClient(
+                new WriteTimeoutHttpClient(
+                    ApacheHttpClient.builder()
+                        .maxConnections(Integer.MAX_VALUE)
+                        .expectContinueEnabled(false)
+                        .build(),
+                    writeTimeout))
             .credentialsProvider(new S3CredentialsFile(credentialsFile))
-            // A refusal that precedes the body leaves the JDK's client with an unusable connection.
+            // Expect: 100-continue would cost each upload a round trip.
             .serviceConfiguration(s3 -> s3.expectContinueEnabled(false))
             .overrideConfiguration(
                 overrides ->
@@ -141,8 +157,8 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   /**
-   * The JDK's client reports a closed connection as the end of a body that is not chunked. Callers
-   * take a short result for a truncated object, and record a gap.
+   * A closed connection also ends a body that has no length and is not chunked. Callers take a
+   * short result for a truncated object, and record a gap.
    */
   private static byte[] readBody(GetObjectResponse response, InputStream body) {
     byte[] content;
@@ -254,7 +270,7 @@ public final class S3ObjectStore implements ObjectStore {
     } catch (NoSuchKeyException e) {
       throw new FileNotFoundException(
           "object s3://" + bucket + "/" + prefix + name + " does not exist");
-    } catch (SdkException e) {
+    } catch (SdkException | UncheckedIOException e) {
       throw new IOException(
           "a request for s3://" + bucket + "/" + prefix + name + " failed: " + e.getMessage(), e);
     }

@@ -19,6 +19,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -26,7 +27,6 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The responses of a failing S3 server or network, which a real server cannot be made to give. */
 class S3FaultTest {
@@ -51,10 +51,10 @@ class S3FaultTest {
           }
         });
     server.start();
-    return connectStore(server.getAddress().getPort());
+    return connectStore(server.getAddress().getPort(), Duration.ofSeconds(30));
   }
 
-  private ObjectStore connectStore(int port) throws IOException {
+  private ObjectStore connectStore(int port, Duration writeTimeout) throws IOException {
     Path credentials =
         Files.writeString(
             directory.resolve("credentials"),
@@ -68,7 +68,8 @@ class S3FaultTest {
                 "repository.s3.region",
                 "us-east-1",
                 "repository.s3.credentials-file",
-                credentials.toString())));
+                credentials.toString())),
+        writeTimeout);
   }
 
   @AfterEach
@@ -175,15 +176,11 @@ class S3FaultTest {
     assertThatThrownBy(() -> store.delete("keys/acme")).hasMessageContaining("no listing");
   }
 
-  /** The limit of 40 s exceeds the client's read timeout of 30 s. */
   @Test
-  @ExpectedToFail(
-      value = "a write to the connection has no timeout",
-      withExceptions = AssertionError.class)
   void uploadThatTheServerStopsReadingIsRetried() throws IOException {
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
       listener.setSoTimeout(40_000);
-      ObjectStore store = connectStore(listener.getLocalPort());
+      ObjectStore store = connectStore(listener.getLocalPort(), Duration.ofSeconds(10));
       Thread upload = new Thread(new FutureTask<>(() -> store.create("part", new byte[32 << 20])));
       upload.setDaemon(true);
       upload.start();
