@@ -1,7 +1,9 @@
-# A commit into an emptied repository stalls its tenant
+# A commit into an emptied repository stalled its tenant
 
-**Open.** Found by an independent tester (a model). The repository was emptied while a commit was in flight, and the only server died. The tenant stayed `stalled` instead of getting a new baseline.
-
-**Cause.** `EncryptedObjectStore.decrypt` throws a plain `IOException` without a key, so the stray commit is never superseded. `KeyRing.requireNoLostKey` refuses a new key.
-
-**Test.** `EmptiedRepositoryTest.logContinuesAfterACommitThatWasInFlight` is expected to fail.
+- **Found by:** an independent tester (a model).
+- **Symptom:** The repository was emptied while a commit was in flight, and the only server died. The tenant stayed `stalled` instead of getting a new baseline.
+- **Cause:** Without a key, the stray commit was never superseded, and `KeyRing.requireNoLostKey` refused a new key.
+- **Fix:** A history has a first commit, consecutive commits, or a checkpoint and a commit. The unreadable objects of a log with none of these are strays, and do not prevent a new key. A catalog that lost only its key is still left alone.
+- **Cost:** None.
+- **Test:** `EmptiedRepositoryTest`.
+- **The tester's script:** not rerun.

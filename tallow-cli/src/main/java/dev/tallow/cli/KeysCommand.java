@@ -111,13 +111,14 @@ final class KeysCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      MasterKeys keys = MasterKeys.read(getKeyFile());
-      List<String> fingerprints = keys.listFingerprints();
+      MasterKeys fileKeys = MasterKeys.read(getKeyFile());
       RepositoryStore repository =
           RepositoryStore.open(
               getSettings(),
               HBaseSite.loadInteractive(getSettings(), SiteSettings.REMOTE_HBASE_CONFIG)
                   .getConfiguration());
+      MasterKeys keys = repository.keyHolders().sortRetiredLast(fileKeys);
+      List<String> fingerprints = keys.listFingerprints();
       List<String> lacking = waitForServers(repository.keyHolders(), keys);
       if (!lacking.isEmpty()) {
         throw new RefusedException(
@@ -137,7 +138,10 @@ final class KeysCommand {
           repository.keyHolders().deleteServer(server);
         }
         keys.write(copy);
+        // rewrapKeys uses the first key in the key file.
+        keys.write(getKeyFile());
         repository.keys().rewrapKeys();
+        repository.keyHolders().recordRetirement(keys);
         keys.retainFirst().write(getKeyFile());
       }
       Result result =

@@ -101,15 +101,13 @@ public final class EncryptedObjectStore implements ObjectStore {
       String name, byte[] stored, long firstFrame, int skippedBytes, int maxLength)
       throws IOException {
     String scope = getScope(name);
-    byte[] key =
-        keys.findKey(scope)
-            .orElseThrow(
-                () ->
-                    new IOException(
-                        "object "
-                            + name
-                            + " cannot be decrypted: the repository has no key for "
-                            + scope));
+    byte[] key = keys.findKey(scope).orElse(null);
+    if (key == null) {
+      String cause = "the repository has no key for " + scope;
+      throw keys.hasOnlyStrayCommits(scope)
+          ? new CorruptObjectException(name, cause)
+          : new IOException("object " + name + " cannot be decrypted: " + cause);
+    }
     try {
       return new FrameCipher(key, name).decrypt(stored, firstFrame, skippedBytes, maxLength);
     } catch (CorruptObjectException e) {

@@ -16,6 +16,7 @@ import java.util.List;
  */
 public final class KeyHolders {
   private static final String DIRECTORY = "key-holders";
+  private static final String RETIRED_DIRECTORY = "retired-keys";
   private static final String VERSION_LINE = "tallow-key-holder 1";
 
   private final ObjectStore store;
@@ -57,6 +58,19 @@ public final class KeyHolders {
   /** Deletes the record of a decommissioned server. */
   public void deleteServer(String server) throws IOException {
     store.delete(formatName(server));
+  }
+
+  /** Records that all of {@code keys} but the first are retired, in one empty object for each. */
+  public void recordRetirement(MasterKeys keys) throws IOException {
+    for (String fingerprint : keys.listFingerprints().subList(1, keys.getKeyCount())) {
+      store.create(RETIRED_DIRECTORY + "/" + fingerprint, new byte[0]);
+    }
+  }
+
+  /** An import cannot tell a retired key from a new one, and puts either first in the key file. */
+  public MasterKeys sortRetiredLast(MasterKeys keys) throws IOException {
+    return keys.moveToEnd(
+        store.list(RETIRED_DIRECTORY).stream().map(ObjectStore.Entry::name).toList());
   }
 
   private static String formatName(String server) {

@@ -1,6 +1,7 @@
 package dev.tallow.common.crypto;
 
 import com.google.common.collect.Lists;
+import dev.tallow.common.log.StrayObjects;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.CachedValue;
 import dev.tallow.common.store.CorruptObjectException;
@@ -74,7 +75,11 @@ public final class KeyRing {
    * deletion.
    */
   private Optional<byte[]> loadOrRestoreKey(String scope) throws IOException {
-    Optional<byte[]> key = loadKey(scope);
+    List<ObjectStore.Entry> copies = listCopies(scope);
+    Optional<byte[]> key = isAbandoned(scope, copies) ? Optional.empty() : loadKey(scope, copies);
+    if (key.isPresent() && isProposal(copies)) {
+      key = Optional.of(electKey(scope, key.get()));
+    }
     byte[] lostKey = key.isEmpty() ? loadedKeys.get(scope) : null;
     if (lostKey != null && !isErased(scope)) {
       key = Optional.of(electKey(scope, lostKey));
@@ -118,25 +123,77 @@ public final class KeyRing {
     return key;
   }
 
-  /** Stores {@code candidate} unless the scope has a key, and returns the scope's key. */
+  /**
+   * Stores {@code candidate} unless the scope has a key, and returns the scope's key. Copy 0
+   * proposes a key, and copy 1 elects it. A stale creator loses to the copies with greater indexes.
+   */
   private byte[] electKey(String scope, byte[] candidate) throws IOException {
-    // Copy 0 elects the key. A stale creator loses to the copies with greater indexes.
+    MasterKeys initialKey = findActiveKey();
+    store.create(formatName(scope, 0), initialKey.wrap(candidate, scope));
+    // A concurrent rewrapKeys either lists copy 0 or has already changed the active key.
     MasterKeys activeKey = findActiveKey();
-    store.create(formatName(scope, 0), activeKey.wrap(candidate, scope));
-    byte[] key =
-        loadKey(scope).orElseThrow(() -> new IOException("the key of " + scope + " was erased"));
-    store.create(formatName(scope, 1), activeKey.wrap(key, scope));
+    List<ObjectStore.Entry> copies = listCopies(scope);
+    if (!isProposal(copies)) {
+      return requireKey(scope);
+    }
+    boolean isReplaced = isAbandoned(scope, copies);
+    store.create(
+        formatName(scope, 1), activeKey.wrap(isReplaced ? candidate : requireKey(scope), scope));
+    byte[] key = requireKey(scope);
+    if (activeKey.unwrap(readProposal(scope), scope).isEmpty()) {
+      store.create(formatName(scope, 2), activeKey.wrap(key, scope));
+      store.delete(formatName(scope, 0));
+    }
     return key;
+  }
+
+  /** Returns copy 0, or no bytes if a rotation has deleted it. */
+  private byte[] readProposal(String scope) throws IOException {
+    try {
+      return store.read(formatName(scope, 0));
+    } catch (FileNotFoundException e) {
+      return new byte[0];
+    }
+  }
+
+  private static boolean isProposal(List<ObjectStore.Entry> copies) {
+    return copies.size() == 1 && Integer.parseInt(copies.get(0).name()) == 0;
+  }
+
+  /** Whether a tenant has only a proposed key, which cannot be unwrapped and encrypts nothing. */
+  private boolean isAbandoned(String scope, List<ObjectStore.Entry> copies) throws IOException {
+    return isProposal(copies)
+        && !scope.equals(SHARED_SCOPE)
+        && masterKeys.get().unwrap(readProposal(scope), scope).isEmpty()
+        && store.list("tenants/" + scope).isEmpty();
+  }
+
+  private byte[] requireKey(String scope) throws IOException {
+    return loadKey(scope, listCopies(scope))
+        .orElseThrow(() -> new IOException("the key of " + scope + " was erased"));
   }
 
   /** Under a second key, the tenant's intact objects would be taken for corrupt ones. */
   private void requireNoLostKey(String scope) throws IOException {
     // A key precedes its first commit, so it is read after the listing.
-    if (!store.list("tenants/" + scope + "/catalog").isEmpty() && listCopies(scope).isEmpty()) {
+    if (!store.list(formatCatalogName(scope)).isEmpty()
+        && !hasOnlyStrayCommits(scope)
+        && listCopies(scope).isEmpty()) {
       throw new IOException(
           "tenant %s has a catalog, but no key; restore %s/%1$s from a copy of the repository"
               .formatted(scope, DIRECTORY));
     }
+  }
+
+  /**
+   * Whether the scope's catalog holds objects, but only such as writers create after an emptying.
+   */
+  boolean hasOnlyStrayCommits(String scope) throws IOException {
+    return StrayObjects.hasOnlyStrays(store, formatCatalogName(scope));
+  }
+
+  private static String formatCatalogName(String scope) {
+    return "tenants/" + scope + "/catalog";
   }
 
   /**
@@ -179,7 +236,9 @@ public final class KeyRing {
 
   private boolean isUnreadable(String scope) throws IOException {
     List<ObjectStore.Entry> copies = listCopies(scope);
-    return !copies.isEmpty() && unwrapNewest(scope, copies).isEmpty();
+    return !copies.isEmpty()
+        && !isAbandoned(scope, copies)
+        && unwrapNewest(scope, copies).isEmpty();
   }
 
   /**
@@ -196,7 +255,7 @@ public final class KeyRing {
 
   private boolean rewrapKey(String scope) throws IOException {
     List<ObjectStore.Entry> copies = listCopies(scope);
-    Optional<byte[]> key = loadKey(scope);
+    Optional<byte[]> key = isAbandoned(scope, copies) ? Optional.empty() : loadKey(scope, copies);
     if (copies.isEmpty() || key.isEmpty()) {
       return false;
     }
@@ -220,8 +279,9 @@ public final class KeyRing {
     invalidateKey(tenant.toString());
   }
 
-  private Optional<byte[]> loadKey(String scope) throws IOException {
-    List<ObjectStore.Entry> copies = listCopies(scope);
+  private Optional<byte[]> loadKey(String scope, List<ObjectStore.Entry> listedCopies)
+      throws IOException {
+    List<ObjectStore.Entry> copies = listedCopies;
     Optional<byte[]> key;
     try {
       key = unwrapNewest(scope, copies);

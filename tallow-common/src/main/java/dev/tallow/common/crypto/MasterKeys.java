@@ -12,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -103,14 +104,22 @@ public final class MasterKeys {
 
   /** Lists a hash of each key, which identifies it without revealing it. */
   public List<String> listFingerprints() {
-    return encodedKeys.stream()
-        .map(
-            key ->
-                Hashing.sha256()
-                    .hashString(key, StandardCharsets.UTF_8)
-                    .toString()
-                    .substring(0, 16))
-        .toList();
+    return encodedKeys.stream().map(MasterKeys::computeFingerprint).toList();
+  }
+
+  private static String computeFingerprint(String encodedKey) {
+    return Hashing.sha256()
+        .hashString(encodedKey, StandardCharsets.UTF_8)
+        .toString()
+        .substring(0, 16);
+  }
+
+  /** Returns these keys with those that have one of {@code fingerprints} last. */
+  MasterKeys moveToEnd(List<String> fingerprints) {
+    return new MasterKeys(
+        encodedKeys.stream()
+            .sorted(Comparator.comparing(key -> fingerprints.contains(computeFingerprint(key))))
+            .toList());
   }
 
   /** Returns the one key that unwraps {@code wrapped}. */

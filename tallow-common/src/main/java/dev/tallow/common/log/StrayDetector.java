@@ -58,6 +58,10 @@ final class StrayDetector<S, C> {
     var commits = listing.commits().tailMap(validVersion, false);
     for (var entry : commits.entrySet()) {
       long version = entry.getKey();
+      if (StrayObjects.lacksHistory(listing) && files.findCommit(version).isEmpty()) {
+        // It has the key of an emptied repository, so no process can repair the log from it.
+        continue;
+      }
       boolean followsLostObject =
           (validVersion == 0 && !files.hasCurrentFormat(version))
               || (version == validVersion + 2
@@ -91,7 +95,8 @@ final class StrayDetector<S, C> {
     } catch (CorruptObjectException e) {
       // It may have the key of an earlier repository, and is not needed before it is trimmed for.
       LogListing rest = listing.withoutFloor();
-      return rest.getHeadVersion() > 0 && rest.isContiguous();
+      return StrayObjects.lacksHistory(listing)
+          || (rest.getHeadVersion() > 0 && rest.isContiguous());
     } catch (FileNotFoundException e) {
       return false;
     }

@@ -18,6 +18,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EncryptedObjectStoreTest {
   private static final String NAME = "tenants/acme@1/log/part";
@@ -158,12 +158,16 @@ class EncryptedObjectStoreTest {
 
   /** Returns a store that runs {@code action} before its first read of a key. */
   private ObjectStore openBeforeKeyRead(Task action) {
+    return openBeforeKeyCall("read", masterKeys, action);
+  }
+
+  private ObjectStore openBeforeKeyCall(String methodName, MasterKeys keys, Task action) {
     AtomicBoolean hasRun = new AtomicBoolean();
     ObjectStore keyFiles =
         Reflection.newProxy(
             ObjectStore.class,
             (proxy, method, arguments) -> {
-              if (method.getName().equals("read") && !hasRun.getAndSet(true)) {
+              if (method.getName().equals(methodName) && !hasRun.getAndSet(true)) {
                 action.run();
               }
               try {
@@ -172,7 +176,7 @@ class EncryptedObjectStoreTest {
                 throw e.getCause();
               }
             });
-    return new EncryptedObjectStore(files, new KeyRing(keyFiles, () -> masterKeys));
+    return new EncryptedObjectStore(files, new KeyRing(keyFiles, () -> keys));
   }
 
   @Test
@@ -254,9 +258,6 @@ class EncryptedObjectStoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a key that is stored after its master key was retired cannot be unwrapped",
-      withExceptions = AssertionError.class)
   void tenantWhoseKeyIsCreatedDuringARetirementCanWrite() throws IOException {
     open(masterKeys).create("tenants/other@1/a", SECRET);
     MasterKeys rotated = MasterKeys.generate().concat(masterKeys);
@@ -281,5 +282,44 @@ class EncryptedObjectStoreTest {
     checkState(hasRetired.get(), "no key was created: %s", firstFailure);
 
     assertThatCode(() -> store.create(NAME + "-retry", SECRET)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void keyThatIsStoredAfterTheRewrapOutlastsTheRetiredKey() throws IOException {
+    open(masterKeys).create("tenants/other@1/a", SECRET);
+    MasterKeys rotated = MasterKeys.generate().concat(masterKeys);
+
+    openBeforeKeyCall("create", rotated, () -> new KeyRing(files, () -> rotated).rewrapKeys())
+        .create(NAME, SECRET);
+
+    assertThat(open(rotated.retainFirst()).read(NAME)).isEqualTo(SECRET);
+    assertThat(files.list("keys/acme@1")).hasSize(2);
+    assertThat(new KeyRing(files, () -> masterKeys).listUnreadableScopes()).contains("acme@1");
+  }
+
+  @Test
+  void onlyAnUnusedKeyOfARetiredMasterKeyIsReplaced() throws IOException {
+    open(masterKeys).create("tenants/other@1/a", SECRET);
+    for (String scope : List.of("acme@1", "used@1")) {
+      files.create(
+          "keys/" + scope + "/000000", MasterKeys.generate().wrap(MasterKeys.newKey(), scope));
+    }
+    files.create("tenants/used@1/a", SECRET);
+
+    open(masterKeys).create(NAME, SECRET);
+
+    assertThat(open(masterKeys).read(NAME)).isEqualTo(SECRET);
+    assertThatThrownBy(() -> open(masterKeys).create("tenants/used@1/b", SECRET))
+        .hasMessageContaining("keys import");
+  }
+
+  @Test
+  void importedRetiredKeyIsNotTheNewest() throws IOException {
+    MasterKeys current = MasterKeys.generate();
+    KeyHolders holders = new KeyHolders(files);
+    holders.recordRetirement(current.concat(masterKeys));
+
+    assertThat(holders.sortRetiredLast(current.merge(masterKeys)).listFingerprints())
+        .isEqualTo(current.concat(masterKeys).listFingerprints());
   }
 }

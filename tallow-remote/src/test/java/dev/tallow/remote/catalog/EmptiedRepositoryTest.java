@@ -19,7 +19,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new server finds an encrypted repository that was emptied under its predecessor. */
 class EmptiedRepositoryTest {
@@ -43,9 +44,6 @@ class EmptiedRepositoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a commit whose key is gone is never superseded",
-      withExceptions = AssertionError.class)
   void logContinuesAfterACommitThatWasInFlight() throws IOException {
     String directory = "tenants/" + TENANT + "/catalog";
     String lastCommit =
@@ -59,6 +57,29 @@ class EmptiedRepositoryTest {
     files.create(lastCommit, content);
 
     assertThatCode(() -> appendGap(2_000, 3_000)).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0000000000000040.commit", "0000000000000040.checkpoint"})
+  void logContinuesAfterALaterObjectThatWasInFlight(String fileName) throws IOException {
+    String name = "tenants/" + TENANT + "/catalog/" + fileName;
+    new EncryptedObjectStore(files, new KeyRing(files, () -> masterKeys))
+        .create(name, new byte[100]);
+    byte[] content = files.read(name);
+    emptyRepository();
+    files.create(name, content);
+
+    for (long from = 2_000; from < 60_000; from += 1_000) {
+      assertThat(appendGap(from, from + 1_000)).isEqualTo(from + 1_000);
+    }
+  }
+
+  @Test
+  void catalogWhoseKeyAloneIsLostIsNotSuperseded() throws IOException {
+    files.delete("keys");
+
+    assertThatCode(() -> appendGap(2_000, 3_000)).hasMessageContaining("no key");
+    assertThat(files.list("keys/" + TENANT)).isEmpty();
   }
 
   private void emptyRepository() throws IOException {
