@@ -1,6 +1,8 @@
 package dev.tallow.cli;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.operations.status.RemoteReport;
 import dev.tallow.operations.status.Times;
@@ -42,6 +44,9 @@ final class StandbyCommand {
   static final class Promote extends Subcommand {
     private static final int CONCURRENCY = 8;
 
+    /** The request is repeated this often, in case the repository has lost it. */
+    private static final int POLLS_PER_REQUEST = 100;
+
     @Parameters(arity = "0..1", paramLabel = "TENANT")
     @Nullable String tenant;
 
@@ -61,6 +66,7 @@ final class StandbyCommand {
 
     private final Map<String, Promotion> promotions = new TreeMap<>();
     private final List<String> refusals = new ArrayList<>();
+    private final Multiset<String> responseCounts = HashMultiset.create();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -113,10 +119,12 @@ final class StandbyCommand {
       ApiClient api = getRemoteApi();
       Map<String, Future<Promotion>> responses = new TreeMap<>();
       for (String name : pending) {
+        // A dry run reports the progress too, and adds nothing to the audit log.
+        boolean isPoll = responseCounts.count(name) % POLLS_PER_REQUEST != 0;
         String path =
             ApiClient.formatPath(
                 "/v1/tenants/%s/standby/promote?dry_run=%s&keep_copy=%s",
-                name, dryRun.isSet, keepCopy);
+                name, dryRun.isSet || isPoll, keepCopy);
         responses.put(
             name,
             executor.submit(
@@ -126,6 +134,7 @@ final class StandbyCommand {
         try {
           Promotion promotion = response.getValue().get();
           promotions.put(response.getKey(), promotion);
+          responseCounts.add(response.getKey());
           if (promotion.promoted() || dryRun.isSet) {
             pending.remove(response.getKey());
           }

@@ -2,14 +2,9 @@ package dev.tallow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpServer;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.TenantId;
-import dev.tallow.operations.access.Tokens;
 import dev.tallow.remote.catalog.Controls;
-import dev.tallow.rpc.api.ApiJson;
-import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -28,33 +23,16 @@ class BackupStartCommandTest {
   @Test
   void incrementalOfAPromotedTenantWaitsForAFullThatFollowsTheRequest(@TempDir Path directory)
       throws Exception {
-    HttpServer remote = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
-    remote.createContext(
-        "/",
-        exchange -> {
-          try (exchange) {
-            Object body = answerRequest(exchange.getRequestURI().getPath());
-            exchange.sendResponseHeaders(200, 0);
-            ApiJson.MAPPER.writeValue(exchange.getResponseBody(), body);
-          }
-        });
-    remote.start();
-    try {
-      Path token = directory.resolve("token");
-      Tokens.writeFile(token, Tokens.generateToken());
-      Path config =
-          Files.writeString(
-              directory.resolve("tallow.yaml"),
-              "api.remote: http://127.0.0.1:%d%napi.token-file: %s%n"
-                  .formatted(remote.getAddress().getPort(), token));
-      String[] arguments = {
-        "backup", "start", "acme", "--incremental", "--wait", "--config", config.toString()
-      };
-
-      assertThat(TallowCommand.buildCommandLine(arguments).execute(arguments)).isZero();
-    } finally {
-      remote.stop(0);
-    }
+    assertThat(
+            FakeRemoteApi.executeCommand(
+                directory,
+                uri -> answerRequest(uri.getPath()),
+                "backup",
+                "start",
+                "acme",
+                "--incremental",
+                "--wait"))
+        .isZero();
 
     assertThat(awaitedIds).containsExactly("1", "2");
   }

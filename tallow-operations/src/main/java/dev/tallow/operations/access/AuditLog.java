@@ -1,15 +1,22 @@
 package dev.tallow.operations.access;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
-import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -23,6 +30,12 @@ public record AuditLog(Storage storage) {
   private static final String DIRECTORY = "access/audit";
   private static final String OUTCOME_SUFFIX = ".outcome";
   private static final int MAX_LISTED_CHARS = 32 << 20;
+
+  /** HDFS limits the entries of a directory. Before format 4, one directory held a whole day. */
+  private static final long DIRECTORY_SPAN_MILLIS = Duration.ofMinutes(10).toMillis();
+
+  private static final DateTimeFormatter DIRECTORY_FORMAT =
+      DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HHmm", Locale.ROOT).withZone(ZoneOffset.UTC);
 
   /**
    * One request.
@@ -40,8 +53,10 @@ public record AuditLog(Storage storage) {
 
   /** Durably records {@code entry}, and returns the name for {@link #recordOutcome}. */
   public String recordRequest(Entry entry) throws IOException {
-    LocalDate day = LocalDate.ofInstant(Instant.ofEpochMilli(entry.time()), ZoneOffset.UTC);
-    String name = "%s/%s/%013d-%s".formatted(DIRECTORY, day, entry.time(), UUID.randomUUID());
+    String period =
+        DIRECTORY_FORMAT.format(
+            Instant.ofEpochMilli(entry.time() - entry.time() % DIRECTORY_SPAN_MILLIS));
+    String name = "%s/%s/%013d-%s".formatted(DIRECTORY, period, entry.time(), UUID.randomUUID());
     storage.objects().create(name, storage.documents().encode(entry));
     return name;
   }
@@ -54,15 +69,22 @@ public record AuditLog(Storage storage) {
   public List<Entry> listEntries(long until, int limit) throws IOException {
     List<Entry> entries = new ArrayList<>();
     long charCount = 0;
-    for (String day : listNames(DIRECTORY).descendingSet()) {
-      String directory = DIRECTORY + "/" + day;
-      TreeSet<String> names = listNames(directory);
-      for (String name : names.headSet("%013d".formatted(until + 1), false).descendingSet()) {
+    NavigableMap<String, List<String>> periodsByDay =
+        listNames(DIRECTORY).stream()
+            .collect(
+                Collectors.groupingBy(
+                    period -> period.replaceFirst("T.*", ""), TreeMap::new, Collectors.toList()));
+    for (List<String> periods : periodsByDay.descendingMap().values()) {
+      NavigableMap<String, String> paths = listPathsByName(periods);
+      for (String name : paths.headMap("%013d".formatted(until + 1), false).descendingKeySet()) {
         if (entries.size() == limit) {
           return Lists.reverse(entries);
         }
         if (!name.endsWith(OUTCOME_SUFFIX)) {
-          Entry entry = readEntry(directory + "/" + name, names.contains(name + OUTCOME_SUFFIX));
+          Entry entry =
+              readEntry(
+                  Objects.requireNonNull(paths.get(name)),
+                  paths.containsKey(name + OUTCOME_SUFFIX));
           charCount += entry.request().length() + entry.body().length();
           if (charCount > MAX_LISTED_CHARS) {
             throw new ConfigException(
@@ -74,6 +96,18 @@ public record AuditLog(Storage storage) {
       }
     }
     return Lists.reverse(entries);
+  }
+
+  private NavigableMap<String, String> listPathsByName(List<String> periods) throws IOException {
+    NavigableMap<String, String> paths = new TreeMap<>();
+    IoFutures.mapAll(
+            periods,
+            period ->
+                Maps.toMap(
+                    listNames(DIRECTORY + "/" + period),
+                    name -> DIRECTORY + "/" + period + "/" + name))
+        .forEach(paths::putAll);
+    return paths;
   }
 
   private Entry readEntry(String name, boolean hasOutcome) throws IOException {
