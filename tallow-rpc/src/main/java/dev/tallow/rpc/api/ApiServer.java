@@ -58,14 +58,14 @@ public final class ApiServer implements Closeable {
   private final List<Route> routes = new ArrayList<>();
   private final Map<Route, Executor> routeExecutors = new HashMap<>();
 
+  private volatile @Nullable String healthFailure;
+
   /** Starts serving on {@code api.listen}. */
   public ApiServer(
       Settings settings, List<Route> siteRoutes, AccessControl access, TaskRunner tasks)
       throws IOException {
     this.access = access;
-    routes.add(
-        Route.ofGet(HEALTH_PATH, request -> Map.of("ok", true, "format", DocumentFormat.VERSION))
-            .withAccess(Route.Access.PUBLIC));
+    routes.add(Route.ofGet(HEALTH_PATH, request -> checkHealth()).withAccess(Route.Access.PUBLIC));
     routes.addAll(access.listRoutes());
     routes.addAll(siteRoutes);
     routes.forEach(
@@ -97,6 +97,19 @@ public final class ApiServer implements Closeable {
     } catch (IOException e) {
       throw new IOException("cannot listen on api.listen " + address + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Fails the health check, so that clients use other processes, until {@code cause} is null. */
+  public void setHealthFailure(@Nullable String cause) {
+    healthFailure = cause;
+  }
+
+  private Object checkHealth() {
+    String cause = healthFailure;
+    if (cause != null) {
+      throw new ApiException(ApiException.UNAVAILABLE, cause);
+    }
+    return Map.of("ok", true, "format", DocumentFormat.VERSION);
   }
 
   public int getPort() {

@@ -55,6 +55,7 @@ public final class LinkListener implements Closeable {
   private final Map<String, Route> routes = new ConcurrentHashMap<>();
   private final Map<String, AgentSession> sessions = new ConcurrentHashMap<>();
   private @Nullable Server server;
+  private volatile @Nullable Status refusal;
 
   /** Serves one method, on many threads at once, and returns the encoded response. */
   @FunctionalInterface
@@ -115,6 +116,11 @@ public final class LinkListener implements Closeable {
   private ServerCall.Listener<byte[]> acceptConnection(
       ServerCall<byte[], byte[]> stream, Metadata headers) {
     String name = settings.get().get(SiteSettings.NODE_NAME);
+    Status status = refusal;
+    if (status != null) {
+      stream.close(status, new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
     String joinedId = headers.get(LinkProtocol.STRIPE_HEADER);
     if (joinedId == null) {
       AgentSession session = new AgentSession(stream, this, clock);
@@ -143,6 +149,17 @@ public final class LinkListener implements Closeable {
   private void maintainSessions() {
     Duration timeout = settings.get().get(LinkSettings.TIMEOUT).multipliedBy(2);
     sessions.values().forEach(session -> session.maintainSession(timeout));
+    Status status = refusal;
+    if (status != null) {
+      sessions.values().forEach(session -> session.getControlConnection().close(status));
+    }
+  }
+
+  /**
+   * Ends and refuses all sessions, so that agents use other servers, until {@code cause} is null.
+   */
+  public void setRefusal(@Nullable String cause) {
+    refusal = cause == null ? null : Status.UNAVAILABLE.withDescription(cause);
   }
 
   /** Whether any agent has sent a message within {@code link.timeout}. */

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.recipes.nodes.PersistentNode;
 import org.apache.zookeeper.WatchedEvent;
@@ -37,7 +38,7 @@ final class ZooKeeperNotifications implements Notifications.Transport {
   private static final Duration BATCH_DELAY_PER_MEMBER = Duration.ofMillis(5);
 
   private final CuratorFramework client;
-  private final PersistentNode node;
+  private final Supplier<PersistentNode> node;
   private final Notifications notifications;
   private final Watcher watcher = this::processWatch;
   private final Set<String> pendingTopics = new LinkedHashSet<>();
@@ -53,7 +54,10 @@ final class ZooKeeperNotifications implements Notifications.Transport {
   private volatile boolean connected;
 
   ZooKeeperNotifications(
-      CuratorFramework client, PersistentNode node, Notifications notifications, TaskRunner tasks) {
+      CuratorFramework client,
+      Supplier<PersistentNode> node,
+      Notifications notifications,
+      TaskRunner tasks) {
     this.client = client;
     this.node = node;
     this.notifications = notifications;
@@ -73,7 +77,7 @@ final class ZooKeeperNotifications implements Notifications.Transport {
   }
 
   private void storeTopics() throws InterruptedException {
-    String path = node.getActualPath();
+    String path = node.get().getActualPath();
     long count;
     String data;
     synchronized (this) {
@@ -108,7 +112,7 @@ final class ZooKeeperNotifications implements Notifications.Transport {
   }
 
   private void updateConnected() {
-    String ownPath = node.getActualPath();
+    String ownPath = node.get().getActualPath();
     connected =
         ownPath != null
             && memberPaths.contains(ownPath)
@@ -140,7 +144,7 @@ final class ZooKeeperNotifications implements Notifications.Transport {
     Long count = lines.isEmpty() ? null : Longs.tryParse(lines.get(0));
     Long previousCount =
         count == null ? receivedCounts.remove(path) : receivedCounts.put(path, count);
-    if (count != null && !path.equals(node.getActualPath())) {
+    if (count != null && !path.equals(node.get().getActualPath())) {
       long newCount = count - Objects.requireNonNullElse(previousCount, 0L);
       if (newCount < 0 || newCount >= lines.size()) {
         notifications.invalidateAll();

@@ -42,7 +42,8 @@ public final class ZooKeeperOwnership implements Ownership, Closeable {
   private final String self;
   private final MemberGroup group;
   private final CuratorFramework client;
-  private final PersistentNode node;
+  private volatile PersistentNode node;
+  private boolean isJoined = true;
   private final Watcher watcher = this::processWatch;
   private volatile List<String> members;
   private volatile @Nullable ZooKeeperNotifications transport;
@@ -71,15 +72,34 @@ public final class ZooKeeperOwnership implements Ownership, Closeable {
             });
     client.start();
     client.blockUntilConnected(CONNECT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    node =
+    node = startNode();
+  }
+
+  private PersistentNode startNode() {
+    PersistentNode started =
         new PersistentNode(
             client,
             CreateMode.EPHEMERAL,
             false,
             group.newMemberPath(self),
             ZooKeeperNotifications.INITIAL_DATA.getBytes(StandardCharsets.UTF_8));
-    node.getListenable().addListener(path -> refreshMembers());
-    node.start();
+    started.getListenable().addListener(path -> refreshMembers());
+    started.start();
+    return started;
+  }
+
+  /** Leaves the group, whose other members then own this one's keys, or joins it again. */
+  public synchronized void setJoined(boolean shouldJoin) throws IOException {
+    if (shouldJoin == isJoined) {
+      return;
+    }
+    isJoined = shouldJoin;
+    if (shouldJoin) {
+      node = startNode();
+      refreshMembers();
+    } else {
+      node.close();
+    }
   }
 
   private static CuratorFrameworkFactory.Builder newClientBuilder(
@@ -118,7 +138,8 @@ public final class ZooKeeperOwnership implements Ownership, Closeable {
 
   /** Connects {@code notifications} to those of the other members. */
   public void connectNotifications(Notifications notifications, TaskRunner tasks) {
-    ZooKeeperNotifications created = new ZooKeeperNotifications(client, node, notifications, tasks);
+    ZooKeeperNotifications created =
+        new ZooKeeperNotifications(client, () -> node, notifications, tasks);
     notifications.setTransport(created);
     transport = created;
     refreshMembers();

@@ -123,6 +123,19 @@ class ZooKeeperOwnershipTest {
     waitForMembers(expired, "a");
   }
 
+  @Test
+  void memberLeavesAndJoinsAgain() throws Exception {
+    ZooKeeperOwnership leaving = joinGroup(getAgents("/hbase"), "a");
+    Ownership other = joinGroup(getAgents("/hbase"), "b");
+    waitForMembers(other, "a", "b");
+
+    leaving.setJoined(false);
+    waitForMembers(other, "b");
+
+    leaving.setJoined(true);
+    waitForMembers(other, "a", "b");
+  }
+
   private Notifications joinNotifications(String name) throws InterruptedException {
     Notifications notifications = new Notifications();
     joinGroup(getAgents("/hbase"), name)

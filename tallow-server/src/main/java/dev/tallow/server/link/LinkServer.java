@@ -51,6 +51,10 @@ public final class LinkServer implements Closeable {
     return server;
   }
 
+  public LinkListener getListener() {
+    return listener;
+  }
+
   public LinkHandlers getHandlers() {
     return link;
   }
