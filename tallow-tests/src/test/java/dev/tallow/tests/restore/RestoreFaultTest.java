@@ -1,0 +1,154 @@
+package dev.tallow.tests.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import com.google.common.reflect.Reflection;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.TaskRunner;
+import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.restore.RestoreContext;
+import dev.tallow.remote.restore.RestoreRequest;
+import dev.tallow.remote.restore.RestoreRunner;
+import dev.tallow.remote.restore.RestoreScheduler;
+import dev.tallow.remote.restore.RestoreStatus;
+import dev.tallow.remote.restore.RestoreStore;
+import dev.tallow.remote.restore.RestoreTarget;
+import dev.tallow.remote.restore.Restores;
+import dev.tallow.tests.harness.FixedOwnership;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Restores into targets that hold no data, while a site or the repository fails. */
+@Timeout(300)
+class RestoreFaultTest {
+  private final CountDownLatch sourceLoadStarted = new CountDownLatch(1);
+  private Predicate<String> failsBeforeWrite = name -> false;
+  private Predicate<String> failsAfterWrite = name -> false;
+  private RestoreContext context;
+  private Restores restores;
+
+  @BeforeEach
+  void storeFull(@TempDir Path directory) throws IOException {
+    ObjectStore files = new FileObjectStore(directory);
+    Storage storage =
+        Storages.open(
+            Reflection.newProxy(
+                ObjectStore.class,
+                (proxy, method, arguments) -> {
+                  boolean isWrite = method.getName().matches("(create|replace).*");
+                  if (isWrite && failsBeforeWrite.test((String) arguments[0])) {
+                    throw new IOException("no space left");
+                  }
+                  try {
+                    Object result = method.invoke(files, arguments);
+                    if (isWrite && failsAfterWrite.test((String) arguments[0])) {
+                      throw new IOException("the response is lost");
+                    }
+                    return result;
+                  } catch (InvocationTargetException e) {
+                    throw e.getCause();
+                  }
+                }));
+    ChainBuilder chain = new ChainBuilder(storage, "acme");
+    chain.addTable(
+        TableDescriptorBuilder.newBuilder(TableName.valueOf("acme:t"))
+            .setColumnFamily(ColumnFamilyDescriptorBuilder.of("f"))
+            .build(),
+        List.of(),
+        List.of(
+            chain.storeChunk(
+                "t",
+                KeyRange.ALL,
+                List.of(ChainBuilder.createPut("r", "f", "q", 1, new byte[1])))));
+    chain.storeFull(NamespaceSettings.DEFAULT);
+    context =
+        new RestoreContext(
+            () -> new Settings(Map.of("restore.threads", "1")),
+            InstantSource.system(),
+            FixedOwnership.ofSingleMember("test"),
+            storage,
+            new Repository(storage, InstantSource.system()),
+            new RestoreStore(storage),
+            this::createTarget);
+    restores = new Restores(context);
+  }
+
+  @Test
+  void blockedRestoreToTheSourceDelaysNoRestoreToTheRemoteSite() throws Exception {
+    TaskRunner tasks = new TaskRunner();
+    try (tasks) {
+      RestoreScheduler scheduler =
+          new RestoreScheduler(context, new RestoreRunner(context, Runnable::run), tasks);
+      tasks.repeat("listing", () -> Duration.ofMillis(50), scheduler::wakeOwnedSteps);
+      submitRestore(RestoreRequest.Site.SOURCE);
+      sourceLoadStarted.await();
+
+      String id = submitRestore(RestoreRequest.Site.REMOTE);
+      while (context.store().getDirectory().listActive().contains(id)) {
+        Thread.sleep(50);
+      }
+
+      assertThat(restores.getJob(id).state()).isEqualTo(RestoreStatus.State.COMPLETE);
+    } finally {
+      assertThat(tasks.newExecutor("termination", 1).awaitTermination(1, TimeUnit.MINUTES))
+          .isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a job and its pin are stored in the repository",
+      withExceptions = AssertionError.class)
+  void fullRepositoryAcceptsARestore() {
+    failsBeforeWrite = name -> true;
+
+    assertThatCode(() -> submitRestore(RestoreRequest.Site.REMOTE)).doesNotThrowAnyException();
+  }
+
+  private String submitRestore(RestoreRequest.Site site) throws IOException {
+    return restores
+        .submit(
+            new RestoreRequest("acme", null, null, "copy", null, null, KeyRange.ALL, false, site))
+        .id();
+  }
+
+  private RestoreTarget createTarget(RestoreRequest.Site site) {
+    return Reflection.newProxy(
+        RestoreTarget.class,
+        (proxy, method, arguments) -> {
+          if (site == RestoreRequest.Site.SOURCE && method.getName().equals("load")) {
+            sourceLoadStarted.countDown();
+            Thread.sleep(Long.MAX_VALUE);
+          }
+          return switch (method.getName()) {
+            case "checkTarget" -> false;
+            case "load" -> new RestoreTarget.Totals(1, 1);
+            case "publish" -> List.of();
+            default -> null;
+          };
+        });
+  }
+}
