@@ -1,7 +1,9 @@
-# An outage of the repository sends no alert
+# An outage of the repository sent no alert
 
-**Open.** Found by an independent tester (a model). While S3 answered 503 and the servers ran, no backup advanced, and neither site's webhook sent an alert.
-
-**Cause.** `TenantShipper.recordEnd` only logs a failed shipment, and `AlertSource.Source` has no condition on the age of unconfirmed log. The remote site's notifier needs the repository.
-
-**Test.** `AlertSourceTest.sourceAlertsWhenNoLogIsConfirmedWhileTheLinkIsUp` is expected to fail. It covers the missing condition at the source.
+- **Found by:** an independent tester (a model).
+- **Symptom:** While S3 answered 503 and the servers ran, no backup advanced, and neither site's webhook sent an alert.
+- **Cause:** The source had no condition on the age of unconfirmed log, and the remote site's notifier needs the repository.
+- **Fix:** The source sends `log_unconfirmed` once a tenant's log has been queued for longer than its `policy.target` while the link is up. The remote site still sends nothing without its repository.
+- **Cost:** The alert also fires while a long backlog drains.
+- **Test:** `AlertSourceTest.sourceAlertsWhenNoLogIsConfirmedWhileTheLinkIsUp`.
+- **The tester's script:** there is none.

@@ -102,6 +102,10 @@ public record Event(
     return new Event(time, type, tenant, consumer, from, to, gapId, message);
   }
 
+  public Event withMessage(String newMessage) {
+    return new Event(time, type, tenant, consumer, gapFrom, gapTo, gapId, newMessage);
+  }
+
   /** Stands for the events that {@code problem} hides. */
   public static Event ofUnreadable(long time, String problem) {
     return new Event(time, Type.UNREADABLE, null, null, null, null, problem);

@@ -37,6 +37,9 @@ public final class AlertNotifier {
   /** For each condition, since when it differs from what was delivered. */
   private final Map<String, Long> changeTimes = new HashMap<>();
 
+  /** The failed deliveries of the current pass, by alert name. */
+  private final Map<String, IOException> rejections = new TreeMap<>();
+
   /** The receiver of alerts. */
   @FunctionalInterface
   public interface Sink {
@@ -103,12 +106,16 @@ public final class AlertNotifier {
             state.since() == 0
                 ? List.of(new Delivered(since, Set.of(), Map.of(), List.of()))
                 : List.of());
+    rejections.clear();
     try {
       deliverLosses();
     } finally {
       recordTransitions();
     }
     deliverTransitions();
+    if (!rejections.isEmpty()) {
+      throw rejections.values().iterator().next();
+    }
   }
 
   private void deliverLosses() throws IOException, InterruptedException {
@@ -130,7 +137,9 @@ public final class AlertNotifier {
                   first.tenant() == null ? "" : "tenant " + first.tenant() + ": ",
                   first.message(),
                   events.size() == 1 ? "" : " (and " + (events.size() - 1) + " more)");
-      deliver(first.type().toString(), Alert.State.FIRING, tenants, text);
+      if (!tryDeliver(first.type().toString(), Alert.State.FIRING, tenants, text)) {
+        continue;
+      }
       log.commit(
           state -> {
             Map<String, Long> times = new TreeMap<>(state.lossTimes());
@@ -167,7 +176,9 @@ public final class AlertNotifier {
 
   private void deliverTransitions() throws IOException, InterruptedException {
     for (Transition transition : log.getCached().state().pending()) {
-      deliver(transition.name(), transition.state(), List.of(), transition.text());
+      if (!tryDeliver(transition.name(), transition.state(), List.of(), transition.text())) {
+        continue;
+      }
       log.commit(
           state -> {
             List<Transition> pending = new ArrayList<>(state.pending());
@@ -178,16 +189,26 @@ public final class AlertNotifier {
     }
   }
 
-  private void deliver(String name, Alert.State state, List<String> tenants, String text)
-      throws IOException, InterruptedException {
-    sink.deliver(
-        new Alert(
-            clock.instant(),
-            source.getSite(),
-            name,
-            state,
-            tenants,
-            "Tallow " + name + ": " + text));
+  /** After a failure, later alerts of that {@code name} wait, so that they stay in order. */
+  private boolean tryDeliver(String name, Alert.State state, List<String> tenants, String text)
+      throws InterruptedException {
+    if (rejections.containsKey(name)) {
+      return false;
+    }
+    try {
+      sink.deliver(
+          new Alert(
+              clock.instant(),
+              source.getSite(),
+              name,
+              state,
+              tenants,
+              "Tallow " + name + ": " + text));
+      return true;
+    } catch (IOException e) {
+      rejections.put(name, e);
+      return false;
+    }
   }
 
   private static String getKey(Event event) {

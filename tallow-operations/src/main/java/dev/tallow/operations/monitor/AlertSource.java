@@ -11,8 +11,10 @@ import dev.tallow.operations.status.RemoteReport;
 import dev.tallow.operations.status.RemoteTenant;
 import dev.tallow.operations.status.SiteReader;
 import dev.tallow.operations.status.SourceReport;
+import dev.tallow.operations.status.SourceTenant;
 import dev.tallow.operations.status.StallReports;
 import dev.tallow.operations.status.Times;
+import dev.tallow.source.spool.SpoolState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -58,6 +60,19 @@ public interface AlertSource {
             "link_down", "no agent reaches a server; check the link and the remote site");
       } else {
         addStalls(conditions, report.stalls());
+        List<String> late =
+            report.tenants().stream()
+                .filter(this::hasLateLog)
+                .map(SourceTenant::key)
+                .sorted()
+                .toList();
+        if (!late.isEmpty()) {
+          conditions.put(
+              "log_unconfirmed",
+              "the log of "
+                  + StallReports.describeTenants(late)
+                  + " has been queued for longer than policy.target; check the repository, and run 'tallow status'");
+        }
       }
       Long seconds = report.isBacklogged() ? report.estimateSecondsUntilCap() : null;
       if (seconds != null
@@ -71,6 +86,14 @@ public interface AlertSource {
                     Times.formatDuration(seconds)));
       }
       return conditions;
+    }
+
+    /** The {@code releasedTo} of a tenant that was idle precedes its queued writes by far. */
+    private boolean hasLateLog(SourceTenant tenant) {
+      long queuedMillis = tenant.reportedAt() - Math.max(tenant.releasedTo(), tenant.queuedSince());
+      return tenant.mode() == SpoolState.Mode.ACTIVE
+          && tenant.retainedBytes() > 0
+          && queuedMillis > settings.get().get(PolicySettings.TARGET, tenant.key()).toMillis();
     }
 
     @Override

@@ -142,6 +142,18 @@ public record RemoteTenant(
             standby.progressedAt()));
   }
 
+  RemoteTenant withDrillErrorText(String text) {
+    Controls.Drill drill = controls.drill();
+    return drill == null || !hasFailedDrill()
+        ? this
+        : withState(
+            window,
+            standby,
+            controls.withDrill(
+                new Controls.Drill(
+                    drill.started(), drill.restoreId(), false, text, drill.finished())));
+  }
+
   /** Leaves out the cuts after an ongoing promotion, which lack the promoted copy's writes. */
   RemoteTenant withoutDivergedCuts() {
     long end = controls.findOpenDivergence().map(Controls.Divergence::from).orElse(Long.MAX_VALUE);
@@ -151,6 +163,11 @@ public record RemoteTenant(
   }
 
   private RemoteTenant withConsumers(@Nullable Window newWindow, @Nullable Standby newStandby) {
+    return withState(newWindow, newStandby, controls);
+  }
+
+  private RemoteTenant withState(
+      @Nullable Window newWindow, @Nullable Standby newStandby, Controls newControls) {
     return new RemoteTenant(
         key,
         reportedAt,
@@ -164,7 +181,7 @@ public record RemoteTenant(
         newStandby,
         usage,
         suspicion,
-        controls,
+        newControls,
         backfill,
         baseline);
   }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param id null before registration and after the namespace was dropped
  * @param loss why log is missing, until the remote site has the gap and new log is kept again
  * @param growthBytesPerSecond the smoothed change of {@code retainedBytes}
+ * @param queuedSince the end of the oldest queued segment; zero if there is none or it is unknown
  */
 public record SourceTenant(
     String key,
@@ -24,10 +25,23 @@ public record SourceTenant(
     @Nullable String blockingServer,
     long releasedTo,
     long retainedBytes,
-    double growthBytesPerSecond)
+    double growthBytesPerSecond,
+    long queuedSince)
     implements TenantReport {
-  SourceTenant withBlockingServer(String server) {
-    return new SourceTenant(
+  /** Creates a report without {@code queuedSince}. */
+  public SourceTenant(
+      String key,
+      long reportedAt,
+      long newestEventTime,
+      @Nullable TenantId id,
+      SpoolState.Mode mode,
+      @Nullable Gap loss,
+      long capturedTo,
+      @Nullable String blockingServer,
+      long releasedTo,
+      long retainedBytes,
+      double growthBytesPerSecond) {
+    this(
         key,
         reportedAt,
         newestEventTime,
@@ -35,9 +49,26 @@ public record SourceTenant(
         mode,
         loss,
         capturedTo,
+        blockingServer,
+        releasedTo,
+        retainedBytes,
+        growthBytesPerSecond,
+        0);
+  }
+
+  SourceTenant withCauses(@Nullable Gap newLoss, @Nullable String server) {
+    return new SourceTenant(
+        key,
+        reportedAt,
+        newestEventTime,
+        id,
+        mode,
+        newLoss,
+        capturedTo,
         server,
         releasedTo,
         retainedBytes,
-        growthBytesPerSecond);
+        growthBytesPerSecond,
+        queuedSince);
   }
 }

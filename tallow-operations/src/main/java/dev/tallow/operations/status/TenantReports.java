@@ -58,6 +58,9 @@ public final class TenantReports<T extends TenantReport> {
    */
   private final Map<String, T> ownReports = new HashMap<>();
 
+  /** Compared only with an outdated published report, a position would advance at every read. */
+  private final Map<String, T> rebuiltReports = new ConcurrentHashMap<>();
+
   private final Map<String, Long> unreadableSince = new ConcurrentHashMap<>();
   private long lastBuildTime;
   private long cleanupTime;
@@ -139,7 +142,7 @@ public final class TenantReports<T extends TenantReport> {
       if (tenant != null
           ? matches(key, tenant)
           : isOutdated || keys.size() <= MAX_UNCACHED_TENANTS) {
-        pending.put(key, submit(() -> reporter.buildReport(key, report, true)));
+        pending.put(key, submit(() -> rebuildReport(key, report)));
       } else if (report != null) {
         reports.add(report);
       }
@@ -147,6 +150,19 @@ public final class TenantReports<T extends TenantReport> {
     Result<T> rebuilt = waitForAll(pending);
     reports.addAll(rebuilt.reports());
     return new Result<>(reports, rebuilt.stalls());
+  }
+
+  private T rebuildReport(String key, @Nullable T publishedReport) throws IOException {
+    T previous = rebuiltReports.get(key);
+    if (previous == null
+        || (publishedReport != null
+            && publishedReport.reportedAt()
+                >= Math.min(previous.reportedAt(), clock.millis() - MAX_REPORT_AGE_MILLIS))) {
+      previous = publishedReport;
+    }
+    T report = reporter.buildReport(key, previous, true);
+    rebuiltReports.put(key, report);
+    return report;
   }
 
   /** Whether {@code key} belongs to {@code tenant}, which is a namespace or a tenant id. */

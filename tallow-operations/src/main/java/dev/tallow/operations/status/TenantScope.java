@@ -3,12 +3,14 @@ package dev.tallow.operations.status;
 import com.google.common.collect.Maps;
 import dev.tallow.common.link.LinkStatus;
 import dev.tallow.common.model.Event;
+import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.work.Stall;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,36 @@ public record TenantScope(TenantId tenant) {
   private static final Logger LOG = LoggerFactory.getLogger(TenantScope.class);
   private static final String HIDDEN_CAUSE = "the operator's status has the cause";
 
+  /** The messages of other types can quote an exception, with its hosts and paths. */
+  private static final Set<Event.Type> TYPES_WITH_VISIBLE_MESSAGES =
+      Set.of(
+          Event.Type.BACKFILL_REQUIRED,
+          Event.Type.BACKUP_CANCELLED,
+          Event.Type.CAP_BREACH,
+          Event.Type.CORRUPTION_REPAIRED,
+          Event.Type.DRILL_PASSED,
+          Event.Type.FAILBACK,
+          Event.Type.FAILBACK_ABANDONED,
+          Event.Type.FAILBACK_COMPLETE,
+          Event.Type.HOLD,
+          Event.Type.HOLD_RELEASED,
+          Event.Type.OPERATOR,
+          Event.Type.PROMOTION,
+          Event.Type.REBASELINE_COMPLETE,
+          Event.Type.REBASELINE_STARTED,
+          Event.Type.RETENTION_EXTENDED,
+          Event.Type.STANDBY_PROMOTED,
+          Event.Type.TARGET_MET,
+          Event.Type.TARGET_MISSED,
+          Event.Type.TENANT_PAUSED,
+          Event.Type.TENANT_REMOVED,
+          Event.Type.TENANT_RESUMED);
+
+  /** Returns what a tenant may see of the {@code message} of an event or gap of {@code type}. */
+  public static String restrictMessage(Event.Type type, String message) {
+    return TYPES_WITH_VISIBLE_MESSAGES.contains(type) ? message : "ask the operator for the cause";
+  }
+
   public SiteReader<SourceReport> restrictSource(SiteReader<SourceReport> site) {
     return new SiteReader<>() {
       @Override
@@ -29,7 +61,7 @@ public record TenantScope(TenantId tenant) {
         List<SourceTenant> own =
             report.tenants().stream()
                 .filter(queue -> tenant.equals(queue.id()))
-                .map(TenantScope::hideServer)
+                .map(TenantScope::hideCauses)
                 .toList();
         long retainedBytes = own.stream().mapToLong(SourceTenant::retainedBytes).sum();
         return new SourceReport(
@@ -73,7 +105,9 @@ public record TenantScope(TenantId tenant) {
                 .toList(),
             report.tenants().stream()
                 .map(RemoteTenant::withoutDivergedCuts)
-                .map(catalog -> catalog.withStandbyErrorText(HIDDEN_CAUSE))
+                .map(
+                    catalog ->
+                        catalog.withStandbyErrorText(HIDDEN_CAUSE).withDrillErrorText(HIDDEN_CAUSE))
                 .toList());
       }
 
@@ -102,6 +136,7 @@ public record TenantScope(TenantId tenant) {
       throws IOException, InterruptedException {
     return hideFailure(() -> site.readEvents(tenant.toString(), limit)).stream()
         .filter(event -> tenant.name().equals(event.tenant()))
+        .map(event -> event.withMessage(restrictMessage(event.type(), event.message())))
         .toList();
   }
 
@@ -115,8 +150,16 @@ public record TenantScope(TenantId tenant) {
     return new LinkStatus(link.up(), 0, 0, Map.of(), backlogs, null);
   }
 
-  private static SourceTenant hideServer(SourceTenant queue) {
-    return queue.blockingServer() == null ? queue : queue.withBlockingServer("a RegionServer");
+  private static SourceTenant hideCauses(SourceTenant queue) {
+    Gap loss = queue.loss();
+    return queue.withCauses(
+        loss == null
+            ? null
+            : new Gap(
+                loss.cause(),
+                restrictMessage(loss.cause().getEventType(), loss.message()),
+                loss.id()),
+        queue.blockingServer() == null ? null : "a RegionServer");
   }
 
   private <T> T hideFailure(Callable<T> read) throws IOException, InterruptedException {

@@ -25,6 +25,7 @@ class AlertNotifierTest {
   private final List<Alert> alerts = new ArrayList<>();
   private long now = 1_800_000_000_000L;
   private boolean isReceiverDown;
+  private String rejectedName;
 
   @Test
   void outageIsOneAlertAcrossARestartAndAShortOneIsNone() throws Exception {
@@ -83,12 +84,31 @@ class AlertNotifierTest {
         .containsExactly(Alert.State.FIRING, Alert.State.RESOLVED);
   }
 
+  @Test
+  void rejectedAlertDelaysNoOther() throws Exception {
+    rejectedName = "corruption";
+    site.events.add(Event.of(now, Event.Type.CORRUPTION, "acme", "damaged"));
+    site.events.add(Event.of(now, Event.Type.DRILL_FAILED, "acme", "differs"));
+    site.setLinkUp(false);
+    AlertNotifier notifier = newNotifier();
+
+    for (int pass = 0; pass < 10; pass++, now += 10_000) {
+      assertThatThrownBy(notifier::runOnce).isInstanceOf(IOException.class);
+    }
+    rejectedName = null;
+    notifier.runOnce();
+
+    assertThat(alerts)
+        .extracting(Alert::alert)
+        .containsExactly("drill_failed", "source_silent", "corruption");
+  }
+
   private AlertNotifier newNotifier() throws IOException {
     Settings settings = new Settings(Map.of());
     return new AlertNotifier(
         new AlertSource.Remote(site, () -> new Settings(Map.of())),
         alert -> {
-          if (isReceiverDown) {
+          if (isReceiverDown || alert.alert().equals(rejectedName)) {
             throw new IOException("connection refused");
           }
           alerts.add(alert);

@@ -14,13 +14,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AlertSourceTest {
   @Test
-  @ExpectedToFail(
-      value = "the source has no alert for log that the servers do not accept",
-      withExceptions = AssertionError.class)
   void sourceAlertsWhenNoLogIsConfirmedWhileTheLinkIsUp() throws Exception {
     long now = System.currentTimeMillis();
     long releasedTo = now - Duration.ofHours(3).toMillis();

@@ -25,7 +25,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a server reports about a tenant that another server owns. */
 class RemoteReporterTest {
@@ -47,9 +46,6 @@ class RemoteReporterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "every read compares the log with the last report of its owner",
-      withExceptions = AssertionError.class)
   void logOfAnOwnerThatStoppedPublishingIsNotReportedAsAdvancing() throws Exception {
     createReporter().publish(new Membership("owner", List.of("owner")));
     appendGap();
@@ -63,9 +59,6 @@ class RemoteReporterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a tenant's token sees the unchanged message of each event",
-      withExceptions = AssertionError.class)
   void tenantSeesNoExceptionInTheEventOfADamagedObject() throws Exception {
     TenantCatalog catalog = repository.open(TENANT);
     String fullId = catalog.startFull(Backup.Reason.OPERATOR, false).id();

@@ -70,9 +70,11 @@ record MonitoringRoutes(
   private TimelineView readTimeline(ApiRequest request) throws IOException {
     long from = request.parseTime("from", context.clock().instant(), Instant.EPOCH);
     TenantId tenant = requireTenant(context.catalog(), request);
-    return TimelineView.of(tenant, context.catalog().open(tenant).refresh(), from)
-        .limitIncrementals(
-            request.parseParameter("max_incrementals", Units::parseCount, Integer.MAX_VALUE));
+    TimelineView timeline =
+        TimelineView.of(tenant, context.catalog().open(tenant).refresh(), from)
+            .limitIncrementals(
+                request.parseParameter("max_incrementals", Units::parseCount, Integer.MAX_VALUE));
+    return request.findScope().isPresent() ? TenantViews.restrictTimeline(timeline) : timeline;
   }
 
   private ComplianceReport computeReport(ApiRequest request) throws IOException {
