@@ -1,7 +1,6 @@
 package dev.tallow.remote.catalog;
 
 import dev.tallow.common.link.BackfillRemote;
-import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Segment;
@@ -97,14 +96,7 @@ public final class BackfillReceiver {
                 .assignId(update.getTime(), segment.from());
         Superseded lost = Objects.requireNonNull(segment.superseded()).withLoss(gap);
         update.replaceLog(List.of(segment), List.of(segment.withSuperseded(lost)));
-        update.add(
-            new CatalogChange.AddEvent(
-                Event.ofGap(
-                    update.getTime(),
-                    watermark.tenant().name(),
-                    segment.from(),
-                    segment.to() - 1,
-                    gap)));
+        NetSegments.reportLoss(update, segment.withSuperseded(lost));
         update.settleRunningFull();
       }
     }

@@ -2,6 +2,7 @@ package dev.tallow.remote.catalog;
 
 import com.google.common.base.Preconditions;
 import dev.tallow.common.model.Event;
+import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.RefusedException;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -168,9 +170,7 @@ final class CatalogUpdate {
   void reportGap(Segment segment) {
     if (segment.gap() != null) {
       long from = segment.getStartTime(tenant);
-      add(
-          new CatalogChange.AddEvent(
-              Event.ofGap(now, tenant.name(), from, segment.to(), segment.gap())));
+      addGapEvent(from, segment.to(), segment.gap());
     }
   }
 
@@ -240,7 +240,9 @@ final class CatalogUpdate {
                   .isEmpty()
               && state.backups().stream()
                   .anyMatch(backup -> backup.state() == Backup.State.COMPLETE);
+      Optional<Chains.Chain> previousChain = Chains.findLiveChain(state);
       put(full.withState(Backup.State.COMPLETE, now));
+      previousChain.ifPresent(chain -> NetSegments.reportBlockingLosses(this, chain.netSegments()));
       if (isRebaseline) {
         addEvent(
             Event.Type.REBASELINE_COMPLETE,
@@ -270,6 +272,10 @@ final class CatalogUpdate {
     return state.logEnd() < stored.logFrom()
         ? state.logEnd()
         : Chains.findReach(state, stored.logFrom());
+  }
+
+  void addGapEvent(long from, long to, Gap gap) {
+    add(new CatalogChange.AddEvent(Event.ofGap(now, tenant.name(), from, to, gap)));
   }
 
   void abort(Backup backup, Backup.State newState, String message) {

@@ -102,7 +102,26 @@ public final class NetSegments {
           Event.Type.BACKFILL_REQUIRED,
           "a future-dated tombstone may expose a superseded put, so cuts after %s become restorable only with the backfill or a new full"
               .formatted(Instant.ofEpochMilli(checked.from())));
+      reportBlockingLosses(update, listNet(update.getState(), checked.to() - 1, checked.to()));
     }
+  }
+
+  /** Extends the reports of those {@code segments} whose lost backfill blocks all later cuts. */
+  static void reportBlockingLosses(CatalogUpdate update, List<Segment> segments) {
+    segments.stream()
+        .filter(segment -> !segment.isPending() && segment.lacksProof() && !awaitsProof(segment))
+        .forEach(segment -> reportLoss(update, segment));
+  }
+
+  /** Reports the cuts that the lost backfill of {@code segment} has made unrestorable so far. */
+  static void reportLoss(CatalogUpdate update, Segment segment) {
+    CatalogState state = update.getState();
+    Superseded superseded = Objects.requireNonNull(segment.superseded());
+    long nextCut =
+        superseded.required()
+            ? Window.findNextCut(Chains.listWindows(state), segment.to()).orElse(state.logEnd() + 1)
+            : segment.to();
+    update.addGapEvent(segment.from(), nextCut - 1, Objects.requireNonNull(superseded.loss()));
   }
 
   /** Whether the proof of {@code segment} has neither succeeded nor failed. */

@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NetSegmentsTest {
   private static final TenantId TENANT = RepositoryFixture.TENANT;
@@ -261,9 +260,6 @@ class NetSegmentsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cap_breach reports only the range of the net segment",
-      withExceptions = AssertionError.class)
   void lostBackfillReportsEveryCutThatItMakesUnrestorable() throws IOException {
     Segment segment = appendAfterTombstone('r', 10_000);
     runProver();

@@ -11,6 +11,7 @@ import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.Disproof;
 import dev.tallow.remote.catalog.TableGap;
+import dev.tallow.remote.catalog.Window;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -114,7 +115,15 @@ public record TimelineView(
         spans.add(span);
       }
     }
-    return spans;
+    List<Window> windows = Chains.listWindows(state);
+    return spans.stream().map(span -> extendToNextWindow(span, windows)).toList();
+  }
+
+  /** The log after a loss restores nothing until the cut of the next full. */
+  private static GapSpan extendToNextWindow(GapSpan span, List<Window> windows) {
+    long lossEnd = Objects.requireNonNull(span.to()).toEpochMilli();
+    long to = Window.findNextCut(windows, lossEnd).orElse(Long.MAX_VALUE);
+    return GapSpan.of(span.from().toEpochMilli(), to, span.label(), span.id(), span.message());
   }
 
   /** Lists the suspect ranges and the gaps of single tables. A later chain ends either. */
