@@ -1,9 +1,9 @@
 # An earlier tenant's page restored the newer tenant
 
 - **Found by:** an independent tester (a model).
-- **Symptom:** The page of `NAME@OLD_ID` started a restore of the newest tenant of that name, and listed its jobs.
-- **Cause:** The form posted the name.
-- **Fix:** It posts the id. **Still open:** the page's jobs and events are selected by name. Comparing a job's `tenant` with the id listed no job, and failed `DashboardIT`.
+- **Symptom:** The page of `NAME@OLD_ID` started a restore of the newest tenant of that name, and listed its jobs and events.
+- **Cause:** The form posted the name, a job has only the name, and the spool keeps events by name.
+- **Fix:** The form posts the id, and the server selects the jobs by id. The source omits the events since the current tenant's creation from an earlier id's list. Those of a tenant in between remain.
 - **Cost:** None.
-- **Test:** `DashboardIT.restoreIsStartedAndFollowedByKeyboard`, which was not run without the fix.
-- **The tester's script:** not run again.
+- **Test:** `DashboardPageIT.pageOfAnIdListsTheJobsOfThatId` and `SourceReporterTest`. `DashboardIT.restoreIsStartedAndFollowedByKeyboard` checks the posted id, and was not run without the fix.
+- **The tester's script:** none.

@@ -5,6 +5,7 @@ import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SpoolSettings;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.source.spool.CapBudget;
@@ -87,7 +88,24 @@ public final class SourceReporter implements SiteReader<SourceReport> {
         trimToUnsealed(event).ifPresent(siteEvents::add);
       }
     }
-    return EventMerger.mergeEvents(reports.listEvents(namespace, limit), siteEvents, limit);
+    List<Event> events = new ArrayList<>(reports.listEvents(namespace, limit));
+    events.addAll(siteEvents);
+    TenantId id = tenant == null ? null : TenantId.tryParse(tenant).orElse(null);
+    if (id != null) {
+      removeEventsOfSuccessor(events, id);
+    }
+    return EventMerger.mergeEvents(events, List.of(), limit);
+  }
+
+  /** The spool keeps events by namespace, so it also has those of a later tenant of that name. */
+  private void removeEventsOfSuccessor(List<Event> events, TenantId id)
+      throws IOException, InterruptedException {
+    for (SourceTenant queue : reports.collect(id.name()).reports()) {
+      TenantId current = queue.id();
+      if (current != null && current.compareTo(id) > 0) {
+        events.removeIf(event -> event.tenant() != null && event.time() >= current.incarnation());
+      }
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.tallow.remote.restore;
 
+import com.google.common.collect.Lists;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
@@ -7,10 +8,14 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +34,9 @@ public final class JobDirectory<S> {
   private final Storage storage;
   private final String root;
   private final Class<S> specType;
+
+  /** Lets a listing skip the jobs that its filter rejects without reading them again. */
+  private final Map<String, S> specsById = new ConcurrentHashMap<>();
 
   public JobDirectory(Storage storage, String root, Class<S> specType) {
     this.storage = storage;
@@ -66,23 +74,35 @@ public final class JobDirectory<S> {
     return listIds("jobs");
   }
 
-  /**
-   * Lists the specs of the active jobs and of the most recent others, oldest first. Omits damaged
-   * ones.
-   */
   public List<S> listRecentSpecs() throws IOException {
-    Set<String> ids = new TreeSet<>(listActive());
-    List<String> stored = listStored();
-    ids.addAll(stored.subList(Math.max(0, stored.size() - MAX_LISTED_JOBS), stored.size()));
+    return listRecentSpecs(spec -> true);
+  }
+
+  /**
+   * Of the specs that {@code filter} accepts, lists the active and the most recent ones, oldest
+   * first. Omits damaged ones.
+   */
+  public List<S> listRecentSpecs(Predicate<S> filter) throws IOException {
+    Set<String> activeIds = Set.copyOf(listActive());
+    NavigableSet<String> ids = new TreeSet<>(activeIds);
+    ids.addAll(listStored());
+    specsById.keySet().retainAll(ids);
     List<S> specs = new ArrayList<>();
-    for (String id : ids) {
+    for (String id : ids.descendingSet()) {
+      S cached = specsById.get(id);
+      if ((specs.size() >= MAX_LISTED_JOBS && !activeIds.contains(id))
+          || (cached != null && !filter.test(cached))) {
+        continue;
+      }
       try {
-        findSpec(id).ifPresent(specs::add);
+        Optional<S> spec = findSpec(id);
+        spec.ifPresent(found -> specsById.put(id, found));
+        spec.filter(filter).ifPresent(specs::add);
       } catch (CorruptObjectException e) {
         LOG.warn("job {} is not listed: {}", id, e.getMessage());
       }
     }
-    return specs;
+    return Lists.reverse(specs);
   }
 
   public Optional<S> findSpec(String id) throws IOException {

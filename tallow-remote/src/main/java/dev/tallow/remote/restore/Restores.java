@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -80,10 +81,16 @@ public final class Restores {
     return spec.request().withCut(spec.tenant(), spec.cut());
   }
 
-  /** Lists the running jobs and the most recent finished ones, oldest first. */
   public List<RestoreStatus> listJobs() throws IOException {
+    return listJobs(spec -> true);
+  }
+
+  /**
+   * Lists the running and the most recent finished jobs that {@code filter} accepts, oldest first.
+   */
+  public List<RestoreStatus> listJobs(Predicate<RestoreSpec> filter) throws IOException {
     List<RestoreStatus> jobs = new ArrayList<>();
-    for (RestoreSpec spec : context.store().getDirectory().listRecentSpecs()) {
+    for (RestoreSpec spec : context.store().getDirectory().listRecentSpecs(filter)) {
       jobs.add(getStatus(spec));
     }
     return jobs;

@@ -12,6 +12,18 @@ import org.junit.jupiter.api.io.TempDir;
 
 class JobDirectoryTest {
   @Test
+  void jobsOfOthersDoNotUseUpAFilteredListing(@TempDir Path directory) throws IOException {
+    JobDirectory<String> jobs =
+        new JobDirectory<>(Storages.open(new FileObjectStore(directory)), "restores", String.class);
+    for (int index = 0; index < 202; index++) {
+      jobs.retireJob(JobDirectory.createId(index), index == 0 ? "acme" : "other");
+    }
+
+    assertThat(jobs.listRecentSpecs("acme"::equals)).containsExactly("acme");
+    assertThat(jobs.listRecentSpecs()).hasSize(200).containsOnly("other");
+  }
+
+  @Test
   void damagedRecordHidesNoOtherJob(@TempDir Path directory) throws IOException {
     Storage storage = Storages.open(new FileObjectStore(directory));
     JobDirectory<String> jobs = new JobDirectory<>(storage, "restores", String.class);

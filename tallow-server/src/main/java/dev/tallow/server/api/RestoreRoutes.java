@@ -26,13 +26,7 @@ record RestoreRoutes(RestoreService restores, Catalog catalog) {
   List<Route> listRoutes() {
     return Stream.of(
             Route.ofPost("/v1/restores", this::startRestore).withBody(),
-            Route.ofGet(
-                "/v1/restores",
-                request ->
-                    restores.listJobs().stream()
-                        .filter(job -> isVisible(request, job))
-                        .map(RestoreView::of)
-                        .toList()),
+            Route.ofGet("/v1/restores", this::listJobs, "tenant"),
             Route.ofGet("/v1/restores/{id}", request -> RestoreView.of(getJob(request))),
             Route.ofPost(
                 "/v1/restores/{id}/cancel",
@@ -45,6 +39,21 @@ record RestoreRoutes(RestoreService restores, Catalog catalog) {
                         .map(RestoreView.Drop::of)
                         .toList()))
         .map(route -> route.withAccess(Route.Access.TENANT))
+        .toList();
+  }
+
+  private List<RestoreView> listJobs(ApiRequest request) throws IOException {
+    String tenant = request.findScope().isPresent() ? null : request.findParameter("tenant");
+    return restores
+        .getRestores()
+        .listJobs(
+            spec ->
+                tenant == null
+                    ? isVisible(request, spec.request().toNamespace())
+                    : tenant.equals(spec.tenant().name())
+                        || tenant.equals(spec.tenant().toString()))
+        .stream()
+        .map(RestoreView::of)
         .toList();
   }
 
@@ -61,15 +70,15 @@ record RestoreRoutes(RestoreService restores, Catalog catalog) {
 
   private RestoreStatus getJob(ApiRequest request) throws IOException {
     RestoreStatus job = restores.getJob(request.getParameter("id"));
-    if (!isVisible(request, job)) {
+    if (!isVisible(request, job.namespace())) {
       throw new RefusedException("there is no restore with the id " + job.id());
     }
     return job;
   }
 
   /** A tenant sees the jobs that restore into its own namespaces. */
-  private static boolean isVisible(ApiRequest request, RestoreStatus job) {
-    return job.namespace().startsWith(request.findScope().map(Actor::getRestorePrefix).orElse(""));
+  private static boolean isVisible(ApiRequest request, String namespace) {
+    return namespace.startsWith(request.findScope().map(Actor::getRestorePrefix).orElse(""));
   }
 
   private RestoreView startRestore(ApiRequest request) throws IOException {

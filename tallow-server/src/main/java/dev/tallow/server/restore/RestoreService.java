@@ -100,10 +100,6 @@ public final class RestoreService implements Closeable {
     return restores.getJob(id);
   }
 
-  public List<RestoreStatus> listJobs() throws IOException {
-    return restores.listJobs();
-  }
-
   public RestoreStatus cancel(String id) throws IOException {
     return restores.cancel(id);
   }

@@ -12,11 +12,11 @@ export function createTenantLink(name) {
     { href: `#${new URLSearchParams({ tenant: name })}` });
 }
 
-/** Describes a job that has done `fraction` of its work; `job` has a rate and an ETA. */
+/** Describes a job that has done `fraction` of its work; `job` has a rate and an ETA, or is null if they are unknown. */
 export function createProgress(fraction, job) {
-  const remaining = job.eta_seconds == null ? 'time left unknown' : `${formatDuration(job.eta_seconds)} left`;
+  const remaining = job?.eta_seconds == null ? 'time left unknown' : `${formatDuration(job.eta_seconds)} left`;
   return [setAttributes(createElement('progress', ''), { value: fraction, 'aria-label': 'Progress' }),
-    `${Math.floor(fraction * 100)}%, ${formatSize(job.bytes_per_second)}/s, ${remaining}`];
+    `${Math.floor(fraction * 100)}%, ${job ? `${formatSize(job.bytes_per_second)}/s, ` : ''}${remaining}`];
 }
 
 export function getStandbyLagSeconds(tenant, status) {

@@ -1,7 +1,7 @@
 import { deleteToken, fetchJson, fetchOptionalJson, hasToken, storeToken } from './api.js';
 import { NewestItemsTable, createTenantLink } from './components.js';
 import { createElement, getElement, setChildren } from './dom.js';
-import { formatCut, formatLabel, formatTime } from './format.js';
+import { formatCut, formatDuration, formatLabel, formatTime } from './format.js';
 import { loadOverview } from './overview.js';
 import { loadTenant } from './tenant.js';
 
@@ -30,10 +30,10 @@ function getFragment() {
 }
 
 function renderHeader(status) {
-  const createSite = (label, isUp) =>
-    createElement('span', 'site', createElement('i', isUp ? 'healthy' : 'needs_rebaseline'), `${label} ${isUp ? 'up' : 'down'}`);
-  setChildren('sites', createSite('Source', status.source_reachable), createSite('Link', status.link.up),
-    createSite('Remote', status.remote_reachable));
+  const createSite = (label, isUp, failure) =>
+    createElement('span', 'site', createElement('i', isUp ? 'healthy' : 'needs_rebaseline'), `${label} ${isUp ? 'up' : failure}`);
+  setChildren('sites', createSite('Source', status.source_reachable, 'unreachable'), createSite('Link', status.link.up, 'down'),
+    createSite('Remote', status.remote_reachable, 'unreachable'));
   setChildren('updated', `${formatTime(status.time)} UTC`);
   setChildren('problems', ...status.problems.map((problem) => createElement('li', '', problem)));
 }
@@ -57,7 +57,7 @@ async function loadView() {
   const tenant = getFragment().get('tenant') ?? session.tenant;
   const events = fetchOptionalJson('events', { limit: eventTable.limit, ...(tenant ? { tenant } : {}) });
   const status = await fetchJson('status', tenant ? { tenant } : { all: true });
-  const [renderView, loadedEvents] = await Promise.all([(tenant ? loadTenant : loadOverview)(status, session), events]);
+  const [renderView, loadedEvents] = await Promise.all([(tenant ? loadTenant : loadOverview)(status, session, tenant), events]);
   return () => {
     renderHeader(status);
     renderView();
@@ -69,12 +69,18 @@ async function loadView() {
 async function refreshPage() {
   clearTimeout(refreshTimer);
   const sequence = ++refreshCount;
-  refreshTimer = setTimeout(() => setConnectionError('The server has not answered yet. The page is outdated.'), SLOW_REFRESH_MILLIS);
+  const startMillis = performance.now();
+  let isSlow = false;
+  refreshTimer = setTimeout(() => {
+    isSlow = true;
+    setConnectionError('The server has not answered yet. The page is outdated.');
+  }, SLOW_REFRESH_MILLIS);
   try {
     const renderPage = await loadView();
     if (sequence !== refreshCount) return;
     renderPage();
-    setConnectionError(null);
+    const age = formatDuration((performance.now() - startMillis) / 1000);
+    setConnectionError(isSlow ? `The server answered slowly. The page is up to ${age} old.` : null);
   } catch (error) {
     if (sequence !== refreshCount) return;
     if (error.status === 401) signOut(`Cannot sign in: ${error.message}`);

@@ -18,8 +18,11 @@ function missesTarget(tenant) {
   return tenant.recovery_point_age_seconds > tenant.target_seconds;
 }
 
+/** Within a state, the used tenths of the target decide, so that the ordinary lag moves no row. */
 function getRank(tenant) {
-  return (tenant.departed ? 2 : missesTarget(tenant) ? 0 : 1) * STATES.length + STATES.indexOf(tenant.state);
+  const usedTenths = Math.floor(10 * (tenant.recovery_point_age_seconds ?? Infinity) / tenant.target_seconds);
+  return (tenant.departed ? 2 : missesTarget(tenant) ? 0 : 1) * STATES.length + STATES.indexOf(tenant.state)
+    + 1 / (2 + Math.max(0, usedTenths));
 }
 
 /** A row moves only when its rank changes, and not while the table has the focus or a selection. */
@@ -27,6 +30,7 @@ function sortTenants(tenants) {
   const table = getElement('tenants');
   const selection = getSelection();
   const isInUse = table.matches(':focus-within') || (!selection.isCollapsed && table.contains(selection.anchorNode));
+  getElement('frozen-order').hidden = !isInUse;
   ranks = new Map(tenants.map((tenant) => [tenant.name, isInUse ? ranks.get(tenant.name) ?? Number.MAX_VALUE : getRank(tenant)]));
   return [...tenants].sort((first, second) => ranks.get(first.name) - ranks.get(second.name) || first.name.localeCompare(second.name));
 }

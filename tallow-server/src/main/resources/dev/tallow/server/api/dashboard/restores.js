@@ -21,7 +21,7 @@ export function canRestore(session) {
   return session.role !== 'viewer';
 }
 
-/** Renders the form, and those of `jobs` that restore `tenant`. */
+/** Renders the form and the `jobs` of `tenant`. */
 export function renderRestores(tenant, jobs, timeline, session) {
   if (tenantId !== (tenant.id ?? tenant.name)) {
     tenantId = tenant.id ?? tenant.name;
@@ -39,7 +39,7 @@ export function renderRestores(tenant, jobs, timeline, session) {
     ['Namespace', '', (job) => job.namespace],
     ['Result', '', describeOutcome],
     ['', 'action', (job) => canRestore(session) && createJobButton(job)],
-  ], jobs?.filter((job) => job.tenant.split('@')[0] === tenant.name).reverse(), 'No restores.');
+  ], jobs && [...jobs].reverse(), 'No restores.');
 }
 
 function selectPoint(point, value) {
@@ -51,10 +51,11 @@ function selectPoint(point, value) {
   setChildren('restore-value-name', point === 'time' ? 'Time' : 'Backup id');
 }
 
-async function sendChange(path, body) {
+async function sendChange(path, body, onSuccess) {
   setChildren('restore-error');
   try {
     await postJson(path, body);
+    onSuccess?.();
   } catch (error) {
     setChildren('restore-error', error.status ? error.message : 'The server did not answer. Check the list below before you try again.');
   }
@@ -73,7 +74,7 @@ form.addEventListener('submit', async (event) => {
     table: table.value.trim() || null,
     site: site.value,
     allow_suspect: suspect.checked,
-  });
+  }, () => (namespace.value = '')); // The field is required, so a repeated click starts no second job.
   getElement('start-restore').disabled = false;
 });
 for (const point of ['backup', 'time']) {

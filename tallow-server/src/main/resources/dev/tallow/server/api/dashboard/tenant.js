@@ -39,16 +39,17 @@ function renderSummary(tenant, status) {
   ].map(([label, value]) => createElement('div', '', createElement('dt', '', label), createElement('dd', '', value))));
 }
 
-function describeProgress(progress) {
+function describeProgress(progress, isLinkUp) {
   if (progress?.phase === 'awaiting_log') return ['its data is stored, and it waits for the log to reach its cut'];
   if (progress?.phase !== 'transferring' || !progress.total_bytes) return ['it waits for its turn and its snapshots'];
-  return [...createProgress(progress.done_bytes / progress.total_bytes, progress),
+  return [...createProgress(progress.done_bytes / progress.total_bytes, isLinkUp ? progress : null),
     ` (${formatSize(progress.done_bytes)} of ${formatSize(progress.total_bytes)})`];
 }
 
-function renderRunningFull(fulls) {
+function renderRunningFull(fulls, status) {
   const full = fulls?.find((backup) => backup.state === 'running');
-  setChildren('running-full', ...(full ? ['Full ', createElement('code', '', full.id), ' is running: ', ...describeProgress(full.progress)] : []));
+  setChildren('running-full', ...(full ? ['Full ', createElement('code', '', full.id), ' is running: ',
+    ...describeProgress(full.progress, status.link.up)] : []));
 }
 
 function renderTimeline(timeline, tenant, status) {
@@ -70,8 +71,8 @@ function renderTimeline(timeline, tenant, status) {
   ], timeline && [...timeline.gaps, ...pending].reverse(), 'No gaps.');
 }
 
-/** Resolves to a function that renders the page of the one tenant in `status`. */
-export async function loadTenant(status, session) {
+/** Resolves to a function that renders the page of the one tenant in `status`, which `nameOrId` selected. */
+export async function loadTenant(status, session, nameOrId) {
   const [tenant] = status.tenants;
   // The remote site does not know a tenant until its first log arrives.
   const fetchPart = (route, query, emptyValue) => (status.remote_reachable
@@ -80,12 +81,12 @@ export async function loadTenant(status, session) {
     fetchPart('timeline', { max_incrementals: INCREMENTAL_MARK_COUNT }, EMPTY_TIMELINE),
     fetchPart('backups', { type: 'full', limit: fullTable.limit }, []),
     fetchPart('backups', { type: 'incremental', limit: incrementalTable.limit }, []),
-    status.remote_reachable ? fetchOptionalJson('restores') : null,
+    status.remote_reachable ? fetchOptionalJson('restores', { tenant: nameOrId }) : null,
   ]);
   return () => {
     showsRestoreButtons = canRestore(session);
     renderSummary(tenant, status);
-    renderRunningFull(fulls);
+    renderRunningFull(fulls, status);
     renderTimeline(timeline, tenant, status);
     renderRestores(tenant, jobs, timeline, session);
     fullTable.renderItems(fulls);
