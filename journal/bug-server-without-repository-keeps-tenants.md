@@ -1,7 +1,9 @@
-# A server without the repository keeps its tenants
+# A server without the repository kept its tenants
 
-**Open.** Found by an independent tester (a model). One of two servers lost access to the repository. Its tenants got no backups, commands sent to it failed, and the other server reported their log as advancing.
-
-**Cause.** Membership, routing and `/v1/health` test only that a process is alive. `TenantReports.collect` compares each read with the owner's last published report, so the log seems to advance at every read.
-
-**Test.** `RemoteReporterTest.logOfAnOwnerThatStoppedPublishingIsNotReportedAsAdvancing` is expected to fail. It covers only the wrong status; the takeover needs a cluster.
+- **Found by:** an independent tester (a model).
+- **Symptom:** One of two servers lost access to the repository. Its tenants got no backups, commands sent to it failed, and the other server reported their log as advancing.
+- **Cause:** Membership, routing and `/v1/health` tested only that a process is alive. `TenantReports.collect` compared each read with the owner's last published report.
+- **Fix:** After 20 s without a successful listing, `RepositoryMonitor` takes the server out of its group. While another member exists, it also refuses agents and fails its health check. A reader compares with its own last report once the owner's is outdated. A server that can read but not write is not detected.
+- **Cost:** One listing a second for each server.
+- **Test:** `RemoteReporterTest.logOfAnOwnerThatStoppedPublishingIsNotReportedAsAdvancing` and `ZooKeeperOwnershipTest.memberLeavesAndJoinsAgain`. No test in the build covers the whole takeover.
+- **The tester's script:** there is none.

@@ -17,6 +17,7 @@ import dev.tallow.hbase.store.RepositoryStore;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.rpc.Daemon;
 import dev.tallow.rpc.LinkHandlers;
+import dev.tallow.rpc.api.ApiServer;
 import dev.tallow.rpc.api.Route;
 import dev.tallow.rpc.link.ServerLink;
 import dev.tallow.rpc.membership.MemberGroup;
@@ -83,7 +84,8 @@ public final class Server {
     ReturnBudget returnBudget =
         new ReturnBudget(file, InstantSource.system(), () -> ownership.getMembers().size());
     RestoreService restores = daemon.register(RestoreService.start(context, returnBudget));
-    LinkHandlers handlers = daemon.register(LinkServer.start(context, ownership)).getHandlers();
+    LinkServer link = daemon.register(LinkServer.start(context, ownership));
+    LinkHandlers handlers = link.getHandlers();
     SealRequests seals = new SealRequests();
     FullReceiver.start(context, handlers, seals);
     BackfillHandlers.register(repository, ownership, handlers);
@@ -96,6 +98,14 @@ public final class Server {
                 context, repository, store.keys(), standby, restores.getRestores()));
     recoveryRoutes.addAll(
         daemon.register(new RevertService(context, returnBudget, seals)).listRoutes());
-    daemon.register(ServerApi.start(context, repository, restores, seals, recoveryRoutes));
+    ApiServer api =
+        daemon.register(ServerApi.start(context, repository, restores, seals, recoveryRoutes));
+    new RepositoryMonitor(
+            membership,
+            cause -> {
+              link.getListener().setRefusal(cause);
+              api.setHealthFailure(cause);
+            })
+        .startProbing(tasks, () -> plainStorage.objects().list(BalancedOwnership.DIRECTORY));
   }
 }
