@@ -6,4 +6,4 @@
 - **Fix:** A history has a first commit, consecutive commits, or a checkpoint and a commit. The unreadable objects of a log with none of these are strays, and do not prevent a new key. A catalog that lost only its key is still left alone.
 - **Cost:** None.
 - **Test:** `EmptiedRepositoryTest`.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** `retire` records them in the repository, under `retired-keys/`, and sorts recorded keys last. Keys that an earlier release retired have no record. `import` still lists the imported key first.
 - **Cost:** One empty object for each retired key.
 - **Test:** `EncryptedObjectStoreTest.importedRetiredKeyIsNotTheNewest`.
-- **The tester's script:** there is none.
+- **The tester's script:** there is none. On a cluster, rotate, retire, import and retire kept the current key.

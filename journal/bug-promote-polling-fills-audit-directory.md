@@ -6,4 +6,4 @@
 - **Fix:** The command polls with dry runs, and repeats the request at every hundredth poll. A directory holds ten minutes, which allows about 870 requests a second at HDFS's default limit.
 - **Cost:** Listing the audit log reads up to 145 directories for each day.
 - **Test:** `PromotionPollingTest` and `AuditLogTest`.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** Copy 0 only proposes a key. Copy 1 elects it, under the master key that is active after copy 0 is stored. Any process completes an interrupted election. A lone copy 0 that cannot be unwrapped is replaced if the tenant has no object.
 - **Cost:** A few more reads for each new tenant.
 - **Test:** `EncryptedObjectStoreTest`: `tenantWhoseKeyIsCreatedDuringARetirementCanWrite`, `keyThatIsStoredAfterTheRewrapOutlastsTheRetiredKey` and `onlyAnUnusedKeyOfARetiredMasterKeyIsReplaced`.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes.

@@ -6,4 +6,4 @@
 - **Fix:** `WriteTimeoutHttpClient` aborts an upload that makes no progress for 30 s, and the SDK retries it. The SDK now uses the Apache client, whose abort resets the connection; closing the JDK's TLS socket waits for the blocked write. The stall was tested without TLS only.
 - **Cost:** The dependency `apache-client` replaces `url-connection-client`.
 - **Test:** `S3FaultTest.uploadThatTheServerStopsReadingIsRetried`, with a timeout of 10 s.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes.

@@ -178,7 +178,8 @@ public final class SourceReporter implements SiteReader<SourceReport> {
                   || now - previous.reportedAt() > TenantReports.MAX_REPORT_AGE_MILLIS
                   || state.queue().isEmpty()
               ? 0
-              : estimateGrowth(previous, state, now));
+              : estimateGrowth(previous, state, now),
+          state.queue().isEmpty() ? 0 : state.queue().get(0).segment().to());
     }
 
     /** Returns a loss that the plugin recorded and that capture has not turned into a gap yet. */

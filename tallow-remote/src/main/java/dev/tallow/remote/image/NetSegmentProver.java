@@ -91,6 +91,7 @@ public final class NetSegmentProver {
     private long pinTime = clock.millis();
     private final String pinId = "net-proof-" + pinTime;
     private boolean refuted;
+    private @Nullable RestorePlan pinnedPlan;
     private @Nullable RangeHistory history;
 
     Proof(TenantCatalog catalog) {
@@ -103,6 +104,7 @@ public final class NetSegmentProver {
       if (plan == null) {
         return;
       }
+      pinnedPlan = plan;
       Segment segment = plan.log().get(plan.log().size() - 1);
       Superseded superseded = Objects.requireNonNull(segment.superseded());
       SegmentMerger reader =
@@ -148,15 +150,18 @@ public final class NetSegmentProver {
 
     private void renewPin() throws IOException {
       long now = clock.millis();
-      if (now - pinTime >= PIN_LEASE.toMillis()) {
+      if (now - pinTime < PIN_LEASE.toMillis() / 4) {
+        return;
+      }
+      CatalogState state = catalog.pin(pinId, PIN_LEASE);
+      // Objects that the catalog still refers to were not deleted, even without a pin.
+      if (now - pinTime >= PIN_LEASE.toMillis()
+          && !Objects.equals(pinnedPlan, findProvable(catalog.getTenant(), state).orElse(null))) {
         throw new IOException(
             "pin %s of tenant %s expired; the proof starts again"
                 .formatted(pinId, catalog.getTenant()));
       }
-      if (now - pinTime >= PIN_LEASE.toMillis() / 4) {
-        catalog.pin(pinId, PIN_LEASE);
-        pinTime = now;
-      }
+      pinTime = now;
     }
 
     private void closeHistory() throws IOException {

@@ -67,7 +67,23 @@ public final class Restores {
       catalog.unpin(id);
       throw e;
     }
-    context.store().create(spec, plan);
+    try {
+      context.store().create(spec, plan);
+    } catch (IOException e) {
+      // The job may exist or still appear, and must not run without its pin.
+      RestoreJob.Change failure =
+          new RestoreJob.Finish(
+              RestoreJob.Phase.PREPARING,
+              RestoreStatus.State.FAILED,
+              context.clock().millis(),
+              List.of(),
+              "the job could not be stored: " + e.getMessage(),
+              null);
+      if (context.store().commitChange(id, failure).finish() != null) {
+        catalog.unpin(id);
+      }
+      throw e;
+    }
     return RestoreJob.MACHINE.getInitialState().toStatus(spec, started);
   }
 

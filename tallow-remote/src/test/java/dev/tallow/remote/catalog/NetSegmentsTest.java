@@ -22,6 +22,7 @@ import dev.tallow.common.store.Checksums;
 import dev.tallow.remote.image.NetSegmentProver;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -224,6 +225,19 @@ class NetSegmentsTest {
     assertThat(PendingBackfill.of(fixture.catalog.refresh()).blocksLaterCuts()).isFalse();
     assertThat(fixture.getBackup(full).state()).isEqualTo(Backup.State.COMPLETE);
     assertThat(fixture.catalog.commitIncremental().requireCut()).isEqualTo(segment.to());
+  }
+
+  @Test
+  void proofWhoseStepsOutlastItsPinCompletes() throws IOException {
+    appendAfterTombstone('r', 0);
+
+    new NetSegmentProver(
+            fixture.storage,
+            fixture.repository,
+            () -> Instant.ofEpochMilli(fixture.time.addAndGet(11 * 60_000)))
+        .runOnce(TENANT);
+
+    assertThat(PendingBackfill.of(fixture.catalog.refresh()).blocksLaterCuts()).isFalse();
   }
 
   @Test

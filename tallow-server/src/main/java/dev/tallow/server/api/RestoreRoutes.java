@@ -38,7 +38,7 @@ record RestoreRoutes(RestoreService restores, Catalog catalog) {
                     restores.listDestructiveOperations(request.getParameter("tenant")).stream()
                         .map(RestoreView.Drop::of)
                         .toList()))
-        .map(route -> route.withAccess(Route.Access.TENANT))
+        .map(TenantViews::restrictRestoreRoute)
         .toList();
   }
 

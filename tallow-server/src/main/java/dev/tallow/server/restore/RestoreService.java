@@ -1,10 +1,8 @@
 package dev.tallow.server.restore;
 
-import dev.tallow.common.config.RestoreSettings;
 import dev.tallow.common.config.SiteSettings;
 import dev.tallow.common.link.ReturnBudget;
 import dev.tallow.common.work.Job;
-import dev.tallow.common.work.KeyedJob;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.restore.HBaseRestoreTarget;
@@ -12,6 +10,7 @@ import dev.tallow.remote.restore.DestructiveOperation;
 import dev.tallow.remote.restore.RestoreContext;
 import dev.tallow.remote.restore.RestoreRequest;
 import dev.tallow.remote.restore.RestoreRunner;
+import dev.tallow.remote.restore.RestoreScheduler;
 import dev.tallow.remote.restore.RestoreStatus;
 import dev.tallow.remote.restore.RestoreStore;
 import dev.tallow.remote.restore.Restores;
@@ -34,7 +33,6 @@ public final class RestoreService implements Closeable {
   /** Shorter than other fallback polls, because an operator waits for a job whose hint is lost. */
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(2);
 
-  private static final int JOB_THREADS = 16;
   private static final int DDL_THREADS = 32;
   private static final int INDEX_THREADS = 8;
 
@@ -50,6 +48,7 @@ public final class RestoreService implements Closeable {
   public static RestoreService start(ServerContext context, ReturnBudget budget) {
     TaskRunner tasks = context.tasks();
     ExecutorService ddl = tasks.newExecutor("restore-ddl", DDL_THREADS);
+    ExecutorService sourceDdl = tasks.newExecutor("source-restore-ddl", DDL_THREADS);
     Map<RestoreRequest.Site, HBaseSite> sites = new ConcurrentHashMap<>();
     Function<RestoreRequest.Site, HBaseSite> loadSource =
         site -> HBaseSite.load(context.settings().get(), SiteSettings.SOURCE_HBASE_CONFIG);
@@ -66,23 +65,16 @@ public final class RestoreService implements Closeable {
             site ->
                 site == RestoreRequest.Site.REMOTE
                     ? remoteTarget
-                    : new HBaseRestoreTarget(sites.computeIfAbsent(site, loadSource), ddl, budget));
+                    : new HBaseRestoreTarget(
+                        sites.computeIfAbsent(site, loadSource), sourceDdl, budget));
     RestoreRunner runner =
         new RestoreRunner(restoreContext, tasks.newExecutor("restore-index", INDEX_THREADS));
-    KeyedJob<String> jobs = tasks.newKeyedJob("restore", JOB_THREADS, runner::advanceJob);
-    KeyedJob<RestoreRunner.Step> ranges =
-        tasks.newKeyedJob(
-            "restore-range",
-            context.settings().get().get(RestoreSettings.THREADS),
-            runner::loadRange);
+    RestoreScheduler scheduler = new RestoreScheduler(restoreContext, runner, tasks);
     Job listing =
         tasks.repeat(
             "restore-listing",
             () -> runner.isBusy() ? BUSY_INTERVAL : IDLE_INTERVAL,
-            () -> {
-              runner.listOwnedRanges().forEach(ranges::wake);
-              runner.listOwnedJobs().forEach(jobs::wake);
-            });
+            scheduler::wakeOwnedSteps);
     restoreContext.store().getDirectory().subscribe(listing::wake);
     context.stalls().addSource(runner::listStalls);
     return new RestoreService(new Restores(restoreContext), sites.values());

@@ -2,6 +2,7 @@ package dev.tallow.tests.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import dev.tallow.common.config.Settings;
@@ -39,6 +40,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores into targets that hold no data, while a site or the repository fails. */
@@ -116,6 +119,25 @@ class RestoreFaultTest {
       assertThat(tasks.newExecutor("termination", 1).awaitTermination(1, TimeUnit.MINUTES))
           .isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/plan", "restores/active/"})
+  void failedSubmissionLeavesNeitherAPinNorARunningJob(String failingName) throws IOException {
+    failsAfterWrite = name -> name.contains(failingName);
+
+    assertThatThrownBy(() -> submitRestore(RestoreRequest.Site.REMOTE))
+        .hasMessage("the response is lost");
+
+    assertThat(
+            context
+                .catalog()
+                .open(context.catalog().findTenant("acme").orElseThrow())
+                .refresh()
+                .garbage()
+                .pins())
+        .isEmpty();
+    assertThat(restores.listJobs()).noneMatch(job -> job.state() == RestoreStatus.State.RUNNING);
   }
 
   @Test
