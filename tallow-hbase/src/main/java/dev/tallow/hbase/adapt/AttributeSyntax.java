@@ -45,6 +45,15 @@ final class AttributeSyntax {
                   .toDescriptor(),
           FAMILY_PARSERS);
     }
+    for (Attributes map : table.listAllMaps()) {
+      map.toMap()
+          .forEach(
+              (key, value) -> {
+                if (!ConfigurationSyntax.isValidValue(key, value)) {
+                  map.suspendKey(key);
+                }
+              });
+    }
   }
 
   private static <D> void suspendInvalidValues(

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.TableDescriptor;
@@ -53,14 +54,18 @@ public final class TableAdapter {
   /** Returns the descriptor with which to create {@code original}. */
   public TableDescriptor adaptNewTable(TableDescriptor original, Purpose purpose)
       throws IOException {
-    TableAttributes table = adaptAttributes(original, purpose);
+    TableAttributes table = adaptAttributes(original, purpose, path -> false);
     return maybeDisableSanityChecks(table);
   }
 
   /** Returns the descriptor with which to change table {@code current} into {@code original}. */
   public TableDescriptor adaptExistingTable(
       TableDescriptor current, TableDescriptor original, Purpose purpose) throws IOException {
-    TableAttributes table = adaptAttributes(original, purpose);
+    TableAttributes table =
+        adaptAttributes(
+            original,
+            purpose,
+            path -> CompressionDictionaries.usesDictionary(TableAttributes.of(current), path));
     StoreFileTrackers.copyTrackers(TableAttributes.of(current), table);
     MobFamilies.keepReferencesReadable(current, table);
     return maybeDisableSanityChecks(table);
@@ -74,11 +79,16 @@ public final class TableAdapter {
         .toList();
   }
 
-  private TableAttributes adaptAttributes(TableDescriptor original, Purpose purpose)
+  private TableAttributes adaptAttributes(
+      TableDescriptor original, Purpose purpose, Predicate<String> usesDictionary)
       throws IOException {
     TableAttributes table = TableAttributes.of(original);
     table.listAllMaps().forEach(Attributes::undoChanges);
     AttributeSyntax.suspendInvalidValues(table);
+    CompressionDictionaries.suspendMissingFiles(
+        table,
+        probe.connection().getConfiguration(),
+        usesDictionary.or(path -> purpose == Purpose.SOURCE_SERVING));
     StoreFileTrackers.selectStockTrackers(table);
     for (Attributes map : table.listAllMaps()) {
       if (purpose == Purpose.LOADING) {

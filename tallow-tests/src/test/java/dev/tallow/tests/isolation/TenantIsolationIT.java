@@ -15,6 +15,7 @@ import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
+import dev.tallow.hbase.adapt.TableAdapter;
 import dev.tallow.hbase.restore.HBaseRestoreTarget;
 import dev.tallow.plugin.PluginSettings;
 import dev.tallow.plugin.standby.Fence;
@@ -167,6 +168,46 @@ class TenantIsolationIT {
             .isEqualTo("yes");
       }
     }
+  }
+
+  @Test
+  void missingDictionariesAndMistypedConfigurationValuesAreSuspended() throws Exception {
+    String dictionaryKey = "hbase.io.compress.zstd.dictionary";
+    String purgeKey = "hbase.hstore.time.to.purge.deletes";
+    assertThat(
+            List.of(
+                Map.entry(dictionaryKey, "/missing.dict"),
+                Map.entry(dictionaryKey, "hdfs:///missing.dict"),
+                Map.entry(dictionaryKey, "missing.dict"),
+                Map.entry(dictionaryKey, "file:///missing.dict"),
+                Map.entry(dictionaryKey, "resource://missing.dict"),
+                Map.entry(purgeKey, "1d"),
+                Map.entry("hbase.hstore.compaction.kv.max", "3000000000"),
+                Map.entry("io.storefile.bloom.error.rate", "1%"),
+                Map.entry("hbase.io.compress.zstd.level", "high"),
+                Map.entry("hbase.hstore.checksum.algorithm", "crc"),
+                Map.entry("hbase.hstore.bytes.per.checksum", "16"),
+                Map.entry("hfile.index.block.max.size", "0"),
+                Map.entry("hfile.format.version", "4")))
+        .allSatisfy(entry -> assertThat(adaptValue(entry.getKey(), entry.getValue())).isNull());
+    String existingFile =
+        FIXTURE.getConnection(Site.REMOTE).getConfiguration().get("hbase.rootdir")
+            + "/hbase.version";
+    assertThat(adaptValue(dictionaryKey, existingFile)).isEqualTo(existingFile);
+    assertThat(adaptValue(purgeKey, "86400000")).isEqualTo("86400000");
+  }
+
+  /** Returns the value that a standby's family gets for {@code key}. */
+  private static String adaptValue(String key, String value) throws IOException {
+    TableDescriptor table =
+        TableDescriptorBuilder.newBuilder(TableName.valueOf("adapted"))
+            .setColumnFamily(
+                ColumnFamilyDescriptorBuilder.newBuilder(NAME).setConfiguration(key, value).build())
+            .build();
+    return new TableAdapter(FIXTURE.getConnection(Site.REMOTE))
+        .adaptNewTable(table, TableAdapter.Purpose.LOADING)
+        .getColumnFamily(NAME)
+        .getConfigurationValue(key);
   }
 
   @Test
