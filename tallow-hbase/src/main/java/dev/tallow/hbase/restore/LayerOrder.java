@@ -3,6 +3,7 @@ package dev.tallow.hbase.restore;
 import com.google.common.collect.Comparators;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.resolve.LayeredHistory;
+import dev.tallow.hbase.CodecOptions;
 import dev.tallow.hbase.SchemaConverter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -50,7 +51,10 @@ final class LayerOrder {
     for (ColumnFamilyDescriptor family : table.getColumnFamilies()) {
       if (LayeredHistory.hasLayers(SchemaConverter.fromHBase(family))) {
         for (Path region : FSUtils.getRegionDirs(fileSystem, directory)) {
-          checkStore(configuration, fileSystem, new Path(region, family.getNameAsString()));
+          checkStore(
+              CodecOptions.applyOptions(configuration, table, family),
+              fileSystem,
+              new Path(region, family.getNameAsString()));
         }
       }
     }

@@ -3,6 +3,7 @@ package dev.tallow.hbase.snapshot;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.TableSchema;
+import dev.tallow.hbase.CodecOptions;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.plugin.source.StoreFileLinks;
 import java.io.FileNotFoundException;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -25,8 +27,10 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.KeyValueUtil;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.RegionReplicaUtil;
+import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.io.HFileLink;
 import org.apache.hadoop.hbase.io.Reference;
 import org.apache.hadoop.hbase.io.hfile.CacheConfig;
@@ -41,6 +45,7 @@ import org.apache.hadoop.hbase.snapshot.SnapshotDescriptionUtils;
 import org.apache.hadoop.hbase.snapshot.SnapshotManifest;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.apache.hadoop.hbase.util.FSTableDescriptors;
 import org.apache.hadoop.hbase.util.HFileArchiveUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +57,7 @@ final class SnapshotFiles {
   private final @Nullable TableSchema schema;
   private final NavigableMap<byte[], Region> regions = new TreeMap<>(Arrays::compareUnsigned);
   private final List<StoreFile> mobFiles = new ArrayList<>();
+  private final Map<String, Configuration> configurationsByFamily = new TreeMap<>();
 
   /** A region that served its rows when the snapshot was taken. */
   record Region(KeyRange keys, List<StoreFile> files) {}
@@ -84,6 +90,7 @@ final class SnapshotFiles {
     }
     table = manifest.getTableDescriptor().getTableName();
     schema = SchemaConverter.fromHBase(manifest.getTableDescriptor());
+    addCodecOptions(manifest.getTableDescriptor());
     for (SnapshotRegionManifest regionManifest : manifest.getRegionManifests()) {
       RegionInfo info = ProtobufUtil.toRegionInfo(regionManifest.getRegionInfo());
       if (MobUtils.isMobRegionInfo(info)) {
@@ -112,6 +119,15 @@ final class SnapshotFiles {
     this.fileSystem = fileSystem;
     this.table = table;
     this.schema = null;
+    try {
+      addCodecOptions(
+          FSTableDescriptors.getTableDescriptorFromFs(
+              fileSystem, CommonFSUtils.getRootDir(configuration), table));
+    } catch (FileNotFoundException e) {
+      // Callers take FileNotFoundException for the loss of a store file.
+      throw new IOException(
+          "the descriptor of table " + table + " was replaced during a read: " + e.getMessage());
+    }
     List<StoreFile> files = new ArrayList<>();
     for (String path : paths) {
       int separator = path.indexOf('/');
@@ -124,6 +140,16 @@ final class SnapshotFiles {
           resolveFile(encodedRegion, Bytes.toBytes(path.substring(0, separator)), file, keys));
     }
     regions.put(keys.start(), new Region(keys, files));
+  }
+
+  /** {@code descriptor} is null if the table was dropped. */
+  private void addCodecOptions(@Nullable TableDescriptor descriptor) {
+    if (descriptor != null) {
+      for (ColumnFamilyDescriptor family : descriptor.getColumnFamilies()) {
+        configurationsByFamily.put(
+            family.getNameAsString(), CodecOptions.applyOptions(configuration, descriptor, family));
+      }
+    }
   }
 
   TableName getTable() {
@@ -185,8 +211,10 @@ final class SnapshotFiles {
 
   /** Opens a file, which the caller closes with {@code closeStoreFile(false)}. */
   HStoreFile openFile(HFileLink link) throws IOException {
-    StoreFileInfo info =
-        new StoreFileInfo(configuration, fileSystem, link.getFileStatus(fileSystem), link);
+    Configuration store =
+        configurationsByFamily.getOrDefault(
+            link.getOriginPath().getParent().getName(), configuration);
+    StoreFileInfo info = new StoreFileInfo(store, fileSystem, link.getFileStatus(fileSystem), link);
     HStoreFile file = new HStoreFile(info, BloomType.NONE, CacheConfig.DISABLED);
     try {
       file.initReader();

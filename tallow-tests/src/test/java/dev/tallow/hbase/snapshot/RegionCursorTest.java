@@ -2,21 +2,26 @@ package dev.tallow.hbase.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.ZstdDictTrainer;
 import com.google.common.io.Closer;
 import dev.tallow.tests.plugin.LocalFiles;
 import dev.tallow.tests.plugin.LocalRegions;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.io.compress.Compression;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.FSTableDescriptors;
 import org.apache.hadoop.hbase.util.Pair;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,6 +81,43 @@ class RegionCursorTest {
     KeyValue cell = new KeyValue(FAMILY, Bytes.toBytes("data"), FAMILY, 1, FAMILY);
     region.bulkLoadHFiles(List.of(writeFile("file", List.of(cell))), true, null);
     assertThat(readSnapshot()).containsExactly("f/f:f/1=f");
+  }
+
+  @Test
+  void fileWithAZstdDictionaryIsReadByFullsAndBulkLoads() throws IOException {
+    ZstdDictTrainer trainer = new ZstdDictTrainer(1 << 20, 1024);
+    for (int index = 0; index < 2000; index++) {
+      trainer.addSample(Bytes.toBytes("the value of the row with the index " + index));
+    }
+    File dictionary = new File(directory, "dictionary");
+    Files.write(dictionary.toPath(), trainer.trainSamples());
+    region =
+        LocalRegions.createRegion(
+            directory.toPath().resolve("compressed"),
+            ColumnFamilyDescriptorBuilder.newBuilder(FAMILY)
+                .setValue("COMPRESSION", "ZSTD")
+                .setConfiguration("hbase.io.compress.zstd.dictionary", dictionary.getPath()),
+            resources);
+    Configuration site = new Configuration();
+    site.set("hbase.rootdir", region.getReadOnlyConfiguration().get("hbase.rootdir"));
+    site.set("hbase.io.compress.zstd.codec", "org.apache.hadoop.hbase.io.compress.zstd.ZstdCodec");
+    Compression.Algorithm.ZSTD.reload(site);
+    new FSTableDescriptors(site).createTableDescriptor(region.getTableDescriptor());
+    region.put(new Put(FAMILY).addColumn(FAMILY, FAMILY, 1, FAMILY));
+    region.flush(true);
+    String path =
+        "f/" + region.getStore(FAMILY).getStorefiles().iterator().next().getPath().getName();
+
+    assertThat(readSnapshot()).containsExactly("f/f:f/1=f");
+    assertThat(
+            LocalFiles.readPuts(
+                LoadedCells.openCursor(
+                    site,
+                    region.getFilesystem(),
+                    region.getRegionInfo().getTable(),
+                    region.getRegionInfo().getEncodedName(),
+                    List.of(path))))
+        .containsExactly("f/f:f/1=f");
   }
 
   private Pair<byte[], String> writeFile(String name, List<KeyValue> cells) throws IOException {

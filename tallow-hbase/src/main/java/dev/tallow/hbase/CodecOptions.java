@@ -1,0 +1,35 @@
+package dev.tallow.hbase;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.regionserver.StoreUtils;
+
+/** The attributes that decompression needs and an HFile lacks, such as a ZSTD dictionary's path. */
+public final class CodecOptions {
+  private static final String PREFIX = "hbase.io.compress.";
+
+  private CodecOptions() {}
+
+  /**
+   * Returns the configuration that reads the files of {@code family}; {@code site} is unchanged.
+   */
+  public static Configuration applyOptions(
+      Configuration site, TableDescriptor table, ColumnFamilyDescriptor family) {
+    Map<String, String> options = new HashMap<>();
+    for (Map.Entry<String, String> entry :
+        StoreUtils.createStoreConfiguration(new Configuration(false), table, family)) {
+      if (entry.getKey().startsWith(PREFIX)) {
+        options.put(entry.getKey(), entry.getValue());
+      }
+    }
+    if (options.isEmpty()) {
+      return site;
+    }
+    Configuration store = new Configuration(site);
+    options.forEach(store::set);
+    return store;
+  }
+}
