@@ -10,11 +10,9 @@ whole WAL, and a full failed on the same cell.
 
 **Fix.** The plugin gives such a cell the type of a put, which is how HBase reads it, so the copy is exact. Any entry
 whose key and end are intact and whose content cannot be converted is a loss of its table alone; that includes a
-negative timestamp. Fulls and bulk loads read an untyped cell as a put.
+negative timestamp.
 
-**Cost.** A scan returns the type `Put`. An untyped cell that was bulk-loaded, or stored without the plugin, sorts
-before other cells of its timestamp at the source only: a later put or delete at exactly that timestamp replaces it in
-copies, and not at the source.
+**Cost.** A scan returns the type `Put`. bug-bulk-load-untyped-cells.md covers untyped cells in store files.
 
 **Test.** `InvalidEntryTest`, and `TenantIsolationIT.randomNamesAttributesAndCellsAreCopiedWithoutAGap`.
 

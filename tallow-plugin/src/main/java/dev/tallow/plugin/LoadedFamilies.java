@@ -1,5 +1,6 @@
 package dev.tallow.plugin;
 
+import dev.tallow.plugin.source.CellTypes;
 import java.io.IOException;
 import java.security.PrivilegedExceptionAction;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.io.hfile.CacheConfig;
@@ -20,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Refuses a bulk load whose files were written for another family. HBase does not check that, and
- * then returns cells of a family that the table lacks, which no mutation can write to a copy.
+ * then returns cells of a family that the table lacks, which no mutation can write to a copy. The
+ * same applies to invalid {@link CellTypes}.
  */
 public final class LoadedFamilies {
   private LoadedFamilies() {}
@@ -58,8 +61,15 @@ public final class LoadedFamilies {
       try (FileSystem fileSystem = FileSystem.newInstance(path.toUri(), configuration);
           HFile.Reader reader =
               HFile.createReader(fileSystem, path, CacheConfig.DISABLED, true, configuration)) {
+        List<Cell> keys =
+            Stream.concat(reader.getFirstKey().stream(), reader.getLastKey().stream()).toList();
+        if (keys.stream().anyMatch(CellTypes::isUntypedPut)) {
+          return Optional.of(
+              "file %s has a cell that is neither a put nor a tombstone, so Tallow cannot back it up; write the file again with type Put"
+                  .formatted(path));
+        }
         Optional<String> mismatch =
-            Stream.concat(reader.getFirstKey().stream(), reader.getLastKey().stream())
+            keys.stream()
                 .filter(key -> !CellUtil.matchingFamily(key, file.getFirst()))
                 .map(key -> Bytes.toStringBinary(CellUtil.cloneFamily(key)))
                 .findFirst();

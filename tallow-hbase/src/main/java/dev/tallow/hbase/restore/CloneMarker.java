@@ -5,9 +5,12 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
@@ -22,8 +25,14 @@ record CloneMarker(String snapshotName, TableName staging, TableName target) {
   /** A property of the staging namespace: every target table was verified as the job's clone. */
   private static final String PUBLISHED_KEY = "tallow.restore.published";
 
+  /** A table with coprocessors has the attribute in its first family. */
   TableDescriptor addTo(TableDescriptor table) {
-    return TableDescriptorBuilder.newBuilder(table).setValue(KEY, snapshotName).build();
+    TableDescriptorBuilder builder = TableDescriptorBuilder.newBuilder(table);
+    if (table.getCoprocessorDescriptors().isEmpty()) {
+      return builder.setValue(KEY, snapshotName).build();
+    }
+    var family = ColumnFamilyDescriptorBuilder.newBuilder(table.getColumnFamilies()[0]);
+    return builder.modifyColumnFamily(family.setConfiguration(KEY, snapshotName).build()).build();
   }
 
   boolean isTargetClone(Admin admin) throws IOException {
@@ -63,20 +72,32 @@ record CloneMarker(String snapshotName, TableName staging, TableName target) {
   }
 
   private boolean isPresentIn(TableDescriptor table) {
-    return snapshotName.equals(table.getValue(KEY));
+    return snapshotName.equals(table.getValue(KEY))
+        || Stream.of(table.getColumnFamilies()).anyMatch(this::isPresentInFamily);
+  }
+
+  private boolean isPresentInFamily(ColumnFamilyDescriptor family) {
+    return snapshotName.equals(family.getConfigurationValue(KEY));
   }
 
   /**
    * Does not reopen the regions, so HBase refuses the change if a client has added a family since
-   * the read. It refuses every such change to a table with coprocessors, which keeps its marker.
+   * the read. It refuses every such change to a table with coprocessors. A change of one family
+   * reopens the regions, but cannot drop another family.
    */
   void removeFromTarget(Admin admin) throws IOException {
     TableDescriptor table = admin.getDescriptor(target);
-    if (isPresentIn(table) && table.getCoprocessorDescriptors().isEmpty()) {
+    if (snapshotName.equals(table.getValue(KEY)) && table.getCoprocessorDescriptors().isEmpty()) {
       Procedures.waitForProcedure(
           admin,
           admin.modifyTableAsync(
               TableDescriptorBuilder.newBuilder(table).removeValue(KEY).build(), false));
+    }
+    for (ColumnFamilyDescriptor family : table.getColumnFamilies()) {
+      if (isPresentInFamily(family)) {
+        var unmarked = ColumnFamilyDescriptorBuilder.newBuilder(family).removeConfiguration(KEY);
+        Procedures.waitForProcedure(admin, admin.modifyColumnFamilyAsync(target, unmarked.build()));
+      }
     }
   }
 }

@@ -3,9 +3,11 @@ package dev.tallow.hbase.snapshot;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.hbase.CellConverter;
+import dev.tallow.hbase.SchemaConverter;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +19,7 @@ import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.Tag;
 import org.apache.hadoop.hbase.TagType;
 import org.apache.hadoop.hbase.TagUtil;
+import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.mob.MobUtils;
 import org.apache.hadoop.hbase.regionserver.HStoreFile;
 import org.apache.hadoop.hbase.regionserver.StoreFileScanner;
@@ -29,9 +32,22 @@ final class MobCursor implements CellCursor {
   private final CellCursor input;
   private final SnapshotFiles files;
   private final long readPoint;
+  private final @Nullable TableDescriptor table;
   private final Map<String, HStoreFile> openFiles = new LinkedHashMap<>(16, 0.75f, true);
 
-  MobCursor(CellCursor input, SnapshotFiles files, long readPoint) {
+  /** Reads a snapshot. Without IS_MOB, HBase returns a reference's own bytes as the value. */
+  MobCursor(CellCursor input, SnapshotFiles files, long readPoint) throws IOException {
+    this(input, files, readPoint, SchemaConverter.toHBase(files.getSchema(), files.getTable()));
+  }
+
+  /** Reads logged files. The plugin reports those that have references without IS_MOB as a loss. */
+  MobCursor(CellCursor input, SnapshotFiles files) {
+    this(input, files, Long.MAX_VALUE, null);
+  }
+
+  private MobCursor(
+      CellCursor input, SnapshotFiles files, long readPoint, @Nullable TableDescriptor table) {
+    this.table = table;
     this.readPoint = readPoint;
     this.input = input;
     this.files = files;
@@ -58,10 +74,17 @@ final class MobCursor implements CellCursor {
         cell.qualifier(),
         cell.timestamp(),
         cell.type(),
-        readValue(reference, cell),
+        resolvesReferences(cell.family()) ? readValue(reference, cell) : cell.value(),
         TagUtil.fromList(tags),
         cell.commitTime(),
         cell.sequenceId());
+  }
+
+  /** The scanner of a MOB family also resolves the row's cells in the families before it. */
+  private boolean resolvesReferences(byte[] family) {
+    return table == null
+        || MobUtils.getMobColumnFamilies(table).stream()
+            .anyMatch(mob -> Arrays.compareUnsigned(family, mob.getName()) <= 0);
   }
 
   private byte[] readValue(KeyValue reference, Cell cell) throws IOException {

@@ -7,6 +7,7 @@ import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.hbase.CellConverter;
+import dev.tallow.plugin.source.CellTypes;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
@@ -53,6 +54,7 @@ final class RegionCursor implements CellCursor {
     private final StoreFileScanner scanner;
     private final KeyRange keys;
     private boolean hasOtherFamily;
+    private boolean isUntyped;
     private @Nullable Cell cell;
 
     FileScan(
@@ -75,6 +77,7 @@ final class RegionCursor implements CellCursor {
     private @Nullable Cell readCell() throws IOException {
       try {
         org.apache.hadoop.hbase.Cell next = scanner.next();
+        isUntyped = next != null && CellTypes.isUntypedPut(next);
         return next == null
             ? null
             : CellConverter.fromHBase(next, Math.max(0, next.getSequenceId()), cell);
@@ -88,6 +91,12 @@ final class RegionCursor implements CellCursor {
       Cell converted = readCell();
       scanner.shipped();
       cell = converted != null && keys.endsAfter(converted.row()) ? assignFamily(converted) : null;
+      if (cell != null && isUntyped) {
+        throw new CorruptObjectException(
+            file.getPath().toString(),
+            "row %s has a cell that is neither a put nor a tombstone, which no copy can hold; delete the row, write it again and run a major compaction"
+                .formatted(Bytes.toStringBinary(cell.row())));
+      }
       return cell != null;
     }
 

@@ -33,6 +33,6 @@ public final class UncoveredCells {
             change.range(),
             fileNames.stream().map(name -> family + "/" + name).toList());
     CellCursor raw = RegionCursor.open(files, change.range(), Long.MAX_VALUE);
-    return new MobCursor(CellResolver.selectUncovered(raw, change, ttlTime), files, Long.MAX_VALUE);
+    return new MobCursor(CellResolver.selectUncovered(raw, change, ttlTime), files);
   }
 }

@@ -22,7 +22,7 @@ public final class CellTypes {
   }
 
   /** Gives each such cell of {@code mutation} the type of a put. */
-  static void normalizePuts(Mutation mutation) {
+  public static void normalizePuts(Mutation mutation) {
     for (List<Cell> cells : mutation.getFamilyCellMap().values()) {
       for (int index = 0; index < cells.size(); index++) {
         if (isUntypedPut(cells.get(index))) {

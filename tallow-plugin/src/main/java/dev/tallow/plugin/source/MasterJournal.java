@@ -153,7 +153,7 @@ final class MasterJournal {
         !previous.getColumnFamilyNames().containsAll(current.getColumnFamilyNames());
     boolean dropsFamily =
         !current.getColumnFamilyNames().containsAll(previous.getColumnFamilyNames());
-    Kind kind = change.raisedFamilies().isEmpty() ? Kind.ALTER_TABLE : Kind.RAISE_LIMITS;
+    Kind kind = change.hasRaises() ? Kind.RAISE_LIMITS : Kind.ALTER_TABLE;
     if (kind == Kind.ALTER_TABLE && !addsFamily && !dropsFamily) {
       append(kind, table, descriptor);
       return;
@@ -174,8 +174,7 @@ final class MasterJournal {
             ? PendingRaises.NO_PROCEDURE
             : intent.procedureId();
     for (RegionInfo region : regions) {
-      for (FamilyLimits before : change.raisedFamilies()) {
-        var raise = new PendingRaises.Raise(region.getEncodedName(), procedureId, before);
+      for (PendingRaises.Raise raise : change.listRaises(region.getEncodedName(), procedureId)) {
         writer.write(control -> control.getPendingRaises(table).addRaise(raise));
       }
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.hadoop.hbase.TableName;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -16,11 +17,22 @@ final class PendingRaises {
   /** The procedure id of a change to a disabled table, whose regions no procedure reopens. */
   static final long NO_PROCEDURE = 0;
 
+  private static final String MOB_INFIX = "-mob-";
+
   private final RecordDirectory records;
   private final String directory;
 
-  /** The log may lack the store's cells that {@code before} hides. */
-  record Raise(String encodedRegion, long procedureId, FamilyLimits before) {}
+  /**
+   * The log may lack the store's cells that {@code before} hides.
+   *
+   * @param mobEnabled if not null, the change is instead that of IS_MOB to this value
+   */
+  record Raise(
+      String encodedRegion, long procedureId, FamilyLimits before, @Nullable Boolean mobEnabled) {
+    Raise(String encodedRegion, long procedureId, FamilyLimits before) {
+      this(encodedRegion, procedureId, before, null);
+    }
+  }
 
   PendingRaises(RecordDirectory records, TableName table) {
     this.records = records;
@@ -54,17 +66,24 @@ final class PendingRaises {
   }
 
   private Stream<Raise> readRaises() throws IOException {
-    return records.listNames(directory).stream()
-        .map(name -> name.split(",", 3))
-        .map(
-            fields ->
-                new Raise(fields[0], Long.parseLong(fields[1]), FamilyLimits.parse(fields[2])));
+    return records.listNames(directory).stream().map(PendingRaises::parseRaise);
+  }
+
+  private static Raise parseRaise(String name) {
+    String[] fields = name.split(",", 3);
+    String[] region = fields[0].split(MOB_INFIX, 2);
+    return new Raise(
+        region[0],
+        Long.parseLong(fields[1]),
+        FamilyLimits.parse(fields[2]),
+        region.length == 1 ? null : Boolean.valueOf(region[1]));
   }
 
   private String getName(Raise raise) {
     return directory
         + "/"
         + raise.encodedRegion()
+        + (raise.mobEnabled() == null ? "" : MOB_INFIX + raise.mobEnabled())
         + ","
         + raise.procedureId()
         + ","

@@ -3,10 +3,12 @@ package dev.tallow.plugin.source;
 import dev.tallow.plugin.ForwardingScanner;
 import dev.tallow.plugin.source.PendingChanges.PurgeIntent;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
@@ -32,6 +34,7 @@ final class PurgeRecorder extends ForwardingScanner {
   private final CompactionRequest request;
   private final ServerRecorder recorder;
   private final long purgeLimit;
+  private final BooleanSupplier isServerAborted;
   private final long smallestReadPoint;
   private final long youngTimestamp;
   private final @Nullable Long firstUncoveredWriteTime;
@@ -39,18 +42,22 @@ final class PurgeRecorder extends ForwardingScanner {
   private long retainedSequenceId = Long.MAX_VALUE;
   private long retainedTimestamp = Long.MAX_VALUE;
   private @Nullable PurgeIntent intent;
+  private volatile boolean logged;
+  private volatile boolean failed;
 
   PurgeRecorder(
       HStore store,
       CompactionRequest request,
       InternalScanner input,
       ServerRecorder recorder,
-      long purgeLimit) {
+      long purgeLimit,
+      BooleanSupplier isServerAborted) {
     super(
         input,
         failure ->
             Hook.recordFailure(failure, cause -> recorder.recordLoss(store.getTableName(), cause)));
     this.purgeLimit = purgeLimit;
+    this.isServerAborted = isServerAborted;
     this.store = store;
     this.request = request;
     this.recorder = recorder;
@@ -151,9 +158,11 @@ final class PurgeRecorder extends ForwardingScanner {
           });
       return;
     }
+    logged = true;
     // Renaming the output into the store already commits it.
     if (store.getStoreEngine().requireWritingToTmpDirFirst()) {
       endPurge();
+      runAfterCommit(() -> {});
     } else {
       runAfterCommit(this::endPurge);
     }
@@ -181,9 +190,51 @@ final class PurgeRecorder extends ForwardingScanner {
     return request.getFiles().stream().anyMatch(file -> ((HStoreFile) file).isCompactedAway());
   }
 
-  /** HBase has no hook after the commit. */
+  /**
+   * Records a loss if the logged compaction has ended without its commit, so that the store still
+   * has the tombstones. Returns whether it has.
+   */
+  boolean detectFailure() {
+    // The region of an aborted server takes no more writes, and reopens with the output.
+    if (!failed && logged && !isCommitted() && !isServerAborted.getAsBoolean()) {
+      Hook.runGuarded(
+          () -> {
+            // A commit marks the input files before it releases them.
+            if (!holdsInputFiles() && !isCommitted()) {
+              recordLoss("a major compaction failed after its purge of tombstones was logged");
+              failed = true;
+            }
+          },
+          this::recordLoss);
+    }
+    return failed;
+  }
+
+  /** As {@link #detectFailure}, when HBase has selected the files of {@code other}. */
+  void trackSelection(CompactionRequest other) {
+    if (!failed && logged && isSupersededBy(other)) {
+      recordLoss("a major compaction was repeated after its purge of tombstones was logged");
+      failed = true;
+    }
+  }
+
+  /** Whether the store and the log agree about this compaction, now and after a reopening. */
+  boolean isSettled() {
+    return intent == null || (!failed && isCommitted());
+  }
+
+  private boolean holdsInputFiles() throws ReflectiveOperationException {
+    Field field = HStore.class.getDeclaredField("filesCompacting");
+    field.setAccessible(true);
+    List<?> files = (List<?>) field.get(store);
+    synchronized (files) {
+      return !Collections.disjoint(files, request.getFiles());
+    }
+  }
+
+  /** HBase has no hook after the commit, or after a failure. */
   private void runAfterCommit(Runnable action) {
-    if (isCommitted()) {
+    if (detectFailure() || isCommitted()) {
       action.run();
     } else if (!store.getHRegion().isClosed()) {
       CompletableFuture.delayedExecutor(COMMIT_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS)

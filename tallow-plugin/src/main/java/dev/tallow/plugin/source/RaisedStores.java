@@ -35,7 +35,24 @@ final class RaisedStores {
   private void addRaise(PendingRaises.Raise raise, HStore store) {
     FamilyLimits after = FamilyLimits.of(store.getColumnFamilyDescriptor());
     boolean ordered = store.getColumnFamilyDescriptor().isNewVersionBehavior();
-    if (ordered && after.maxVersions() < raise.before().maxVersions()) {
+    boolean mobEnabled = store.getColumnFamilyDescriptor().isMobEnabled();
+    Boolean expectedMobEnabled = raise.mobEnabled();
+    if (expectedMobEnabled != null) {
+      // A disabled table can have both changes before it opens.
+      if (expectedMobEnabled == mobEnabled || raise.procedureId() == PendingRaises.NO_PROCEDURE) {
+        Hook.runGuarded(
+            () -> checkMobReferences(store),
+            cause -> recorder.recordLoss(store.getTableName(), cause));
+        raises.add(raise);
+      }
+    } else if (!mobEnabled
+        && store.getStorefiles().stream().anyMatch(MobReferences::listsMobFiles)) {
+      // An agent would log the values, where the store returns the references.
+      recorder.recordLoss(
+          store.getTableName(),
+          "family " + after.family() + " has new limits, and MOB references without IS_MOB");
+      raises.add(raise);
+    } else if (ordered && after.maxVersions() < raise.before().maxVersions()) {
       Hook.runGuarded(
           () -> checkDeletedVersions(store),
           cause -> recorder.recordLoss(store.getTableName(), cause));
@@ -57,6 +74,15 @@ final class RaisedStores {
           new StoreMarker(
               raise.before().intersect(other == null ? after : other.before()), after, fileNames));
       raises.add(raise);
+    }
+  }
+
+  private void checkMobReferences(HStore store) throws IOException {
+    if (MobReferences.mayHaveReference(store.getStorefiles())) {
+      recorder.recordLoss(
+          store.getTableName(),
+          "IS_MOB of family %s changed, so reads of its MOB references return other values"
+              .formatted(store.getColumnFamilyName()));
     }
   }
 

@@ -195,6 +195,7 @@ final class RegionHooks extends VersionLimitObserver {
   }
 
   private void lockBatch(MiniBatchOperationInProgress<Mutation> batch) throws Exception {
+    fileChanges.detectFailedPurges();
     // The shared lock keeps a concurrent delete from changing the decision.
     batchLock.lockShared(batch);
     if (orderedColumns.needsResets(batch)) {

@@ -21,9 +21,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param raisedFamilies the former limits of each family that keeps more, is empty and gains
  *     NEW_VERSION_BEHAVIOR, or has that and keeps fewer versions; empty with {@code invalidation}
+ * @param mobFamilies the new descriptor of each family whose IS_MOB changes
  * @param invalidation why the log will not reproduce the change; null if it will
  */
-record RetentionChange(List<FamilyLimits> raisedFamilies, @Nullable String invalidation) {
+record RetentionChange(
+    List<FamilyLimits> raisedFamilies,
+    List<ColumnFamilyDescriptor> mobFamilies,
+    @Nullable String invalidation) {
   /** The tenant's log waits while one agent reads the files. All agents share a table full. */
   private static final String MAX_BYTES_KEY = "tallow.alter.max-read-bytes";
 
@@ -39,8 +43,12 @@ record RetentionChange(List<FamilyLimits> raisedFamilies, @Nullable String inval
       Configuration configuration)
       throws IOException {
     List<FamilyLimits> raised = new ArrayList<>();
+    List<ColumnFamilyDescriptor> mobFamilies = new ArrayList<>();
     for (ColumnFamilyDescriptor after : current.getColumnFamilies()) {
       ColumnFamilyDescriptor before = previous.getColumnFamily(after.getName());
+      if (before != null && before.isMobEnabled() != after.isMobEnabled()) {
+        mobFamilies.add(after);
+      }
       if (before != null
           && ordersEmptyFamily(current.getTableName(), before, after, configuration)) {
         raised.add(FamilyLimits.of(before).intersect(FamilyLimits.of(after)));
@@ -53,11 +61,14 @@ record RetentionChange(List<FamilyLimits> raisedFamilies, @Nullable String inval
         raised.add(FamilyLimits.of(before));
       }
     }
-    int storeCount = raised.size() * regionCount;
+    int storeCount = (raised.size() + mobFamilies.size()) * regionCount;
     if (storeCount > MAX_STORE_COUNT) {
       return invalidateTable(
-          "%d stores now keep more cells, and at most %d are logged"
-              .formatted(storeCount, MAX_STORE_COUNT));
+          "%d stores now %s, and at most %d are logged"
+              .formatted(
+                  storeCount,
+                  raised.isEmpty() ? "have another IS_MOB" : "keep more cells",
+                  MAX_STORE_COUNT));
     }
     long byteCount =
         raised.isEmpty() ? 0 : measureFiles(current.getTableName(), raised, configuration);
@@ -66,11 +77,29 @@ record RetentionChange(List<FamilyLimits> raisedFamilies, @Nullable String inval
         ? invalidateTable(
             "families of %d bytes now keep more cells, and %s is %d"
                 .formatted(byteCount, MAX_BYTES_KEY, maxBytes))
-        : new RetentionChange(raised, null);
+        : new RetentionChange(raised, mobFamilies, null);
+  }
+
+  /** Whether the regions must examine stores as they reopen. */
+  boolean hasRaises() {
+    return !raisedFamilies.isEmpty() || !mobFamilies.isEmpty();
+  }
+
+  List<PendingRaises.Raise> listRaises(String encodedRegion, long procedureId) {
+    List<PendingRaises.Raise> raises = new ArrayList<>();
+    for (FamilyLimits before : raisedFamilies) {
+      raises.add(new PendingRaises.Raise(encodedRegion, procedureId, before));
+    }
+    for (ColumnFamilyDescriptor family : mobFamilies) {
+      raises.add(
+          new PendingRaises.Raise(
+              encodedRegion, procedureId, FamilyLimits.of(family), family.isMobEnabled()));
+    }
+    return raises;
   }
 
   private static RetentionChange invalidateTable(String cause) {
-    return new RetentionChange(List.of(), cause);
+    return new RetentionChange(List.of(), List.of(), cause);
   }
 
   /**

@@ -179,6 +179,12 @@ final class RunningLoad implements AutoCloseable {
       file.setSecond(
           new Path(target.getParent(), target.getName().replaceFirst("_SeqId_\\d+_", "") + suffix));
     }
+    if (!store.getColumnFamilyDescriptor().isMobEnabled()
+        && mayHaveMobReference(store, file.getFirst())) {
+      conflict =
+          "a bulk load may have added MOB references to family %s, which lacks IS_MOB"
+              .formatted(store.getColumnFamilyName());
+    }
     String name = file.getSecond().getName();
     if (store.getColumnFamilyDescriptor().isNewVersionBehavior()) {
       checksByFile.put(name, new OrderedLoadCheck(store, maxTimestampAtDelete, sequenceId >= 0));
@@ -211,6 +217,15 @@ final class RunningLoad implements AutoCloseable {
           || LoadedKeys.mayConflict(file, store, laterFiles)
           // A flush may have moved cells from the memstore to a file that was not compared.
           || !storeFiles.containsAll(store.getStorefiles());
+    } finally {
+      file.closeStoreFile(false);
+    }
+  }
+
+  private boolean mayHaveMobReference(HStore store, Path path) throws IOException {
+    HStoreFile file = openStagedFile(store, path);
+    try {
+      return MobReferences.mayHaveReference(List.of(file));
     } finally {
       file.closeStoreFile(false);
     }

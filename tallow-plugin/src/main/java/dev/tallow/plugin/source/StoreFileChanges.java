@@ -166,6 +166,7 @@ final class StoreFileChanges {
 
   /** HBase takes a compaction's read point after this, and before {@link #beginCompaction}. */
   void trackSelection(Store store, CompactionRequest request) {
+    committingPurges.forEach(purge -> purge.trackSelection(request));
     if (request.isAllFiles()) {
       selectionReadPoints.put(store.getColumnFamilyName(), store.getSmallestReadPoint());
     }
@@ -209,7 +210,8 @@ final class StoreFileChanges {
     if (limit == null) {
       return scanner;
     }
-    PurgeRecorder purge = new PurgeRecorder(store, request, scanner, recorder.get(), limit);
+    PurgeRecorder purge =
+        new PurgeRecorder(store, request, scanner, recorder.get(), limit, services::isAborted);
     purges.put(request, purge);
     return purge;
   }
@@ -217,7 +219,7 @@ final class StoreFileChanges {
   void logPurge(CompactionRequest request) {
     PurgeRecorder purge = purges.remove(request);
     if (purge != null) {
-      committingPurges.removeIf(PurgeRecorder::isCommitted);
+      committingPurges.removeIf(PurgeRecorder::isSettled);
       committingPurges.add(purge);
       purge.logPurge();
     }
@@ -225,15 +227,27 @@ final class StoreFileChanges {
 
   /** Every snapshot of a region that can compact begins with a flush, which delays a close. */
   void trackFlush() throws IOException {
-    committingPurges.removeIf(PurgeRecorder::isCommitted);
+    committingPurges.removeIf(PurgeRecorder::isSettled);
     for (PurgeRecorder purge : committingPurges) {
-      purge.repeatMarker();
+      if (!purge.detectFailure()) {
+        purge.repeatMarker();
+      }
+    }
+  }
+
+  /** Must precede every write, which the tombstones of a failed purge could mask. */
+  void detectFailedPurges() {
+    if (!committingPurges.isEmpty()) {
+      committingPurges.removeIf(purge -> !purge.detectFailure() && purge.isSettled());
     }
   }
 
   /** Deletes the intents of the closed region's compactions that never reached their commit. */
   void endFailedPurges() {
     endPurges(purge -> true);
+    if (committingPurges.stream().anyMatch(PurgeRecorder::detectFailure)) {
+      recordLoss("a region may reopen with the output of a failed major compaction");
+    }
   }
 
   private void endPurges(Predicate<PurgeRecorder> failed) {

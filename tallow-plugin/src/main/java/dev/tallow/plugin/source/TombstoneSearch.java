@@ -32,8 +32,8 @@ final class TombstoneSearch {
     return mayHaveCell(files, ColumnReset::isVersionDelete);
   }
 
-  private static boolean mayHaveCell(
-      Collection<? extends StoreFile> files, Predicate<Cell> condition) throws IOException {
+  static boolean mayHaveCell(Collection<? extends StoreFile> files, Predicate<Cell> condition)
+      throws IOException {
     long deadline = System.nanoTime() + TIMEOUT.toNanos();
     for (StoreFile file : files) {
       try (StoreFileScanner scanner =

@@ -6,6 +6,7 @@ import dev.tallow.plugin.FlushProbe;
 import dev.tallow.plugin.LoadedFamilies;
 import dev.tallow.plugin.PluginLinkage;
 import dev.tallow.plugin.VersionLimitObserver;
+import dev.tallow.plugin.source.CellTypes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -65,6 +66,11 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
       throws IOException {
     gate.beginWrite(context.getEnvironment());
     cut.pinIfDue(context.getEnvironment().getRegion());
+    if (Fence.findCallerSession() == null && gate.getFence(context.getEnvironment()) != null) {
+      for (int index = 0; index < batch.size(); index++) {
+        CellTypes.normalizePuts(batch.getOperation(index));
+      }
+    }
   }
 
   @Override

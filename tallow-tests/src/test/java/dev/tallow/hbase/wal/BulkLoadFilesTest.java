@@ -30,6 +30,7 @@ import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.regionserver.HRegion;
@@ -91,6 +92,23 @@ class BulkLoadFilesTest {
     assertThatThrownBy(() -> loadFiles(file))
         .isInstanceOf(CorruptObjectException.class)
         .hasMessageContaining("row r has cells of several family names");
+  }
+
+  @Test
+  void untypedCellInsideAFileIsReported() throws IOException {
+    createRegion(false);
+    KeyValue untyped =
+        new KeyValue(Bytes.toBytes("r2"), FAMILY, FAMILY, 1, KeyValue.Type.Maximum, FAMILY);
+    Path file =
+        writeFile(
+            List.of(createCell("r1", "f", "q", "v"), untyped, createCell("r3", "f", "q", "v")));
+
+    assertThatThrownBy(() -> loadFiles(file))
+        .isInstanceOf(CorruptObjectException.class)
+        .hasMessageContaining("row r2 has a cell that is neither a put nor a tombstone");
+    // In a copy, this delete would remove the cell.
+    region.delete(new Delete(Bytes.toBytes("r2")).addColumns(FAMILY, FAMILY, 1));
+    assertThat(LocalFiles.scanCells(region, new Scan())).contains("r2/f:f/1=f");
   }
 
   @Test

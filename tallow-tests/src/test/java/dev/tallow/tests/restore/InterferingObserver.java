@@ -48,6 +48,7 @@ public final class InterferingObserver
     LOAD_FAILURE,
     LOAD_COMMIT,
     COMPACTION_COMMIT,
+    COMPACTION_FAILURE,
     LOGGED_COMPACTION;
 
     Path getFile(Configuration configuration, TableName table) throws IOException {
@@ -77,6 +78,11 @@ public final class InterferingObserver
         CompactionRequest request)
         throws IOException {
       blockHook(context, Hook.LOGGED_COMPACTION);
+      Configuration configuration = context.getEnvironment().getConfiguration();
+      if (CommonFSUtils.getRootDirFileSystem(configuration)
+          .delete(Hook.COMPACTION_FAILURE.getFile(configuration, store.getTableName()), true)) {
+        throw new IOException("the test fails a compaction of " + store);
+      }
     }
   }
 

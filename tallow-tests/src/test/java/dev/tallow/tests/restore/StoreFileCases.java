@@ -14,17 +14,20 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.CompactionState;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.ResultScanner;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.coprocessor.MultiRowMutationEndpoint;
 import org.apache.hadoop.hbase.tool.BulkLoadHFiles;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.Test;
@@ -40,7 +43,17 @@ abstract class StoreFileCases extends BulkLoadCases {
 
   static void createStoreFileTenants() throws IOException {
     createLoadTenants();
-    for (String name : List.of("split", "scanned", "renamed", "committing", "inlined")) {
+    for (String name :
+        List.of(
+            "split",
+            "scanned",
+            "renamed",
+            "committing",
+            "inlined",
+            "unresolved",
+            "referenced",
+            "uncommitted",
+            "unmarked")) {
       TENANTS.put(name, new ComparedTenant(source, client, name, "t"));
     }
     TENANTS.put("lowered", new ComparedTenant(source, client, "lowered"));
@@ -102,15 +115,7 @@ abstract class StoreFileCases extends BulkLoadCases {
   @Test
   void fullBetweenAPurgeMarkerAndItsCommitLosesNoLaterPut() throws Exception {
     ComparedTenant tenant = TENANTS.get("committing");
-    TableName table = tenant.getTable("t");
-    admin.modifyTable(
-        TableDescriptorBuilder.newBuilder(admin.getDescriptor(table))
-            .setCoprocessor(InterferingObserver.TableObserver.class.getName())
-            .build());
-    tenant.putCell("t", "live", "a", 50);
-    tenant.putCell("t", "purged", "a", 50);
-    deleteColumn(table, "purged", 100);
-    admin.flush(table);
+    TableName table = prepareObservedPurge(tenant);
     startBlocked(Hook.LOGGED_COMPACTION, table, () -> admin.majorCompact(table, FAMILY)).get();
     tenant.waitUntilCurrent();
     TableChangeIT.FIXTURE.runJson("backup", "start", "committing", "--full", "--wait");
@@ -167,6 +172,108 @@ abstract class StoreFileCases extends BulkLoadCases {
   }
 
   @Test
+  void copiesFollowAChangeOfMobInAFamilyWithReferences() throws Exception {
+    ComparedTenant tenant = TENANTS.get("unresolved");
+    TableName table = tenant.getTable("t");
+    tenant.putCell("t", "large", "m", 1);
+    ComparedTenant.Cut resolved = tenant.recordSyncedCut();
+
+    admin.modifyColumnFamily(table, RandomHistory.createFamily("m", 1).build());
+
+    assertThat(tenant.recordCut().tables()).isNotEqualTo(resolved.tables());
+    tenant.assertCopiesEqualSource();
+
+    // The output's metadata lists no MOB file.
+    Compactions.compactTable(admin, table);
+    admin.modifyColumnFamily(table, RandomHistory.createFamily("m", 1).setMobEnabled(true).build());
+
+    assertThat(tenant.recordCut().tables()).isEqualTo(resolved.tables());
+    tenant.assertCopiesEqualSource();
+    tenant.assertRebaselinedTables("t");
+  }
+
+  @Test
+  void copiesHaveTheReferencesThatALoadAddsToAFamilyWithoutMob() throws Exception {
+    ComparedTenant tenant = TENANTS.get("referenced");
+    admin.createTable(
+        TableDescriptorBuilder.newBuilder(tenant.getTable("plain"))
+            .setColumnFamily(RandomHistory.createFamily("m", 1).build())
+            .build());
+    tenant.putCell("t", "large", "m", 1);
+    admin.flush(tenant.getTable("t"));
+    String region = admin.getRegions(tenant.getTable("t")).get(0).getEncodedName();
+    Path directory = getRootPath(".interference/referenced");
+    FileUtil.copy(
+        fileSystem,
+        getRootPath("data/referenced/t/" + region + "/m"),
+        fileSystem,
+        new Path(directory, "m"),
+        false,
+        source.getConfiguration());
+
+    BulkLoadHFiles.create(source.getConfiguration()).bulkLoad(tenant.getTable("plain"), directory);
+
+    assertThat(tenant.recordCut().tables().get("plain")).hasSize(1);
+    tenant.assertCopiesEqualSource();
+    tenant.assertRebaselinedTables("plain");
+  }
+
+  @Test
+  void copiesFollowACompactionThatFailsAfterItsPurgeMarker() throws Exception {
+    ComparedTenant tenant = TENANTS.get("uncommitted");
+    TableName table = prepareObservedPurge(tenant);
+    BlockedHooks.interfere(Hook.COMPACTION_FAILURE, table);
+    startBlocked(Hook.LOGGED_COMPACTION, table, () -> admin.majorCompact(table, FAMILY)).get();
+    endInterference(Hook.LOGGED_COMPACTION, table);
+    byte[] region = admin.getRegions(table).get(0).getRegionName();
+    await()
+        .atMost(RestoreClient.TIMEOUT)
+        .until(() -> admin.getCompactionStateForRegion(region) == CompactionState.NONE);
+
+    tenant.putCell("t", "purged", "a", 50);
+
+    assertThat(tenant.recordCut().tables().get("t")).hasSize(1);
+    tenant.assertCopiesEqualSource();
+
+    // The region opens with the compaction's output, which lacks the tombstone.
+    admin.disableTable(table);
+    admin.enableTable(table);
+
+    assertThat(tenant.recordCut().tables().get("t")).hasSize(2);
+    tenant.assertCopiesEqualSource();
+  }
+
+  @Test
+  void restoredTableWithACoprocessorHasNoCloneMarker() throws Exception {
+    ComparedTenant tenant = TENANTS.get("unmarked");
+    admin.modifyTable(
+        TableDescriptorBuilder.newBuilder(admin.getDescriptor(tenant.getTable("t")))
+            .setCoprocessor(MultiRowMutationEndpoint.class.getName())
+            .build());
+    tenant.putCell("t", "row", "a", 1);
+
+    TableName restored = TableName.valueOf(tenant.assertRestores(tenant.recordSyncedCut()), "t");
+
+    try (Admin remote = client.getSite().getConnection().getAdmin()) {
+      assertThat(remote.getDescriptor(restored).getCoprocessorDescriptors()).hasSize(1);
+      assertThat(remote.getDescriptor(restored).toString()).doesNotContain("tallow.restore");
+    }
+  }
+
+  @Test
+  void fileWithAnUntypedCellIsRefused() throws Exception {
+    Path directory = getRootPath(".interference/untyped");
+    LocalFiles.writeFile(
+        source.getConfiguration(),
+        new Path(directory, "a/0"),
+        List.of(new KeyValue(QUALIFIER, FAMILY, QUALIFIER, 1, KeyValue.Type.Maximum, QUALIFIER)));
+    BulkLoadHFiles loader = BulkLoadHFiles.create(source.getConfiguration());
+
+    assertThatThrownBy(() -> loader.bulkLoad(TENANTS.get("renamed").getTable("t"), directory))
+        .hasStackTraceContaining("neither a put nor a tombstone");
+  }
+
+  @Test
   void lowerLimitUnderNewVersionBehaviorInvalidatesOnlyATableWithDeletedVersions()
       throws Exception {
     ComparedTenant tenant = TENANTS.get("lowered");
@@ -183,6 +290,20 @@ abstract class StoreFileCases extends BulkLoadCases {
     }
     tenant.assertCopiesEqualSource();
     tenant.assertRebaselinedTables("deleted");
+  }
+
+  /** Gives table "t" the interfering observer, and a store file with a tombstone. */
+  private static TableName prepareObservedPurge(ComparedTenant tenant) throws IOException {
+    TableName table = tenant.getTable("t");
+    admin.modifyTable(
+        TableDescriptorBuilder.newBuilder(admin.getDescriptor(table))
+            .setCoprocessor(InterferingObserver.TableObserver.class.getName())
+            .build());
+    tenant.putCell("t", "live", "a", 50);
+    tenant.putCell("t", "purged", "a", 50);
+    deleteColumn(table, "purged", 100);
+    admin.flush(table);
+    return table;
   }
 
   private static ColumnFamilyDescriptor createOrderedFamily(int maxVersions) {
