@@ -1,13 +1,25 @@
 package dev.tallow.plugin.source;
 
+import java.io.IOException;
+import java.net.ConnectException;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.coprocessor.ObserverContext;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
 import org.apache.hadoop.hbase.coprocessor.RegionObserver;
+import org.apache.hadoop.hbase.ipc.RpcClient;
+import org.apache.hadoop.hbase.ipc.RpcClientFactory;
+import org.apache.hadoop.hbase.ipc.ServerNotRunningYetException;
 import org.apache.hadoop.hbase.regionserver.HRegionServer;
 import org.apache.hadoop.hbase.regionserver.RegionServerServices;
+import org.apache.hadoop.hbase.security.User;
+import org.apache.hadoop.hbase.shaded.protobuf.generated.MasterProtos;
 import org.apache.hadoop.hbase.zookeeper.MasterAddressTracker;
+import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.security.UserGroupInformation;
+import org.apache.hbase.thirdparty.com.google.common.base.Throwables;
+import org.apache.hbase.thirdparty.com.google.protobuf.ServiceException;
+import org.apache.hbase.thirdparty.io.netty.channel.ConnectTimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * A master scans that table after it has started its coprocessors, and before it runs any DDL.
  */
 final class ActiveMasterHooks implements RegionObserver {
+  private static final int PROBE_TIMEOUT_MILLIS = 5_000;
+
   private final RegionServerServices services;
   private volatile @Nullable ServerName recordedMaster;
 
@@ -37,12 +51,35 @@ final class ActiveMasterHooks implements RegionObserver {
     Hook.runGuarded(
         () -> {
           ServerName master = findActiveMaster();
-          if (master != null && !master.equals(recordedMaster)) {
+          if (master != null && !master.equals(recordedMaster) && mayBeRunning(master)) {
             ServerRecorder.getInstance(services).recordActiveMaster(master.getServerName());
             recordedMaster = master;
           }
         },
         cause -> ServerRecorder.getInstance(services).recordActiveMaster("(unknown)"));
+  }
+
+  /**
+   * Any client can scan while ZooKeeper names a master that is dead, or has not started its
+   * coprocessors. Such a master refuses this call; any other failure proves nothing.
+   */
+  private boolean mayBeRunning(ServerName master) throws IOException {
+    String clusterId = ((HRegionServer) services).getClusterId();
+    try (RpcClient client = RpcClientFactory.createClient(services.getConfiguration(), clusterId)) {
+      User user = User.create(UserGroupInformation.getLoginUser());
+      MasterProtos.MasterService.newBlockingStub(
+              client.createBlockingRpcChannel(master, user, PROBE_TIMEOUT_MILLIS))
+          .isMasterRunning(null, MasterProtos.IsMasterRunningRequest.getDefaultInstance());
+      return true;
+    } catch (ServiceException e) {
+      Throwable cause = Throwables.getRootCause(e);
+      boolean isStarting =
+          cause instanceof RemoteException remote
+              && remote.getClassName().equals(ServerNotRunningYetException.class.getName());
+      boolean isDead =
+          cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException);
+      return !isStarting && !isDead;
+    }
   }
 
   /** Prefers ZooKeeper to the server's cached address, which can trail a failover. */

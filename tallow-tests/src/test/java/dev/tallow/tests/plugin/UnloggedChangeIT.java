@@ -11,15 +11,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Durability;
 import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.coprocessor.MultiRowMutationEndpoint;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.zookeeper.MasterAddressTracker;
+import org.apache.hadoop.hbase.zookeeper.ZKWatcher;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -62,6 +66,27 @@ class UnloggedChangeIT {
         .singleElement()
         .asString()
         .contains("was active without the plugin");
+  }
+
+  @Test
+  void masterThatDiesBeforeItsCoprocessorsStartLeavesNoGap() throws Exception {
+    rig.createTenant("interrupted", 1);
+    rig.probe.catchUp();
+    ServerName previous = rig.admin.getMaster();
+    ServerName elected = ServerName.valueOf(previous.getHostname(), previous.getPort(), 1);
+    FIXTURE.getCluster().killNode(MASTER);
+    FIXTURE.waitUntilMasterSessionExpires(Site.SOURCE);
+    // The ephemeral node is all that such a master leaves.
+    try (ZKWatcher session = new ZKWatcher(rig.site.getConfiguration(), "elected", null);
+        Table namespaces = rig.openTable(TableName.NAMESPACE_TABLE_NAME)) {
+      String node = session.getZNodePaths().masterAddressZNode;
+      assertThat(MasterAddressTracker.setMasterAddress(session, node, elected, 0)).isTrue();
+      assertThat(namespaces.getScanner(new Scan().setOneRowLimit()).next()).isNotNull();
+    } finally {
+      FIXTURE.getCluster().startNode(MASTER);
+    }
+    rig.probe.catchUp();
+    assertThat(rig.probe.listGaps("interrupted")).isEmpty();
   }
 
   @Test
