@@ -2,6 +2,7 @@ package dev.tallow.plugin.source;
 
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -15,19 +16,31 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.wal.AbstractFSWALProvider;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hbase.thirdparty.com.google.common.cache.Cache;
+import org.apache.hbase.thirdparty.com.google.common.cache.CacheBuilder;
 import org.slf4j.LoggerFactory;
 
 /**
- * Records the lengths of dead servers' last WAL files before a region serves the entries that HBase
- * recovered from them, so that capture detects a later truncation. Thread-safe.
+ * Records the lengths of dead servers' WAL files, so that capture detects a later truncation:
+ * before HBase splits them, and again before a region serves their entries. Thread-safe.
  */
 final class RecoveredWals {
   /** A server that dies during a roll has linked a file that it has not begun to use. */
   private static final int LAST_FILE_COUNT = 2;
 
+  /** A lease recovery takes one DataNode heartbeat of 3 s. */
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final long RECOVERY_POLL_MILLIS = 100;
+
   private final Configuration configuration;
   private final ClusterFlags flags;
   private final Set<String> recordedServers = ConcurrentHashMap.newKeySet();
+
+  /** By file: the {@link System#nanoTime} until which this server waits for its lease recovery. */
+  private final Cache<WalFileName, Long> recoveryDeadlines =
+      CacheBuilder.newBuilder().expireAfterAccess(Duration.ofHours(1)).build();
 
   RecoveredWals(Configuration configuration, ClusterFlags flags) {
     this.configuration = configuration;
@@ -53,6 +66,46 @@ final class RecoveredWals {
       LoggerFactory.getLogger(RecoveredWals.class)
           .warn("Tallow cannot record the lengths of dead servers' WALs: {}", e.toString());
     }
+  }
+
+  /**
+   * Closes the last files that await their split, as HBase is about to, and records the lengths.
+   */
+  void recordLengthsBeforeSplit() throws IOException, InterruptedException {
+    for (String directory : listWalDirectories()) {
+      if (directory.endsWith(AbstractFSWALProvider.SPLITTING_EXT) && !flags.isDisabled()) {
+        WalLinks links = flags.getWalLinks(directory.substring(0, directory.lastIndexOf('-')));
+        String parent = HConstants.HREGION_LOGDIR_NAME + "/" + directory;
+        List<WalFileName> files = selectLastFiles(links.listLinks());
+        while (countPendingRecoveries(files, parent) > 0) {
+          Thread.sleep(RECOVERY_POLL_MILLIS);
+        }
+        for (WalFileName file : files) {
+          recordFile(links, file, parent);
+        }
+      }
+    }
+  }
+
+  /** Requests each recovery once, because a second request restarts it. */
+  private int countPendingRecoveries(List<WalFileName> files, String directory) throws IOException {
+    int count = 0;
+    for (WalFileName file : files) {
+      Path path = resolve(directory + "/" + file);
+      try {
+        if (getFileSystem() instanceof DistributedFileSystem hdfs && !hdfs.isFileClosed(path)) {
+          long now = System.nanoTime();
+          Long deadline =
+              recoveryDeadlines.asMap().putIfAbsent(file, now + RECOVERY_TIMEOUT.toNanos());
+          if (deadline == null ? !hdfs.recoverLease(path) : now - deadline < 0) {
+            count++;
+          }
+        }
+      } catch (FileNotFoundException e) {
+        // HBase has archived the file.
+      }
+    }
+    return count;
   }
 
   private Set<String> listWalDirectories() throws IOException {

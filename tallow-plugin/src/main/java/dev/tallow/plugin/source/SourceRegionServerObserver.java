@@ -3,17 +3,23 @@ package dev.tallow.plugin.source;
 import com.google.protobuf.Service;
 import dev.tallow.plugin.PluginLinkage;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.hadoop.hbase.CoprocessorEnvironment;
 import org.apache.hadoop.hbase.coprocessor.CoprocessorHost;
 import org.apache.hadoop.hbase.coprocessor.CoreCoprocessor;
 import org.apache.hadoop.hbase.coprocessor.HasRegionServerServices;
+import org.apache.hadoop.hbase.coprocessor.ObserverContext;
 import org.apache.hadoop.hbase.coprocessor.RegionServerCoprocessor;
+import org.apache.hadoop.hbase.coprocessor.RegionServerCoprocessorEnvironment;
+import org.apache.hadoop.hbase.coprocessor.RegionServerObserver;
 import org.apache.hadoop.hbase.regionserver.RegionServerServices;
 import org.jspecify.annotations.Nullable;
 
-/** Serves a RegionServer's synced WAL lengths. */
+/** Serves a RegionServer's synced WAL lengths, and records those of the WALs that it splits. */
 @CoreCoprocessor
-public final class SourceRegionServerObserver implements RegionServerCoprocessor {
+public final class SourceRegionServerObserver
+    implements RegionServerCoprocessor, RegionServerObserver {
+  private volatile @Nullable RecoveredWals recoveredWals;
   private volatile @Nullable RegionServerServices services;
 
   @Override
@@ -27,8 +33,27 @@ public final class SourceRegionServerObserver implements RegionServerCoprocessor
           if (PluginLinkage.findSourceFault().isEmpty() && startsWithRegionObserver(server)) {
             new ProcessMarkers(server.getConfiguration()).addStart(server.getServerName());
           }
+          if (PluginLinkage.findSourceFault().isEmpty()) {
+            recoveredWals =
+                new RecoveredWals(
+                    server.getConfiguration(), new ClusterFlags(server.getConfiguration()));
+          }
         },
         cause -> {});
+  }
+
+  @Override
+  public Optional<RegionServerObserver> getRegionServerObserver() {
+    return Optional.of(this);
+  }
+
+  /** The master requests the split of a WAL through this call. */
+  @Override
+  public void preExecuteProcedures(ObserverContext<RegionServerCoprocessorEnvironment> context) {
+    RecoveredWals wals = recoveredWals;
+    if (wals != null) {
+      Hook.runGuarded(wals::recordLengthsBeforeSplit, cause -> {});
+    }
   }
 
   @Override

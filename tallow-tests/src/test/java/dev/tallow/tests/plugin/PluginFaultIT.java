@@ -178,6 +178,30 @@ class PluginFaultIT {
   }
 
   @Test
+  void h10ReportsALastWalThatIsTruncatedBeforeARegionRecordsItsLength() throws Exception {
+    TableName table = rig.createTenant("split", 1);
+    WalPosition end = captureToEnd(rig.findServer(table).getServerName());
+    rig.putValue(table, "value");
+    java.nio.file.Path file =
+        FIXTURE.getCluster().getDirectory().resolve("conf/source/hbase-site.xml");
+    String properties = Files.readString(file);
+    try {
+      // No region hook runs between the split and the truncation.
+      Files.writeString(file, properties.replace("hbase.coprocessor.region.classes", "unused"));
+      restartNode(REGION_SERVER);
+      assertThat(hasRow(table)).isTrue();
+      truncateFile(resolveWalPath("oldWALs/" + end.file()), end.offset());
+    } finally {
+      Files.writeString(file, properties);
+      restartNode(REGION_SERVER);
+    }
+
+    rig.probe.catchUp();
+    assertThat(rig.probe.listGaps("split"))
+        .anyMatch(gap -> gap.message().contains("were recovered"));
+  }
+
+  @Test
   void linksRevealTheFilesThatAnOutdatedCursorSkips() throws IOException {
     TableName table = rig.createTenant("linked", 1);
     String server = rig.findServer(table).getServerName();
