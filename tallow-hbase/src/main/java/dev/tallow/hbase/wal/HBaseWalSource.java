@@ -155,6 +155,16 @@ public final class HBaseWalSource implements WalSource, Closeable {
   }
 
   @Override
+  public Set<String> listRecordedTenants() throws IOException {
+    return cluster.namespaces().listRecordedNamespaces();
+  }
+
+  @Override
+  public OptionalLong findLastIncarnation(String tenant) throws IOException {
+    return cluster.namespaces().findLastIncarnation(tenant);
+  }
+
+  @Override
   public void recordTenantId(TenantId tenant, long namespaceId) throws IOException {
     cluster.namespaces().recordIncarnation(tenant.name(), namespaceId, tenant.incarnation());
   }

@@ -68,8 +68,24 @@ public final class NamespaceDirectories {
     String prefix = directoryId + ".";
     return tenants.listNames(namespace).stream()
         .filter(name -> name.startsWith(prefix))
-        .mapToLong(name -> Long.parseLong(name.substring(prefix.length())))
+        .mapToLong(NamespaceDirectories::parseIncarnation)
         .max();
+  }
+
+  /** Lists the names that have a recorded incarnation, whether or not the namespace exists. */
+  public Set<String> listRecordedNamespaces() throws IOException {
+    return tenants.listNames(Path.CUR_DIR);
+  }
+
+  /** Returns the greatest incarnation that was recorded for any lifetime of {@code namespace}. */
+  public OptionalLong findLastIncarnation(String namespace) throws IOException {
+    return tenants.listNames(namespace).stream()
+        .mapToLong(NamespaceDirectories::parseIncarnation)
+        .max();
+  }
+
+  private static long parseIncarnation(String markerName) {
+    return Long.parseLong(markerName.substring(markerName.indexOf('.') + 1));
   }
 
   /** Records the lifetime's incarnation, and deletes the records of smaller ones. */
@@ -77,7 +93,7 @@ public final class NamespaceDirectories {
       throws IOException {
     tenants.createMarker(namespace + "/" + directoryId + "." + incarnation);
     for (String name : tenants.listNames(namespace)) {
-      if (Long.parseLong(name.substring(name.indexOf('.') + 1)) < incarnation) {
+      if (parseIncarnation(name) < incarnation) {
         tenants.delete(namespace + "/" + name);
       }
     }

@@ -43,6 +43,18 @@ public interface WalSource {
     return OptionalLong.empty();
   }
 
+  /**
+   * Lists the names for which {@link #recordTenantId} stored an id, dropped namespaces included.
+   */
+  default Set<String> listRecordedTenants() throws IOException {
+    return Set.of();
+  }
+
+  /** Returns the greatest incarnation that {@link #recordTenantId} stored for {@code tenant}. */
+  default OptionalLong findLastIncarnation(String tenant) throws IOException {
+    return OptionalLong.empty();
+  }
+
   /** Stores the id of the namespace's lifetime {@code namespaceId} outside the spool. */
   default void recordTenantId(TenantId tenant, long namespaceId) throws IOException {}
 

@@ -75,6 +75,7 @@ public final class Sequencer implements CaptureClock {
   private final Map<String, TenantState> states = new ConcurrentHashMap<>();
   private final Map<String, Barrier> requests = new ConcurrentHashMap<>();
   private volatile Set<String> namespaces = Set.of();
+  private volatile Set<String> recordedTenants = Set.of();
 
   /** What this process remembers about a tenant. Losing it only delays the next segment. */
   private static final class TenantState {
@@ -127,12 +128,14 @@ public final class Sequencer implements CaptureClock {
   /** Finds namespaces that have no captured change. Sealing does not wait for this call. */
   public void refreshNamespaces() throws IOException {
     namespaces = source.listTenants();
+    recordedTenants = source.listRecordedTenants();
   }
 
   /** Refreshes the view of the shards, and lists the tenants to pass to {@link #runOnce}. */
   public List<String> listTenantsToSeal() throws IOException {
     Set<String> tenants = new TreeSet<>(shards.getRecent().listTenants());
     tenants.addAll(namespaces);
+    tenants.addAll(recordedTenants);
     tenants.addAll(spool.listTenants());
     requests.keySet().retainAll(tenants);
     tenants.removeIf(tenant -> !requests.containsKey(tenant) && !ownership.owns(tenant));
@@ -266,27 +269,9 @@ public final class Sequencer implements CaptureClock {
   private boolean register(
       String tenant, TenantSpool queue, Timeline timeline, TenantIdentity identity)
       throws IOException {
-    if (queue.getState().tenant() != null) {
-      return true;
-    }
-    if (!SelectionSettings.isIncluded(settings.get(), tenant)) {
-      return false;
-    }
-    long sealedTo = queue.getState().sealedTo();
-    boolean droppedLater =
-        timeline.hasContentAfter(sealedTo)
-            && timeline.findDropTime(sealedTo, Long.MAX_VALUE).isPresent();
-    boolean mayExist = namespaces.contains(tenant) || !timeline.listSlices().isEmpty();
-    // A listing from before the drop was sealed would bring the namespace back.
-    return (droppedLater || (mayExist && source.hasTenant(tenant)))
-        && queue.refresh().sealedTo() == sealedTo
-        && queue
-                .register(
-                    droppedLater
-                        ? identity.findPredecessorIncarnation(queue.getState().lastIncarnation())
-                        : identity.findIncarnation())
-                .tenant()
-            != null;
+    return queue.getState().tenant() != null
+        || (SelectionSettings.isIncluded(settings.get(), tenant)
+            && identity.registerTenant(queue, timeline, namespaces.contains(tenant)));
   }
 
   /** Returns whether it sealed a segment. */

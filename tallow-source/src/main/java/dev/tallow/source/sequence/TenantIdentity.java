@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  * the namespace has a later id by then, the spool has lost the drop, and the queue gets one.
  */
 final class TenantIdentity {
-  private static final int MAX_PREDECESSOR_COUNT = 1000;
+  private static final Gap LOST_ID =
+      new Gap(
+          Gap.Cause.CAPTURE_LOSS,
+          "the spool was emptied or replaced by a copy without the tenant's id");
   private static final Gap LOST_DROP =
       new Gap(Gap.Cause.CAPTURE_LOSS, "an older copy of the spool lacks the namespace's drop");
 
@@ -31,6 +34,12 @@ final class TenantIdentity {
   private @Nullable TenantId recordedTenant;
   private @Nullable Candidate candidate;
 
+  /** Started when the queue was found to lack a recorded id. */
+  private CaptureClock.@Nullable Barrier lostIdBarrier;
+
+  /** A {@link SpoolState#lastIncarnation} that no recorded one exceeded; -1 if there is none. */
+  private long verifiedIncarnation = -1;
+
   private record Candidate(TenantId tenant, long namespaceId, CaptureClock.Barrier barrier) {}
 
   TenantIdentity(String name, WalSource source, Shards shards, CaptureClock captureClock) {
@@ -40,20 +49,70 @@ final class TenantIdentity {
     this.captureClock = captureClock;
   }
 
-  /** Returns the incarnation that was recorded for the namespace that exists now. */
-  OptionalLong findIncarnation() throws IOException {
-    return findIncarnation(source, name);
+  /**
+   * Gives {@code queue}, which has no id, one if the namespace exists or has a drop to seal, and
+   * returns whether it has one then.
+   *
+   * @param listed whether a recent listing of the namespaces had this one
+   */
+  boolean registerTenant(TenantSpool queue, Timeline timeline, boolean listed) throws IOException {
+    long sealedTo = queue.getState().sealedTo();
+    OptionalLong lostIncarnation = findLostIncarnation(queue.getState());
+    if (lostIncarnation.isPresent() && !prepareLostId(queue, lostIncarnation.getAsLong())) {
+      return queue.refresh().tenant() != null;
+    }
+    boolean droppedLater =
+        timeline.hasContentAfter(sealedTo)
+            && timeline.findDropTime(sealedTo, Long.MAX_VALUE).isPresent();
+    boolean mayExist = listed || !timeline.listSlices().isEmpty();
+    // A listing from before the drop was sealed would bring the namespace back.
+    return (droppedLater || (mayExist && source.hasTenant(name)))
+        && queue.refresh().sealedTo() == sealedTo
+        && queue.register(droppedLater ? OptionalLong.empty() : findIncarnation()).tenant() != null;
+  }
+
+  /** Returns the last recorded incarnation, if the queue of {@code state} never had it. */
+  private OptionalLong findLostIncarnation(SpoolState state) throws IOException {
+    if (state.lastIncarnation() != verifiedIncarnation) {
+      OptionalLong recorded = source.findLastIncarnation(name);
+      if (recorded.orElse(0) > state.lastIncarnation()) {
+        return recorded;
+      }
+      verifiedIncarnation = state.lastIncarnation();
+      lostIdBarrier = null;
+    }
+    return OptionalLong.empty();
   }
 
   /**
-   * Returns an incarnation for a dropped namespace whose successor already has one, as after an
-   * older spool. It lies between {@code lastIncarnation} and that one, so the successor keeps its
-   * id.
+   * Returns whether the namespace may be registered as usual. Capture must first read the drops of
+   * its predecessors again, which would otherwise end the id; a gap then covers them. If the
+   * namespace is gone, the id ends.
    */
-  OptionalLong findPredecessorIncarnation(long lastIncarnation) throws IOException {
-    long successor = findIncarnation().orElse(0);
-    long incarnation = Math.max(lastIncarnation + 1, successor - MAX_PREDECESSOR_COUNT);
-    return incarnation < successor ? OptionalLong.of(incarnation) : OptionalLong.empty();
+  private boolean prepareLostId(TenantSpool queue, long incarnation) throws IOException {
+    if (lostIdBarrier == null) {
+      lostIdBarrier = captureClock.startBarrier(name);
+    }
+    if (lostIdBarrier.poll().isEmpty()) {
+      // Capture cannot pass the barrier if unsealed slices fill its shards.
+      return shards.getView().getLargestShardBytes() > shards.getBudget().getSealPressureBytes();
+    }
+    long time = shards.getView().getProgress(name).time();
+    // The view is read first, so that its drops precede the namespace that exists afterwards.
+    Timeline timeline = new Timeline(shards.getView().listSlices(name));
+    boolean exists = source.hasTenant(name);
+    if (exists
+        && (timeline.findDropTime(queue.getState().sealedTo(), Long.MAX_VALUE).isEmpty()
+            || findIncarnation().orElse(0) != incarnation)) {
+      return true;
+    }
+    queue.registerWithGap(incarnation, LOST_ID, Math.max(time, timeline.getLastTime()), !exists);
+    return false;
+  }
+
+  /** Returns the incarnation that was recorded for the namespace that exists now. */
+  private OptionalLong findIncarnation() throws IOException {
+    return findIncarnation(source, name);
   }
 
   static OptionalLong findIncarnation(WalSource source, String name) throws IOException {
@@ -66,6 +125,10 @@ final class TenantIdentity {
   /** Takes the next step of recording the id of {@code queue}, unless it is recorded. */
   void maybeRecordId(TenantSpool queue) throws IOException {
     TenantId tenant = queue.getState().tenant();
+    if (tenant != null) {
+      verifiedIncarnation = -1;
+      lostIdBarrier = null;
+    }
     if (tenant == null || tenant.equals(recordedTenant)) {
       return;
     }

@@ -127,6 +127,12 @@ final class BufferedQueue implements TenantSpool {
     return getState();
   }
 
+  @Override
+  public void registerWithGap(long incarnation, Gap gap, long time, boolean namespaceDropped)
+      throws IOException {
+    queue.registerWithGap(incarnation, gap, time, namespaceDropped);
+  }
+
   private boolean isCaughtUp() throws IOException {
     SpoolState stored = queue.getRecent();
     return stored.queue().isEmpty()

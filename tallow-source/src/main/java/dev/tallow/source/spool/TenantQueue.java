@@ -111,6 +111,27 @@ public final class TenantQueue implements TenantSpool {
   }
 
   @Override
+  public void registerWithGap(long incarnation, Gap gap, long time, boolean namespaceDropped)
+      throws IOException {
+    TenantId tenant = new TenantId(name, incarnation);
+    commit(
+        state -> {
+          List<SpoolChange> changes = new ArrayList<>();
+          long from = state.sealedTo();
+          if (state.tenant() == null && state.lastIncarnation() < incarnation && from < time) {
+            changes.add(new SpoolChange.Register(tenant));
+            Evictions.listGapSegments(
+                    from, time, gap.assignId(clock.millis(), from), namespaceDropped)
+                .forEach(
+                    segment ->
+                        changes.addAll(
+                            Evictions.listAppendChanges(tenant, segment, clock.millis())));
+          }
+          return changes;
+        });
+  }
+
+  @Override
   public boolean storePart(RunFormat.Encoded part) throws IOException {
     return store(part, cap::reserve);
   }

@@ -35,6 +35,15 @@ public interface TenantSpool extends PartStore {
   SpoolState register(OptionalLong recordedIncarnation) throws IOException;
 
   /**
+   * Restores an incarnation that the spool has lost, with {@code gap} up to {@code time}. Does
+   * nothing if the queue has an id, or had this or a later one.
+   *
+   * @param namespaceDropped whether the id ends at {@code time}
+   */
+  void registerWithGap(long incarnation, Gap gap, long time, boolean namespaceDropped)
+      throws IOException;
+
+  /**
    * Reserves space for a part and stores it durably. Under pressure, the tenant furthest over its
    * share is evicted first.
    *

@@ -34,6 +34,8 @@ final class SimulatedCluster {
   /** The incarnations that agents recorded outside the spool, by namespace serial. */
   final Map<Long, Long> incarnations = new HashMap<>();
 
+  final Map<String, Long> lastIncarnations = new HashMap<>();
+
   final Map<TenantId, SpoolState.Mode> modes = new HashMap<>();
 
   boolean repeatsDrops = true;
@@ -175,7 +177,7 @@ final class SimulatedCluster {
     return server;
   }
 
-  private void createNamespace(String name) {
+  void createNamespace(String name) {
     Table table = new Table(new NamespaceHistory(name, histories.size()), new ArrayList<>());
     histories.add(table.history());
     tables.put(name, table);

@@ -50,9 +50,21 @@ record SimulatedWalSource(SimulatedCluster cluster, SimulatedProcess process, Pl
   }
 
   @Override
+  public Set<String> listRecordedTenants() {
+    return Set.copyOf(cluster.lastIncarnations.keySet());
+  }
+
+  @Override
+  public OptionalLong findLastIncarnation(String tenant) {
+    Long incarnation = cluster.lastIncarnations.get(tenant);
+    return incarnation == null ? OptionalLong.empty() : OptionalLong.of(incarnation);
+  }
+
+  @Override
   public void recordTenantId(TenantId tenant, long namespaceId) throws IOException {
     process.injectFault();
     cluster.incarnations.put(namespaceId, tenant.incarnation());
+    cluster.lastIncarnations.merge(tenant.name(), tenant.incarnation(), Math::max);
   }
 
   @Override

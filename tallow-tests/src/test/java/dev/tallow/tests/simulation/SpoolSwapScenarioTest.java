@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A tenant's mode or id changes, and a copy from before that replaces the spool. */
 @ExtendWith(SimulationLogging.class)
@@ -29,6 +29,10 @@ class SpoolSwapScenarioTest {
       Scenario.createFaultFree(1, 0, false)
           .withTotalTicks(80)
           .withFeatures(Scenario.Feature.SPOOL_SWAP);
+  private static final SimulatedCluster.ListingHook CAPTURE_FAILURE =
+      () -> {
+        throw new IOException("capture is suspended");
+      };
 
   @ParameterizedTest
   @CsvSource({
@@ -76,8 +80,9 @@ class SpoolSwapScenarioTest {
     assertThat(counts).containsKeys("namespace drop", "old spool");
   }
 
-  @Test
-  void recreatedNamespaceKeepsItsIdAlthoughTheCopyHasAPredecessorWithoutOne() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recreatedNamespaceKeepsItsIdAlthoughTheCopyHasAPredecessorWithoutOne(boolean delaysCapture) {
     Simulation.run(
         SCENARIO,
         simulation -> {
@@ -85,7 +90,13 @@ class SpoolSwapScenarioTest {
           SimulatedCluster cluster = simulation.cluster;
           simulation.onceExcluded.addAll(cluster.listTenants());
           scheduler.schedule(10_000, () -> simulation.stopAgents(12_000));
-          scheduler.schedule(11_000, () -> cluster.recreateNamespace(TENANT));
+          if (delaysCapture) {
+            // The copy's queue has no id, so it can take one before capture reads the drop.
+            scheduler.schedule(2_000, () -> cluster.dropNamespace(TENANT));
+            scheduler.schedule(11_000, () -> cluster.createNamespace(TENANT));
+          } else {
+            scheduler.schedule(11_000, () -> cluster.recreateNamespace(TENANT));
+          }
           scheduler.schedule(16_000, () -> cluster.recreateNamespace(TENANT));
           scheduler.schedule(21_000, simulation.spoolSwap::takeCopy);
           scheduler.schedule(
@@ -93,6 +104,10 @@ class SpoolSwapScenarioTest {
               () -> {
                 TenantId expectedId = openQueue(simulation).refresh().tenant();
                 simulation.spoolSwap.swapStore(cluster::restoreServerRecords);
+                if (delaysCapture) {
+                  cluster.listingHook = CAPTURE_FAILURE;
+                  scheduler.schedule(5_000, () -> cluster.listingHook = () -> {});
+                }
                 scheduler.schedule(
                     39_000,
                     () -> {
@@ -105,9 +120,6 @@ class SpoolSwapScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the spool knows which namespaces had a tenant id",
-      withExceptions = AssertionError.class)
   void dropThatAnEmptiedSpoolLostEndsTheTenant() throws IOException {
     AtomicReference<Simulation> finished = new AtomicReference<>();
     Simulation.run(
@@ -156,11 +168,7 @@ class SpoolSwapScenarioTest {
             SCENARIO,
             simulation -> {
               Scheduler scheduler = simulation.scheduler;
-              SimulatedCluster.ListingHook failure =
-                  () -> {
-                    throw new IOException("capture is suspended");
-                  };
-              scheduler.schedule(14_000, () -> simulation.cluster.listingHook = failure);
+              scheduler.schedule(14_000, () -> simulation.cluster.listingHook = CAPTURE_FAILURE);
               scheduler.schedule(
                   20_000,
                   () -> {
