@@ -1,11 +1,16 @@
 package dev.tallow.hbase;
 
+import static dev.tallow.plugin.QuotasAndGrants.hasAuthorization;
+import static dev.tallow.plugin.QuotasAndGrants.hasQuotas;
+import static dev.tallow.plugin.QuotasAndGrants.readQuotas;
+
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.RefusedException;
+import dev.tallow.plugin.NamespaceGrants;
+import dev.tallow.plugin.QuotasAndGrants;
 import dev.tallow.plugin.standby.Fence;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -19,11 +24,8 @@ import org.apache.hadoop.hbase.NamespaceExistException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Connection;
-import org.apache.hadoop.hbase.client.security.SecurityCapability;
-import org.apache.hadoop.hbase.quotas.QuotaFilter;
 import org.apache.hadoop.hbase.quotas.QuotaSettings;
 import org.apache.hadoop.hbase.quotas.QuotaSettingsFactory;
-import org.apache.hadoop.hbase.quotas.QuotaTableUtil;
 import org.apache.hadoop.hbase.security.User;
 import org.apache.hadoop.hbase.security.access.Permission;
 import org.apache.hadoop.hbase.security.access.ShadedAccessControlUtil;
@@ -61,10 +63,10 @@ public final class NamespaceSettingsConverter {
       Map<String, String> properties =
           new TreeMap<>(admin.getNamespaceDescriptor(namespace).getConfiguration());
       properties.remove(Fence.PROPERTY);
-      return new NamespaceSettings(
-          properties,
-          hasQuotas(admin) ? readQuotas(admin, namespace) : Cell.EMPTY,
-          hasAuthorization(admin) ? readGrants(admin, namespace) : Cell.EMPTY);
+      QuotasAndGrants current =
+          QuotasAndGrants.readSettings(
+              admin, namespace, () -> NamespaceTables.listNames(admin, namespace));
+      return new NamespaceSettings(properties, current.quotas(), current.grants());
     }
   }
 
@@ -180,26 +182,6 @@ public final class NamespaceSettingsConverter {
     return NamespaceDescriptor.create(namespace).addConfiguration(properties).build();
   }
 
-  /** Whether the cluster has run with {@code hbase.quota.enabled}. */
-  public static boolean hasQuotas(Admin admin) throws IOException {
-    return admin.tableExists(QuotaTableUtil.QUOTA_TABLE_NAME);
-  }
-
-  private static boolean hasAuthorization(Admin admin) throws IOException {
-    return admin.getSecurityCapabilities().contains(SecurityCapability.AUTHORIZATION);
-  }
-
-  private static byte[] readQuotas(Admin admin, String namespace) throws IOException {
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    for (QuotaSettings quota : admin.getQuota(new QuotaFilter())) {
-      TableName table = quota.getTableName();
-      if (namespace.equals(table == null ? quota.getNamespace() : table.getNamespaceAsString())) {
-        QuotaSettings.buildSetQuotaRequestProto(quota).writeDelimitedTo(output);
-      }
-    }
-    return output.toByteArray();
-  }
-
   private static void applyQuotas(Admin admin, InputStream input, Target target)
       throws IOException {
     while (input.available() > 0) {
@@ -217,14 +199,6 @@ public final class NamespaceSettingsConverter {
     }
   }
 
-  private static byte[] readGrants(Admin admin, String namespace) throws IOException {
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    for (UserPermission grant : NamespaceGrants.listGrants(admin, namespace)) {
-      ShadedAccessControlUtil.toUserPermission(grant).writeDelimitedTo(output);
-    }
-    return output.toByteArray();
-  }
-
   private static List<UserPermission> parseGrants(byte[] serialized) throws IOException {
     List<UserPermission> grants = new ArrayList<>();
     InputStream input = new ByteArrayInputStream(serialized);
@@ -240,7 +214,8 @@ public final class NamespaceSettingsConverter {
   private static void revokeOtherGrants(
       Admin admin, String namespace, List<UserPermission> expected) throws IOException {
     String caller = User.getCurrent().getShortName();
-    for (UserPermission grant : NamespaceGrants.listGrants(admin, namespace)) {
+    for (UserPermission grant :
+        NamespaceGrants.listGrants(admin, namespace, NamespaceTables.listNames(admin, namespace))) {
       if (!expected.contains(grant) && !grant.getUser().equals(caller)) {
         admin.revoke(grant);
       }

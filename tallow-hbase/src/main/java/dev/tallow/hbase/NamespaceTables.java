@@ -1,19 +1,18 @@
 package dev.tallow.hbase;
 
+import dev.tallow.plugin.NamespaceGrants;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.apache.hadoop.hbase.HConstants;
-import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
-import org.apache.hadoop.hbase.util.Bytes;
 
 /**
  * Lists all tables of a namespace. The master's listing alone proves no absence: it silently omits
@@ -34,18 +33,11 @@ public final class NamespaceTables {
     return names;
   }
 
-  /** Returns a scan of at least the rows that begin with a table name of {@code namespace}. */
-  static Scan createScan(String namespace) {
-    return namespace.equals(NamespaceDescriptor.DEFAULT_NAMESPACE_NAME_STR)
-        ? new Scan()
-        : new Scan()
-            .setStartStopRowForPrefixScan(Bytes.toBytes(namespace + TableName.NAMESPACE_DELIM));
-  }
-
   private static List<TableName> listNamesWithState(Admin admin, String namespace)
       throws IOException {
     Scan scan =
-        createScan(namespace).addColumn(HConstants.TABLE_FAMILY, HConstants.TABLE_STATE_QUALIFIER);
+        NamespaceGrants.createScan(namespace)
+            .addColumn(HConstants.TABLE_FAMILY, HConstants.TABLE_STATE_QUALIFIER);
     List<TableName> names = new ArrayList<>();
     try (Table meta = admin.getConnection().getTable(TableName.META_TABLE_NAME);
         ResultScanner scanner = meta.getScanner(scan)) {

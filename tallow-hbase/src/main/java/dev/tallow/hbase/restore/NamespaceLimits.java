@@ -1,8 +1,8 @@
 package dev.tallow.hbase.restore;
 
 import dev.tallow.common.model.RefusedException;
-import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.NamespaceTables;
+import dev.tallow.plugin.QuotasAndGrants;
 import java.io.IOException;
 import java.util.Set;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
@@ -18,7 +18,7 @@ final class NamespaceLimits {
   /** Throws {@link RefusedException} unless {@code namespace} admits these additions. */
   static void requireCapacity(Admin admin, String namespace, int tableCount, int regionCount)
       throws IOException {
-    if (!NamespaceSettingsConverter.hasQuotas(admin)) {
+    if (!QuotasAndGrants.hasQuotas(admin)) {
       return;
     }
     NamespaceDescriptor descriptor = admin.getNamespaceDescriptor(namespace);

@@ -89,7 +89,7 @@ final class JournalReader {
           losses.add(convertLoss("journal-" + sequenceId++, record));
         }
         for (RegionEpoch epoch : listEpochs(STREAM + number, record)) {
-          for (Operation operation : convertRecord(record, end)) {
+          for (Operation operation : convertRecord(record, number, end)) {
             WalEntry.Change change = new WalEntry.Change(operation);
             entries.add(
                 new WalEntry(
@@ -156,10 +156,12 @@ final class JournalReader {
     return List.of(new JournalRecord(JournalRecord.Kind.LOSS, "", "", 0, 0, List.of(cause)));
   }
 
-  private List<Operation> convertRecord(JournalRecord record, WalPosition end) throws IOException {
+  private List<Operation> convertRecord(JournalRecord record, long number, WalPosition end)
+      throws IOException {
     String table = record.table();
     return switch (record.kind()) {
-      case DEFINE_NAMESPACE -> List.of(new Operation.DefineNamespace(readSettings(record, end)));
+      case DEFINE_NAMESPACE ->
+          List.of(new Operation.DefineNamespace(readSettings(record, number, end)));
       case DROP_NAMESPACE -> List.of(new Operation.DropNamespace());
       case CREATE_TABLE -> List.of(convertCreation(record));
       case ALTER_TABLE, RAISE_LIMITS -> List.of(convertSchema(record, Operation.AlterTable::new));
@@ -177,7 +179,8 @@ final class JournalReader {
     };
   }
 
-  private NamespaceSettings readSettings(JournalRecord record, WalPosition end) throws IOException {
+  private NamespaceSettings readSettings(JournalRecord record, long number, WalPosition end)
+      throws IOException {
     Map<String, String> properties = new TreeMap<>();
     for (int index = 0; index < record.arguments().size(); index += 2) {
       properties.put(
@@ -190,7 +193,13 @@ final class JournalReader {
       current = settingsReader.read(record.tenant());
       settings.put(key, current);
     }
-    return new NamespaceSettings(properties, current.quotas(), current.permissions());
+    // This read comes last, because the master saves the settings before it deletes them.
+    return cluster
+        .control()
+        .getJournal()
+        .findSavedSettings(number, record.tenant())
+        .map(saved -> new NamespaceSettings(properties, saved.quotas(), saved.grants()))
+        .orElse(new NamespaceSettings(properties, current.quotas(), current.permissions()));
   }
 
   private static Operation convertCreation(JournalRecord record) {

@@ -80,6 +80,25 @@ class JournalReaderTest {
   }
 
   @Test
+  void definitionHasTheQuotasFromBeforeTheNextDrop() throws IOException {
+    for (String tenant : List.of("a", "b", "a", "a", "a")) {
+      appendRecord(JournalRecord.Kind.DEFINE_NAMESPACE, tenant);
+    }
+    PluginRecords.saveQuotas(cluster.control(), 3, "a", Bytes.toBytes("first"));
+    PluginRecords.saveQuotas(cluster.control(), 4, "a", Bytes.toBytes("second"));
+
+    assertThat(
+            readJournal(new JournalReader(cluster, namespace -> NamespaceSettings.DEFAULT))
+                .entries())
+        .map(entry -> (Operation.DefineNamespace) ((WalEntry.Change) entry.payload()).operation())
+        .map(definition -> Bytes.toString(definition.settings().quotas()))
+        .containsExactly("first", "", "first", "second", "");
+
+    cluster.control().getJournal().deleteBefore(5);
+    assertThat(cluster.control().getJournal().findSavedSettings(1, "a")).isEmpty();
+  }
+
+  @Test
   void slowReadReturnsItsProgress() throws IOException {
     appendRecord(JournalRecord.Kind.DEFINE_NAMESPACE, "a");
     appendRecord(JournalRecord.Kind.DEFINE_NAMESPACE, "b");

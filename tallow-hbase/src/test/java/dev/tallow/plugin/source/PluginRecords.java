@@ -1,5 +1,6 @@
 package dev.tallow.plugin.source;
 
+import dev.tallow.plugin.QuotasAndGrants;
 import java.io.IOException;
 import java.util.List;
 
@@ -10,6 +11,11 @@ public final class PluginRecords {
   public static void createJournalFile(ControlDirectory control, long number, JournalRecord record)
       throws IOException {
     control.getJournal().createFile(number, List.of(record));
+  }
+
+  public static void saveQuotas(
+      ControlDirectory control, long number, String namespace, byte[] quotas) throws IOException {
+    control.getJournal().saveSettings(number, namespace, new QuotasAndGrants(quotas, new byte[0]));
   }
 
   /** Records that a region of {@code tenant} opened at the start of {@code file}. */

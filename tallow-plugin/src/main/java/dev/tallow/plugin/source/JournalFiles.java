@@ -1,15 +1,18 @@
 package dev.tallow.plugin.source;
 
+import dev.tallow.plugin.QuotasAndGrants;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.hadoop.hbase.TableName;
+import org.slf4j.LoggerFactory;
 
 /** The master's records in the control directory: the journal, intents and table generations. */
 public final class JournalFiles {
   private static final String GENERATIONS = "generations/";
   private static final String DIRECTORY_IDS = "directory-ids/";
+  private static final String SETTINGS = "settings/";
   private static final String FAMILY_DROPS = "family-drops/";
 
   private final RecordDirectory records;
@@ -47,6 +50,41 @@ public final class JournalFiles {
         records.delete(getName(existing));
       }
     }
+    for (String name : records.listNames(SETTINGS).headSet(getSettingsName(number, ""))) {
+      records.delete(SETTINGS + name);
+    }
+  }
+
+  /** Saves the settings that followed file {@code number}, unless earlier ones are saved for it. */
+  void saveSettings(long number, String namespace, QuotasAndGrants settings) throws IOException {
+    records.createRecord(
+        SETTINGS + getSettingsName(number, namespace),
+        output -> {
+          RecordCodec.writeBytes(output, settings.quotas());
+          RecordCodec.writeBytes(output, settings.grants());
+        });
+  }
+
+  /** Returns the settings before the first drop in {@code namespace} after file {@code number}. */
+  public Optional<QuotasAndGrants> findSavedSettings(long number, String namespace)
+      throws IOException {
+    for (String name : records.listNames(SETTINGS).tailSet(getSettingsName(number, ""))) {
+      if (name.endsWith("," + namespace)) {
+        try {
+          return records.findRecord(
+              SETTINGS + name,
+              input ->
+                  new QuotasAndGrants(RecordCodec.readBytes(input), RecordCodec.readBytes(input)));
+        } catch (DamagedRecordException e) {
+          LoggerFactory.getLogger(JournalFiles.class).warn("Ignoring damaged record {}", name, e);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static String getSettingsName(long number, String namespace) {
+    return "%019d,%s".formatted(number, namespace);
   }
 
   Set<String> listIntents() throws IOException {

@@ -1,5 +1,6 @@
 package dev.tallow.plugin.source;
 
+import dev.tallow.plugin.QuotasAndGrants;
 import dev.tallow.plugin.source.JournalRecord.Kind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,7 +10,6 @@ import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
@@ -32,8 +32,6 @@ import org.apache.hadoop.hbase.master.procedure.TruncateRegionProcedure;
 import org.apache.hadoop.hbase.master.procedure.TruncateTableProcedure;
 import org.apache.hadoop.hbase.procedure2.Procedure;
 import org.apache.hadoop.hbase.quotas.GlobalQuotaSettings;
-import org.apache.hadoop.hbase.quotas.QuotaUtil;
-import org.apache.hadoop.hbase.security.access.AccessChecker;
 import org.apache.hadoop.hbase.security.access.NamespacePermission;
 import org.apache.hadoop.hbase.security.access.TablePermission;
 import org.apache.hadoop.hbase.security.access.UserPermission;
@@ -94,6 +92,12 @@ final class MasterHooks implements MasterObserver {
       NamespaceDescriptor previous,
       NamespaceDescriptor current) {
     postCreateNamespace(context, current);
+  }
+
+  @Override
+  public void preDeleteNamespace(
+      ObserverContext<MasterCoprocessorEnvironment> context, String namespace) {
+    SettingsRecorder.saveSettings(master, namespace);
   }
 
   /** HBase calls this once the drop is validated, which may be before the directory is deleted. */
@@ -200,6 +204,7 @@ final class MasterHooks implements MasterObserver {
   public void preDeleteTable(ObserverContext<MasterCoprocessorEnvironment> context, TableName table)
       throws IOException {
     checkReplacer(table);
+    SettingsRecorder.saveSettings(master, table.getNamespaceAsString());
   }
 
   /** Keeps an agent that was paused during a failback from dropping the new tables. */
@@ -370,9 +375,7 @@ final class MasterHooks implements MasterObserver {
     runHook(
         table,
         () -> {
-          Configuration configuration = master.getConfiguration();
-          if (AccessChecker.isAuthorizationSupported(configuration)
-              || QuotaUtil.isQuotaEnabled(configuration)) {
+          if (QuotasAndGrants.isEnabled(master.getConfiguration())) {
             redefineNamespace(table.getNamespaceAsString());
           }
         });

@@ -1,4 +1,4 @@
-package dev.tallow.hbase;
+package dev.tallow.plugin;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.Set;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
+import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.security.access.GetUserPermissionsRequest;
 import org.apache.hadoop.hbase.security.access.Permission;
@@ -21,19 +23,26 @@ import org.apache.hadoop.hbase.util.Bytes;
  * Lists the grants of a namespace and its tables. It scans HBase's table of grants, because the
  * master answers for one table per call, and opens a connection for each.
  */
-final class NamespaceGrants {
+public final class NamespaceGrants {
   private NamespaceGrants() {}
 
-  static List<UserPermission> listGrants(Admin admin, String namespace) throws IOException {
+  /** Returns a scan of at least the rows that begin with a table name of {@code namespace}. */
+  public static Scan createScan(String namespace) {
+    return namespace.equals(NamespaceDescriptor.DEFAULT_NAMESPACE_NAME_STR)
+        ? new Scan()
+        : new Scan()
+            .setStartStopRowForPrefixScan(Bytes.toBytes(namespace + TableName.NAMESPACE_DELIM));
+  }
+
+  public static List<UserPermission> listGrants(
+      Admin admin, String namespace, Set<TableName> tables) throws IOException {
     List<UserPermission> grants =
         new ArrayList<>(
             admin.getUserPermissions(GetUserPermissionsRequest.newBuilder(namespace).build()));
-    Set<TableName> tables = NamespaceTables.listNames(admin, namespace);
     try (Table storage = admin.getConnection().getTable(PermissionStorage.ACL_TABLE_NAME);
         ResultScanner scanner =
             storage.getScanner(
-                NamespaceTables.createScan(namespace)
-                    .addFamily(PermissionStorage.ACL_LIST_FAMILY))) {
+                createScan(namespace).addFamily(PermissionStorage.ACL_LIST_FAMILY))) {
       for (Result row = scanner.next(); row != null; row = scanner.next()) {
         if (PermissionStorage.isTableEntry(row.getRow())
             && tables.contains(TableName.valueOf(row.getRow()))) {
