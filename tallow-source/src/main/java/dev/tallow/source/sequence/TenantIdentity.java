@@ -93,17 +93,20 @@ final class TenantIdentity {
     if (lostIdBarrier == null) {
       lostIdBarrier = captureClock.startBarrier(name);
     }
-    if (lostIdBarrier.poll().isEmpty()) {
-      // Capture cannot pass the barrier if unsealed slices fill its shards.
-      return shards.getView().getLargestShardBytes() > shards.getBudget().getSealPressureBytes();
+    boolean caughtUp = lostIdBarrier.poll().isPresent();
+    // Capture cannot pass the barrier if unsealed slices fill its shards.
+    if (!caughtUp
+        && shards.getView().getLargestShardBytes() <= shards.getBudget().getSealPressureBytes()) {
+      return false;
     }
     long time = shards.getView().getProgress(name).time();
     // The view is read first, so that its drops precede the namespace that exists afterwards.
     Timeline timeline = new Timeline(shards.getView().listSlices(name));
     boolean exists = source.hasTenant(name);
-    if (exists
-        && (timeline.findDropTime(queue.getState().sealedTo(), Long.MAX_VALUE).isEmpty()
-            || findIncarnation().orElse(0) != incarnation)) {
+    boolean hasDrop =
+        timeline.findDropTime(queue.getState().sealedTo(), Long.MAX_VALUE).isPresent();
+    boolean needsGap = exists ? hasDrop && findIncarnation().orElse(0) == incarnation : caughtUp;
+    if (!needsGap) {
       return true;
     }
     queue.registerWithGap(incarnation, LOST_ID, Math.max(time, timeline.getLastTime()), !exists);
