@@ -1,6 +1,9 @@
-# A master that dies while it takes over gives every tenant a false gap (open)
+# A master that died while it took over gave every tenant a false gap
 
-- **Found by:** an independent tester (a model), in 2 of 2 runs. It came with the fix of [masters without the plugin](bug-master-without-plugin-loses-ddl.md), which stays, because that loss was silent.
-- **Symptom:** A master dies after its election and before it starts its coprocessors, and a client scans `hbase:namespace` while ZooKeeper names it. Every tenant gets `capture_loss` ("active without the plugin"), a re-baseline and a standby reload. No row is wrong.
-- **Cause:** `ActiveMasterHooks` records whichever master ZooKeeper names, at anybody's scan, and `MasterJournal.recover` finds no counter for it.
-- **State:** open; no fix was tried, and it has no test. The hook cannot tell the master's scan from a client's. It could ask the master `isMasterRunning`, which is refused until the coprocessors have started; a timeout must still count as active.
+- **Found by:** an independent tester (a model), in 2 of 2 runs. It came with the fix of [masters without the plugin](bug-master-without-plugin-loses-ddl.md).
+- **Symptom:** A master died after its election and before it started its coprocessors, and a client scanned `hbase:namespace` while ZooKeeper named it. Every tenant got `capture_loss` ("active without the plugin"), a re-baseline and a standby reload. No row was wrong.
+- **Cause:** `ActiveMasterHooks` recorded whichever master ZooKeeper named, at anybody's scan, and `MasterJournal.recover` found no counter for it.
+- **Fix:** The hook first calls `isMasterRunning`, which HBase refuses until the coprocessors have started. A master that refuses the call or the connection is not recorded.
+- **Cost:** A scan of `hbase:namespace` waits up to 5 s for a master that is not recorded yet. A timeout counts as active, so a master that freezes or loses its host in those seconds can still cause the false gap.
+- **Test:** `UnloggedChangeIT.masterThatDiesBeforeItsCoprocessorsStartLeavesNoGap`, which creates the ZooKeeper node of such a master. It failed without the fix. No test has a live master that is still starting.
+- **The tester's script:** none was kept for this case. The one for masters without the plugin still passes.

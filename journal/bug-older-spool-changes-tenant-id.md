@@ -1,10 +1,9 @@
-# An older spool gave a recreated namespace a new id (open)
+# An older spool gave a recreated namespace a new id
 
-- **Found by** an independent tester (a model), on a running cluster.
-- **Symptom.** The namespace lost its hold, and its backups were no longer listed under its name.
-- **Cause.** The spool's copy held a dropped predecessor without an id. It got an incarnation from the clock, greater than the one recorded for the present namespace, which was then not used.
-- **Partial fix.** If the present namespace has a recorded incarnation, the predecessor gets a lower one. The drop's time cannot serve, because a repeated capture gives it a later one.
-- **Cost.** The dropped predecessor may appear under two ids.
-- **Test.** `SpoolSwapScenarioTest.recreatedNamespaceKeepsItsIdAlthoughTheCopyHasAPredecessorWithoutOne`. It failed without the fix.
-- **The tester's case still fails**, and has no expected-failure test. After the swap, the name had three ids, and none was the predecessor's lower one. The recorded id got `backup_cancelled` ("the namespace was dropped"),
-  and a new id followed without the hold. Probably the queue takes the recorded id before capture has read the old drop again, which then ends it.
+- **Found by:** an independent tester (a model), on a running cluster.
+- **Symptom:** The namespace lost its hold, and its backups were no longer listed under its name.
+- **Cause:** The spool's copy had no id, and a journal with the drop of a predecessor. The queue took the recorded id before capture had read that drop again, and the drop ended it. In the other order, the predecessor got a greater id from the clock; a first fix covered only that order.
+- **Fix:** A queue that lacks a recorded id waits for a capture barrier. If a drop was captured and the id belongs to the namespace that exists now, one commit restores the id with a gap that covers the drop.
+- **Cost:** After the loss of the spool, such a tenant gets its id two capture passes later. The wait ends early if unsealed log fills a shard, since capture could not finish otherwise. A predecessor's drop that capture reaches only after that would still end the id.
+- **Test:** `SpoolSwapScenarioTest.recreatedNamespaceKeepsItsIdAlthoughTheCopyHasAPredecessorWithoutOne`, in both orders. The new order failed without the fix.
+- **The tester's script:** passes.
