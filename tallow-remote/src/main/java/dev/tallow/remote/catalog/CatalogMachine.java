@@ -123,8 +123,8 @@ public final class CatalogMachine implements CommitLog.StateMachine<CatalogState
     Backup previous = state.findBackup(backup.id()).orElse(null);
     if (previous == null) {
       Preconditions.checkState(
-          backup.isFull()
-              ? backup.state() == Backup.State.RUNNING && state.findRunningFull().isEmpty()
+          backup.full() != null
+              ? backup.state() == Backup.State.RUNNING && state.canStartFull(backup.full().reason())
               : isComplete(state, backup.parent()),
           "backup %s is a second running full or has no completed parent",
           backup.id());

@@ -73,12 +73,23 @@ public record CatalogState(
     return backups.stream().filter(backup -> backup.id().equals(id)).findAny();
   }
 
-  /** Returns the running full; there is at most one. */
+  /** Returns the running full that started last. */
   public Optional<Backup> findRunningFull() {
-    return backups.stream().filter(backup -> backup.state() == Backup.State.RUNNING).findAny();
+    return listRunningFulls().stream().reduce((older, newer) -> newer);
   }
 
-  /** Lists the usable table fulls of a chain. Fulls never overlap, so they are ordered by cut. */
+  /** Lists at most one full of every table, and then at most one table full. */
+  public List<Backup> listRunningFulls() {
+    return backups.stream().filter(backup -> backup.state() == Backup.State.RUNNING).toList();
+  }
+
+  /** Only a table full may start beside a running full, which must be of every table. */
+  boolean canStartFull(Backup.Reason reason) {
+    return listRunningFulls().stream()
+        .allMatch(running -> reason == Backup.Reason.TABLE_BASELINE && !running.isTableFull());
+  }
+
+  /** Lists the usable table fulls of a chain. They never overlap, so they are ordered by cut. */
   public List<Backup> listTableFulls(String anchor) {
     return backups.stream()
         .filter(backup -> backup.isUsableTableFull() && backup.anchor().equals(anchor))

@@ -211,16 +211,19 @@ final class CatalogUpdate {
   }
 
   /**
-   * Completes the running full if the log has reached its cut, or fails it if the log never can.
+   * Completes each running full if the log has reached its cut, or fails it if the log never can.
    */
   void settleRunningFull() {
-    Backup full = state.findRunningFull().orElse(null);
-    Backup.Stored stored = full == null ? null : full.findStored().orElse(null);
-    if (full != null && full.isTableFull() && !canExtendChain(full, stored)) {
+    state.listRunningFulls().forEach(this::settleFull);
+  }
+
+  private void settleFull(Backup full) {
+    Backup.Stored stored = full.findStored().orElse(null);
+    if (full.isTableFull() && !canExtendChain(full, stored)) {
       abort(full, Backup.State.FAILED, "the chain of full " + full.anchor() + " has ended");
       return;
     }
-    if (full == null || stored == null) {
+    if (stored == null) {
       return;
     }
     appendIdleRange();
@@ -234,7 +237,7 @@ final class CatalogUpdate {
     long reach = findReach(stored);
     if (reach >= stored.cut()) {
       boolean isRebaseline =
-          Chains.findLiveChain(state)
+          Chains.findCurrentChain(state)
                   .filter(chain -> chain.restores(state.logEnd(), table -> true))
                   .filter(chain -> !NetSegments.hasLoss(chain))
                   .isEmpty()

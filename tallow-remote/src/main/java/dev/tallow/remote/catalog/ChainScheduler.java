@@ -55,8 +55,8 @@ public final class ChainScheduler {
   private static void cancelRunningFull(CatalogUpdate update) {
     update
         .getState()
-        .findRunningFull()
-        .ifPresent(full -> update.abort(full, Backup.State.CANCELLED, "the namespace was dropped"));
+        .listRunningFulls()
+        .forEach(full -> update.abort(full, Backup.State.CANCELLED, "the namespace was dropped"));
   }
 
   private void addDueChanges(TenantRepository catalog, CatalogUpdate update) {
@@ -75,7 +75,10 @@ public final class ChainScheduler {
       Chains.Chain liveChain =
           Chains.findLiveChain(chains, update.getState().logEnd()).orElse(null);
       maybeStartFull(catalog, update, liveChain);
-      maybeAddIncremental(catalog.getTenant(), update, liveChain);
+      maybeAddIncremental(
+          catalog.getTenant(),
+          update,
+          Chains.findCurrentChain(chains, update.getState().logEnd()).orElse(null));
       maybeReportTarget(catalog.getTenant(), update, chains);
     }
     // An idle range alone is no reason to commit.
@@ -93,18 +96,25 @@ public final class ChainScheduler {
       TenantRepository catalog, CatalogUpdate update, Chains.@Nullable Chain chain) {
     CatalogState state = update.getState();
     String name = catalog.getTenant().name();
-    if (state.findRunningFull().isPresent()
-        || update.getTime() < getRetryTime(state, name, update.getTime())) {
+    if (update.getTime() < getRetryTime(state, name, update.getTime())) {
       return;
     }
-    if (chain == null || NetSegments.hasLoss(chain)) {
+
+    if ((chain == null || NetSegments.hasLoss(chain))
+        && state.canStartFull(Backup.Reason.BASELINE)) {
       catalog.addFull(update, Backup.Reason.BASELINE, false);
       return;
     }
-    if (!chain.listInvalidTables(state.logEnd()).isEmpty()) {
+    if (chain != null
+        && !chain.listInvalidTables(state.logEnd()).isEmpty()
+        && state.canStartFull(Backup.Reason.TABLE_BASELINE)) {
       catalog.addTableFull(update, chain.anchor());
       return;
     }
+    if (!state.canStartFull(Backup.Reason.SCHEDULED)) {
+      return;
+    }
+
     Duration interval = settings.get().get(PolicySettings.FULL_INTERVAL, name);
     long lastStart =
         state.backups().stream()

@@ -165,6 +165,21 @@ public final class Chains {
   }
 
   /**
+   * Returns the chain that incrementals extend: the live chain, or an older one while only that has
+   * no table gap at the end of the log. A table full that ran beside the live chain's anchor has
+   * repaired only the older chain.
+   */
+  public static Optional<Chain> findCurrentChain(CatalogState state) {
+    return findCurrentChain(listChains(state), state.logEnd());
+  }
+
+  static Optional<Chain> findCurrentChain(List<Chain> chains, long logEnd) {
+    List<Chain> intact =
+        chains.stream().filter(chain -> chain.listInvalidTables(logEnd).isEmpty()).toList();
+    return findLiveChain(intact, logEnd).or(() -> findLiveChain(chains, logEnd));
+  }
+
+  /**
    * Returns the greatest time up to which the log after {@code from} is contiguous and reproduces
    * every change. A result below {@link CatalogState#logEnd} is final.
    */

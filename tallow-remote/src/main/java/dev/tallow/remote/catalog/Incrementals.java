@@ -9,12 +9,12 @@ import java.util.Set;
 final class Incrementals {
   private Incrementals() {}
 
-  /** Adds an incremental at the end of the log, on the newest completed full. */
+  /** Adds an incremental at the end of the log, on {@link Chains#findCurrentChain}. */
   static void add(CatalogUpdate update, TenantId tenant, String id) {
     update.appendIdleRange();
     CatalogState state = update.getState();
     Chains.Chain chain =
-        Chains.findLiveChain(state)
+        Chains.findCurrentChain(state)
             .orElseThrow(
                 () ->
                     new RefusedException(

@@ -20,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -159,7 +158,7 @@ public final class LogCompactor {
       }
     }
     boundaries.add(state.standby().watermark());
-    Optional<Backup> running = state.findRunningFull();
+    List<Backup> running = state.listRunningFulls();
     List<Segment> candidates = new ArrayList<>();
     for (Segment segment : segments) {
       if (!candidates.isEmpty() && candidates.get(candidates.size() - 1).to() != segment.from()) {
@@ -193,13 +192,12 @@ public final class LogCompactor {
   }
 
   /** The log of a running full may start shortly before the time at which a server recorded it. */
-  private static boolean precedesRunningFull(Optional<Backup> running, Segment segment) {
-    return running
-        .filter(
+  private static boolean precedesRunningFull(List<Backup> running, Segment segment) {
+    return running.stream()
+        .anyMatch(
             full ->
                 segment.from() < full.started()
-                    && segment.to() > full.started() - FULL_START_MARGIN_MILLIS)
-        .isPresent();
+                    && segment.to() > full.started() - FULL_START_MARGIN_MILLIS);
   }
 
   /** A step of the standby pins nothing, and also reads the segment that ends at its start. */

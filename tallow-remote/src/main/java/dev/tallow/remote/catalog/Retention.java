@@ -173,12 +173,19 @@ final class Retention {
   }
 
   /**
-   * Returns the newest chain's anchor, and the one that holds the recovery point if that differs.
+   * Returns the anchors of the newest chain, of the one that holds the recovery point, and of the
+   * one whose log ends last.
    */
   private static Set<String> listProtectedAnchors(CatalogState state) {
     List<Chains.Chain> chains = Chains.listChains(state);
     return Stream.of(
             chains.stream().reduce((older, newer) -> newer),
+            Chains.findNewestWindow(chains)
+                .flatMap(
+                    window ->
+                        chains.stream()
+                            .filter(chain -> chain.restores(window.to(), table -> true))
+                            .reduce((older, newer) -> newer)),
             chains.stream()
                 .reduce(
                     (older, newer) -> newer.window().to() >= older.window().to() ? newer : older))

@@ -231,9 +231,8 @@ public final class TenantRepository implements TenantCatalog {
                         + tenant
                         + ", so it needs no further backup");
               }
-              update
-                  .getState()
-                  .findRunningFull()
+              update.getState().listRunningFulls().stream()
+                  .findFirst()
                   .filter(Backup::isTableFull)
                   .ifPresent(
                       full ->
@@ -243,8 +242,8 @@ public final class TenantRepository implements TenantCatalog {
                 addFull(update, reason, resend);
               }
             });
-    return state
-        .findRunningFull()
+    return state.listRunningFulls().stream()
+        .findFirst()
         .orElseThrow(
             () ->
                 new IOException(

@@ -142,20 +142,29 @@ final class CandidateSource implements Closeable {
         .orElseThrow();
   }
 
-  /** Returns the newest stored full that is still in the repository, damaged or not. */
-  static Optional<Backup> findAnchor(CatalogState state) {
+  /**
+   * Returns the newest stored full that is still in the repository, damaged or not. For a table
+   * full it is that full's own anchor, because a newer one may have later snapshots than {@code
+   * full}.
+   */
+  static Optional<Backup> findAnchor(CatalogState state, Backup full) {
     return state.backups().stream()
+        .filter(backup -> !full.isTableFull() || backup.id().equals(full.anchor()))
         .filter(backup -> backup.findStored().isPresent() && holdsChunks(backup))
         .filter(backup -> !backup.isTableFull())
         .reduce((older, newer) -> newer);
   }
 
-  /** Lists the fulls since the anchor that ended before they were stored, oldest first. */
-  static List<Backup> listAttempts(CatalogState state) {
-    long anchorStart = findAnchor(state).map(Backup::started).orElse(0L);
+  /**
+   * Lists the ended fulls since the anchor of {@code full} that are not in its chain, oldest first.
+   */
+  static List<Backup> listAttempts(CatalogState state, Backup full) {
+    Optional<Backup> anchor = findAnchor(state, full);
+    long anchorStart = anchor.map(Backup::started).orElse(0L);
+    List<Backup> tableFulls = anchor.map(Backup::id).map(state::listTableFulls).orElse(List.of());
     return state.backups().stream()
         .filter(backup -> holdsChunks(backup) && backup.state() != Backup.State.RUNNING)
-        .filter(backup -> backup.started() > anchorStart && !backup.isUsableTableFull())
+        .filter(backup -> backup.started() > anchorStart && !tableFulls.contains(backup))
         .toList();
   }
 
@@ -309,7 +318,7 @@ final class CandidateSource implements Closeable {
       throws IOException {
     String attemptId = backupId;
     List<Chunk> chunks = state.earlierChunks().getOrDefault(table.getName(), List.of());
-    for (Backup attempt : listAttempts(pinned)) {
+    for (Backup attempt : listAttempts(pinned, context.backup())) {
       List<Chunk> attemptChunks =
           FullMachine.openLog(storage, catalog, attempt.id())
               .refresh()
@@ -327,7 +336,7 @@ final class CandidateSource implements Closeable {
             catalog.getFullDirectory(attemptId),
             table.getName(),
             chunks);
-    Backup anchor = findAnchor(pinned).orElse(null);
+    Backup anchor = findAnchor(pinned, context.backup()).orElse(null);
     if (anchor == null) {
       return new Basis(
           null, false, List.of(), attempt, 0, new ConcurrentHashMap<>(), table.snapshot().schema());
@@ -339,7 +348,11 @@ final class CandidateSource implements Closeable {
         Chains.findContiguousEnd(pinned, logFrom) >= table.cut()
             && plan.log().stream().noneMatch(Segment::isNet)
             && TableGap.listGaps(pinned, anchor, table.cut()).stream()
-                .noneMatch(gap -> gap.table().equals(table.getName()) && gap.contains(table.cut()))
+                .noneMatch(
+                    gap ->
+                        gap.table().equals(table.getName())
+                            && gap.from() <= table.cut()
+                            && gap.to() > table.logFrom())
             && SnapshotWindows.listOperations(pinned, table.logFrom(), table.cut()).stream()
                 .allMatch(Operation.PurgeTombstones.class::isInstance);
     List<Long> gapTimes =

@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -57,11 +56,11 @@ final class FullCoordinator {
     candidates = new CandidateSource(context);
   }
 
-  /** Returns the running full, unless its chunks are stored or a server takes it locally. */
-  static Optional<Backup> findUnstoredFull(CatalogState state) {
-    return state
-        .findRunningFull()
-        .filter(full -> full.findStored().isEmpty() && state.controls().failover() == null);
+  /** Lists the running fulls, except those that are stored or that a server takes locally. */
+  static List<Backup> listUnstoredFulls(CatalogState state) {
+    return state.listRunningFulls().stream()
+        .filter(full -> full.findStored().isEmpty() && state.controls().failover() == null)
+        .toList();
   }
 
   FullId getId() {

@@ -88,7 +88,10 @@ final class FullDispatcher {
       if (unmeasured.size() < MAX_FULL_COUNT) {
         unmeasured.add(full.id());
       }
-    } else if (admitted) {
+    } else if (admitted
+        && snapshots.stream()
+            .noneMatch(other -> other.full().tenant().equals(full.id().tenant()))) {
+      // An agent answers one request of a tenant at a time.
       snapshots.add(
           new SnapshotRequest(
               full.id(),
@@ -102,13 +105,14 @@ final class FullDispatcher {
     if (full.state().tables().isEmpty()) {
       return;
     }
-    boolean hasChain = !full.isResend() && CandidateSource.findAnchor(full.catalog()).isPresent();
+    boolean hasChain =
+        !full.isResend() && CandidateSource.findAnchor(full.catalog(), full.backup()).isPresent();
     boolean compare =
         hasChain
             || !full.isResend()
                 && (full.seeded()
                     || !full.state().earlierChunks().isEmpty()
-                    || !CandidateSource.listAttempts(full.catalog()).isEmpty());
+                    || !CandidateSource.listAttempts(full.catalog(), full.backup()).isEmpty());
     // Rounding keeps the assignments, and so their checksum, stable between polls.
     long remainingBytes =
         full.remainingBytes() | Math.max(0, Long.highestOneBit(full.remainingBytes()) / 8 - 1);

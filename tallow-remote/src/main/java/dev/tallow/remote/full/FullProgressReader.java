@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -58,7 +57,11 @@ public final class FullProgressReader {
     List<QueuedFull> fulls = new ArrayList<>();
     for (TenantId tenant : catalog.listOpenTenants()) {
       try {
-        readFull(catalog.open(tenant)).ifPresent(fulls::add);
+        TenantCatalog tenantCatalog = catalog.open(tenant);
+        CatalogState state = tenantCatalog.getState();
+        for (Backup backup : state.listRunningFulls()) {
+          fulls.add(readFull(tenantCatalog, state, backup));
+        }
       } catch (IOException e) {
         LOG.warn("the progress of tenant {}'s full is unknown: {}", tenant, e.toString());
       }
@@ -98,18 +101,14 @@ public final class FullProgressReader {
     return result;
   }
 
-  private Optional<QueuedFull> readFull(TenantCatalog tenantCatalog) throws IOException {
-    CatalogState state = tenantCatalog.getState();
-    Backup backup = state.findRunningFull().orElse(null);
-    if (backup == null) {
-      return Optional.empty();
-    }
+  private QueuedFull readFull(TenantCatalog tenantCatalog, CatalogState state, Backup backup)
+      throws IOException {
     FullState full =
         logs.computeIfAbsent(backup.id(), id -> FullMachine.openLog(storage, tenantCatalog, id))
             .refresh()
             .state();
     FullRemote.FullId id = new FullRemote.FullId(tenantCatalog.getTenant(), backup.id());
-    return Optional.of(new QueuedFull(id, backup, full, state));
+    return new QueuedFull(id, backup, full, state);
   }
 
   private static FullProgress.Phase getPhase(FullState state) {

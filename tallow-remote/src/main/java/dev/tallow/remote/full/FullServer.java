@@ -1,5 +1,6 @@
 package dev.tallow.remote.full;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.config.Settings;
@@ -44,7 +45,7 @@ public final class FullServer implements FullRemote {
   private final InstantSource clock;
   private final Executor executor;
   private final ChunkReceiver receiver;
-  private final Map<TenantId, FullCoordinator> running = new ConcurrentHashMap<>();
+  private final Map<FullId, FullCoordinator> running = new ConcurrentHashMap<>();
 
   /** When an agent last reported that each tenant's full cannot proceed. */
   private final Map<String, Long> blockedTimes = new ConcurrentHashMap<>();
@@ -68,26 +69,37 @@ public final class FullServer implements FullRemote {
 
   /** Lists the tenants for which {@link #runOnce} may have something to do. */
   public Set<TenantId> listActiveTenants() throws IOException {
-    Set<TenantId> tenants = new TreeSet<>(running.keySet());
+    Set<TenantId> tenants = new TreeSet<>();
+    running.keySet().forEach(id -> tenants.add(id.tenant()));
     catalog.listTenants().stream()
         .filter(tenant -> ownership.owns(tenant.name()))
         .forEach(tenants::add);
     return tenants;
   }
 
-  /** Notices the tenant's running full and advances it, or frees what an ended full held. */
+  /** Notices the tenant's running fulls and advances them, and frees what ended fulls held. */
   public void runOnce(TenantId tenant) throws IOException {
     TenantCatalog tenantCatalog = catalog.open(tenant);
-    FullCoordinator known = running.get(tenant);
+    List<FullCoordinator> known = listCoordinators(tenant);
     boolean owned = ownership.owns(tenant.name());
     CatalogState state = owned ? tenantCatalog.getState() : tenantCatalog.getRecent();
-    Backup backup = FullCoordinator.findUnstoredFull(state).orElse(null);
-    if (known != null && (backup == null || !backup.id().equals(known.getId().backupId()))) {
-      close(known);
+    List<Backup> backups = FullCoordinator.listUnstoredFulls(state);
+
+    for (FullCoordinator full : known) {
+      if (backups.stream().noneMatch(backup -> backup.id().equals(full.getId().backupId()))) {
+        close(full);
+      }
     }
-    if (backup != null && owned) {
-      open(tenantCatalog, backup).advance();
+    if (owned) {
+      // The recovery point waits for a table full, so a failure of the other full must not stop it.
+      for (Backup backup : Lists.reverse(backups)) {
+        open(tenantCatalog, backup).advance();
+      }
     }
+  }
+
+  private List<FullCoordinator> listCoordinators(TenantId tenant) {
+    return running.values().stream().filter(full -> full.getId().tenant().equals(tenant)).toList();
   }
 
   /**
@@ -96,14 +108,14 @@ public final class FullServer implements FullRemote {
    */
   public boolean needsEarlySeal(TenantId tenant) throws IOException {
     CatalogState state = catalog.open(tenant).getState();
-    Backup backup = state.findRunningFull().orElse(null);
+    Backup backup = state.listRunningFulls().stream().findFirst().orElse(null);
     if (backup == null
         || backup.full() == null
         || backup.full().reason() != Backup.Reason.OPERATOR) {
       return false;
     }
     long cut = backup.findStored().map(Backup.Stored::cut).orElse(0L);
-    FullCoordinator full = running.get(tenant);
+    FullCoordinator full = running.get(new FullId(tenant, backup.id()));
     if (full != null) {
       for (TableProgress table : full.getState().tables()) {
         cut = Math.max(cut, table.cut());
@@ -163,8 +175,7 @@ public final class FullServer implements FullRemote {
     catalog.listTenants().stream().filter(id -> id.name().equals(tenant)).forEach(ids::add);
     for (TenantId id : ids) {
       TenantCatalog tenantCatalog = catalog.open(id);
-      Backup backup = FullCoordinator.findUnstoredFull(tenantCatalog.refresh()).orElse(null);
-      if (backup != null) {
+      for (Backup backup : FullCoordinator.listUnstoredFulls(tenantCatalog.refresh())) {
         for (TableProgress table : open(tenantCatalog, backup).refresh().listReadableTables()) {
           names.add(table.snapshot().name());
           if (!SnapshotWindows.hasDdl(tenantCatalog.getState(), table, Long.MAX_VALUE)) {
@@ -185,8 +196,8 @@ public final class FullServer implements FullRemote {
       return receiver.storeUpload(tenantCatalog.getFullDirectory(id.backupId()), request, payload);
     }
     // Only the catalog's commit stores a full, so chunks of one that has just ended do no harm.
-    FullCoordinator known = running.get(id.tenant());
-    FullCoordinator full = known != null && known.getId().equals(id) ? known : requireRunning(id);
+    FullCoordinator known = running.get(id);
+    FullCoordinator full = known != null ? known : requireRunning(id);
     return receiver.receive(full, request, payload);
   }
 
@@ -196,30 +207,24 @@ public final class FullServer implements FullRemote {
   }
 
   private static Backup requireBackup(TenantCatalog tenantCatalog, FullId id) throws IOException {
-    return FullCoordinator.findUnstoredFull(tenantCatalog.refresh())
+    return FullCoordinator.listUnstoredFulls(tenantCatalog.refresh()).stream()
         .filter(full -> full.id().equals(id.backupId()))
+        .findAny()
         .orElseThrow(() -> new RefusedException("full " + id.backupId() + " is not running"));
   }
 
-  private FullCoordinator open(TenantCatalog tenantCatalog, Backup backup) throws IOException {
-    while (true) {
-      FullCoordinator full =
-          running.computeIfAbsent(
-              tenantCatalog.getTenant(),
-              tenant ->
-                  new FullCoordinator(
-                      new FullContext(
-                          storage, tenantCatalog, backup, ownership, settings, clock, executor)));
-      if (full.getId().backupId().equals(backup.id())) {
-        return full;
-      }
-      close(full);
-    }
+  private FullCoordinator open(TenantCatalog tenantCatalog, Backup backup) {
+    return running.computeIfAbsent(
+        new FullId(tenantCatalog.getTenant(), backup.id()),
+        id ->
+            new FullCoordinator(
+                new FullContext(
+                    storage, tenantCatalog, backup, ownership, settings, clock, executor)));
   }
 
   private void close(FullCoordinator full) throws IOException {
     FullId id = full.getId();
-    running.remove(id.tenant(), full);
+    running.remove(id, full);
     receiver.closeSessions(id);
     full.getCandidates().close();
     catalog.open(id.tenant()).unpin(id.backupId());

@@ -49,7 +49,8 @@ record QueuedFull(
     return Comparator.comparing((QueuedFull full) -> !full.blocksRecoveryPoint())
         .thenComparing(full -> full.getPriority(settings), Comparator.reverseOrder())
         .thenComparingLong(QueuedFull::remainingBytes)
-        .thenComparingLong(full -> full.backup().started());
+        .thenComparingLong(full -> full.backup().started())
+        .thenComparing(full -> full.id().tenant());
   }
 
   /** Returns the tenant's {@code policy.priority} for a baseline, and otherwise zero. */
@@ -57,12 +58,9 @@ record QueuedFull(
     return blocksRecoveryPoint ? settings.get(PolicySettings.PRIORITY, id.tenant().name()) : 0;
   }
 
-  /** No other full of a tenant starts before its queued one, which therefore repairs any gap. */
+  /** No baseline of a tenant starts before its queued full, which therefore repairs any gap. */
   private static boolean blocksRecoveryPoint(Backup backup, CatalogState catalog) {
-    return isBaseline(backup)
-        || Chains.findLiveChain(catalog)
-            .map(chain -> !chain.listInvalidTables(catalog.logEnd()).isEmpty())
-            .orElse(true);
+    return isBaseline(backup) || Chains.findLiveChain(catalog).isEmpty();
   }
 
   /** Whether this full was started for a gap. Any other one reads every file of the source. */

@@ -26,7 +26,7 @@ final class TableSetComparison {
   static Set<String> listDifferingTables(FullContext context, FullState state, FullState.Plan plan)
       throws IOException {
     CatalogState catalog = context.catalog().getState();
-    Backup anchor = CandidateSource.findAnchor(catalog).orElse(null);
+    Backup anchor = CandidateSource.findAnchor(catalog, context.backup()).orElse(null);
     List<Operation> window = SnapshotWindows.listOperations(catalog, plan.logFrom(), plan.cut());
     if (anchor == null
         || Chains.findContiguousEnd(catalog, anchor.findStored().orElseThrow().logFrom())

@@ -18,7 +18,6 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How the catalog treats a table that the log cannot reproduce. */
 class TableGapTest {
@@ -181,9 +180,6 @@ class TableGapTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no table full starts while another full runs",
-      withExceptions = AssertionError.class)
   void tableFullDoesNotWaitForARunningFull() throws IOException {
     catalog.startFull(Backup.Reason.SCHEDULED, false);
     invalidateTable("clone");
@@ -194,5 +190,29 @@ class TableGapTest {
     }
 
     assertThat(catalog.refresh().backups()).anyMatch(Backup::isTableFull);
+  }
+
+  @Test
+  void olderChainKeepsTheRecoveryPointUntilTheNewAnchorHasItsTableFull() throws IOException {
+    Backup full = catalog.startFull(Backup.Reason.SCHEDULED, false);
+    long logFrom = fixture.appendRow();
+    long cut = fixture.appendRow();
+    invalidateTable("clone");
+    Backup tableFull = scheduleFull();
+    assertThat(catalog.startFull(Backup.Reason.OPERATOR, false).id()).isEqualTo(full.id());
+    assertThat(completeTableFull("clone").id()).isEqualTo(tableFull.id());
+
+    fixture.storeFull(full.id(), logFrom, cut);
+    long end = fixture.appendRow();
+
+    assertThat(fixture.getBackup(full.id()).state()).isEqualTo(Backup.State.COMPLETE);
+    assertThat(Chains.planLatest(TENANT, catalog.refresh()).cut()).isEqualTo(end);
+    assertThat(catalog.commitIncremental().anchor()).isEqualTo(anchor.id());
+    assertThatThrownBy(() -> catalog.expire(anchor.id(), Duration.ZERO))
+        .hasMessageContaining("cannot expire");
+
+    assertThat(completeTableFull("clone").anchor()).isEqualTo(full.id());
+    assertThat(catalog.commitIncremental().anchor()).isEqualTo(full.id());
+    assertThat(catalog.expire(anchor.id(), Duration.ZERO).state()).isEqualTo(Backup.State.EXPIRED);
   }
 }
