@@ -1,7 +1,9 @@
-# A clone during a long full stops the tenant's recovery point
+# A clone during a long full stopped the tenant's recovery point
 
-**Open.** Found by an independent tester (a model). After a snapshot was cloned during a full, the recovery point stayed before the clone until that full ended. `target_missed` was reported.
-
-**Cause.** `ChainScheduler.maybeStartFull` starts no table full while any full runs.
-
-**Test.** `TableGapTest.tableFullDoesNotWaitForARunningFull` is expected to fail.
+- **Found by:** an independent tester (a model).
+- **Symptom:** After a snapshot was cloned during a full, the recovery point stayed before the clone until that full ended.
+- **Cause:** A catalog allowed one running full, so no table full started.
+- **Fix:** A table full runs beside a full of every table, and extends the chain that is live. When the long full completes, its own chain needs a table full too, which reuses the first one's chunks. Until then the older chain takes the incrementals and cannot expire.
+- **Cost:** The source reads the table twice. A catalog of format 4 can have two running fulls.
+- **Test:** `TableGapTest.tableFullDoesNotWaitForARunningFull`, which failed before; `olderChainKeepsTheRecoveryPointUntilTheNewAnchorHasItsTableFull`; `ConcurrentTableFullTest`.
+- **The tester's script:** not rerun.
