@@ -11,6 +11,7 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,13 +94,21 @@ record LogListing(
         : checkpoints.getOrDefault(version, commits.get(version));
   }
 
-  /** Whether replaying the commits above the floor costs as much as reading a checkpoint. */
-  boolean isCheckpointDue() {
+  /**
+   * Whether replaying the commits above the floor costs as much as reading a checkpoint, or all
+   * objects exceed {@code maxLogBytes}.
+   */
+  boolean isCheckpointDue(long maxLogBytes) {
     Collection<ObjectStore.Entry> pending = commits.tailMap(getFloor(), false).values();
     long pendingBytes =
         pending.stream().mapToLong(entry -> entry.size() + COMMIT_OVERHEAD_BYTES).sum();
     long checkpointBytes = checkpoints.isEmpty() ? 0 : checkpoints.lastEntry().getValue().size();
-    return pending.size() >= MAX_COMMIT_COUNT
+    long logBytes =
+        Stream.concat(commits.values().stream(), checkpoints.values().stream())
+            .mapToLong(ObjectStore.Entry::size)
+            .sum();
+    return logBytes > maxLogBytes
+        || pending.size() >= MAX_COMMIT_COUNT
         || pendingBytes >= Math.max(checkpointBytes, MIN_CHECKPOINT_INTERVAL_BYTES);
   }
 

@@ -396,7 +396,8 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
 
   /** Never fails the commit: a later commit retries the checkpoint and the trimming. */
   private void maybeWriteCheckpoint(Checkpoint<S> head, LogListing listing) {
-    if (head.version() != listing.getHeadVersion() || !listing.isCheckpointDue()) {
+    if (head.version() != listing.getHeadVersion()
+        || !listing.isCheckpointDue(machine.computeMaxLogBytes(head.state()))) {
       return;
     }
     String name = files.getCheckpointName(head.version());

@@ -60,6 +60,14 @@ public interface CommitLog<S, C> {
     }
 
     /**
+     * Returns the size of a log's objects above which its next commit writes a checkpoint of {@code
+     * state}.
+     */
+    default long computeMaxLogBytes(S state) {
+      return Long.MAX_VALUE;
+    }
+
+    /**
      * Whether the store has an object that was written before {@code state} referred to it, which
      * proves that the store was not emptied since.
      */

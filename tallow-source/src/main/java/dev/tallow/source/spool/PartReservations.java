@@ -1,6 +1,9 @@
 package dev.tallow.source.spool;
 
+import dev.tallow.common.config.Units;
+import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Segment;
 import dev.tallow.common.store.RunFormat;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -39,6 +42,41 @@ public final class PartReservations {
       if (!reserved) {
         queue.getFiles().cancelPending(placeholder);
       }
+    }
+  }
+
+  /**
+   * Reserves space for the operations of {@code segment}, evicting as needed, unless it does not
+   * follow the queue. They are stored in the queue's commit log. If the tenant itself is evicted,
+   * it is discarding afterwards.
+   */
+  void reserveOperations(Segment segment) throws IOException {
+    long byteCount = OperationSizes.estimateBytes(segment);
+    if (byteCount == 0) {
+      return;
+    }
+    queue.maybeMeasureUsedBytes();
+    SpoolState state = queue.refresh();
+    if (state.tenant() == null || state.isDiscarding() || state.sealedTo() != segment.from()) {
+      return;
+    }
+    if (OperationSizes.estimateBytes(state) + byteCount > OperationSizes.MAX_QUEUE_BYTES) {
+      queue.evict(
+          new Gap(
+              Gap.Cause.CAP_BREACH,
+              "unshipped schema changes and other operations exceeded the limit of %s; the log was released, and a re-baseline starts once the link allows"
+                  .formatted(Units.formatSize(OperationSizes.MAX_QUEUE_BYTES))));
+      return;
+    }
+
+    ObjectRef placeholder =
+        new ObjectRef(
+            "operations-" + segment.to(), OperationSizes.STORED_COPY_COUNT * byteCount, 0, 0);
+    queue.getFiles().addPending(placeholder, state.partEpoch());
+    try {
+      cap.reserve(state.tenant().name(), queue.getUsedBytes());
+    } finally {
+      queue.getFiles().cancelPending(placeholder);
     }
   }
 

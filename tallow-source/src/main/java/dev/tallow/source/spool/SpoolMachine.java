@@ -18,7 +18,24 @@ import java.util.stream.Stream;
 final class SpoolMachine implements CommitLog.StateMachine<SpoolState, SpoolChange> {
   static final SpoolMachine INSTANCE = new SpoolMachine();
 
+  private static final int MIN_LOG_BYTES = 128 << 10;
+
+  /** More than all stored copies of an event, or of the metadata of a segment or a part. */
+  private static final int LOG_BYTES_PER_RECORD = 1 << 10;
+
   private SpoolMachine() {}
+
+  /** Operations count against the cap only while they are queued, so their copies must not stay. */
+  @Override
+  public long computeMaxLogBytes(SpoolState state) {
+    long recordCount =
+        state.events().size()
+            + state.queue().stream().mapToLong(queued -> 1L + queued.segment().parts().size()).sum()
+            + state.backfills().stream().mapToLong(backfill -> 1L + backfill.parts().size()).sum();
+    return MIN_LOG_BYTES
+        + LOG_BYTES_PER_RECORD * recordCount
+        + OperationSizes.STORED_COPY_COUNT * OperationSizes.estimateBytes(state);
+  }
 
   @Override
   public Class<SpoolState> getStateType() {

@@ -78,7 +78,9 @@ public record SpoolState(
 
   /** Returns the bytes that count against the cap. */
   public long getRetainedBytes() {
-    return getQueuedBytes() + getBackfillBytes();
+    return getQueuedBytes()
+        + getBackfillBytes()
+        + OperationSizes.STORED_COPY_COUNT * OperationSizes.estimateBytes(this);
   }
 
   public long getBackfillBytes() {

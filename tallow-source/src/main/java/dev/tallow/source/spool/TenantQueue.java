@@ -197,6 +197,7 @@ public final class TenantQueue implements TenantSpool {
 
   @Override
   public boolean append(Segment segment) throws IOException {
+    getReservations().reserveOperations(segment);
     return commitParts(
         segment.parts(),
         state ->

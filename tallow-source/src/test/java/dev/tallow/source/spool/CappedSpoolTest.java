@@ -23,6 +23,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CappedSpoolTest {
   private static final long CAP_BYTES = 2_000_000;
@@ -402,9 +402,6 @@ class CappedSpoolTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the operations in a queue count against no cap",
-      withExceptions = AssertionError.class)
   void schemaChangesCountAgainstTheCap() throws IOException {
     TenantSpool queue = spool.open("acme");
     for (int index = 0; index < 40; index++) {
@@ -418,5 +415,63 @@ class CappedSpoolTest {
     }
 
     assertThat(queue.refresh().events()).extracting(Event::type).contains(Event.Type.CAP_BREACH);
+  }
+
+  @Test
+  void schemaChangesNeverTakeMoreThanTheTenantCap() throws IOException {
+    long tenantCapBytes = 4_000_000;
+    texts.putAll(Map.of("log.cap", "100MB", "tenants.acme.log-cap", tenantCapBytes + "B"));
+    TenantSpool queue = spool.open("acme");
+    for (int index = 0; index < 100; index++) {
+      appendSchemaChange(queue, 100_000);
+      assertThat(measureCommitLogBytes()).isLessThanOrEqualTo(tenantCapBytes);
+    }
+
+    assertThat(queue.refresh().eviction().cause()).isEqualTo(Gap.Cause.CAP_BREACH);
+    assertThat(measureCommitLogBytes()).isLessThan(200_000);
+  }
+
+  @Test
+  void shippedSchemaChangesLeaveTheSpool() throws IOException {
+    texts.put("log.cap", "100MB");
+    TenantSpool queue = spool.open("acme");
+    for (int index = 0; index < 20; index++) {
+      appendSchemaChange(queue, 100_000);
+    }
+    assertThat(queue.refresh().getRetainedBytes()).isGreaterThan(measureCommitLogBytes());
+
+    queue.release(queue.getState().tenant(), time.get());
+
+    assertThat(queue.refresh().getRetainedBytes()).isZero();
+    assertThat(measureCommitLogBytes()).isLessThan(200_000);
+  }
+
+  @Test
+  void operationsThatNoCheckpointCanHoldAreABreach() throws IOException {
+    texts.put("log.cap", "1TB");
+    TenantSpool queue = spool.open("acme");
+    Operation change = new Operation.AlterTable(new TableSchema("t", new byte[1 << 20], List.of()));
+    List<TimedOperation> changes = Collections.nCopies(300, new TimedOperation(1, change));
+
+    assertThat(queue.append(new Segment(queue.register().sealedTo(), 1, List.of(), changes, null)))
+        .isFalse();
+    assertThat(queue.refresh().eviction().cause()).isEqualTo(Gap.Cause.CAP_BREACH);
+  }
+
+  private void appendSchemaChange(TenantSpool queue, int descriptorBytes) throws IOException {
+    byte[] descriptor = new byte[descriptorBytes];
+    random.nextBytes(descriptor);
+    TimedOperation change =
+        new TimedOperation(
+            time.addAndGet(1_000),
+            new Operation.AlterTable(new TableSchema("t", descriptor, List.of())));
+    queue.append(
+        new Segment(queue.register().sealedTo(), time.get(), List.of(), List.of(change), null));
+  }
+
+  private long measureCommitLogBytes() throws IOException {
+    return storage.objects().list("tenants/acme/queue").stream()
+        .mapToLong(ObjectStore.Entry::size)
+        .sum();
   }
 }
