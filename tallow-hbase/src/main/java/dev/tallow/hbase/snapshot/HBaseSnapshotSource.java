@@ -108,16 +108,17 @@ public final class HBaseSnapshotSource implements SnapshotSource {
     long bytes = 0;
     for (Path root :
         List.of(CommonFSUtils.getRootDir(configuration), MobUtils.getMobHome(configuration))) {
-      try {
-        bytes +=
-            getFileSystem()
-                .getContentSummary(CommonFSUtils.getNamespaceDir(root, tenant))
-                .getLength();
-      } catch (FileNotFoundException e) {
-        LOG.debug("tenant {} has no files under {}", tenant, root);
-      }
+      bytes += measureDirectory(CommonFSUtils.getNamespaceDir(root, tenant));
     }
     return bytes;
+  }
+
+  private long measureDirectory(Path path) throws IOException {
+    try {
+      return getFileSystem().getContentSummary(path).getLength();
+    } catch (FileNotFoundException e) {
+      return 0;
+    }
   }
 
   @Override
@@ -243,9 +244,11 @@ public final class HBaseSnapshotSource implements SnapshotSource {
   @Override
   public long boundPinnedBytes(String snapshotName) throws IOException {
     try {
-      return getFileSystem()
-          .getContentSummary(getFiles(snapshotName).getArchiveDirectory())
-          .getLength();
+      long bytes = 0;
+      for (Path archive : getFiles(snapshotName).listArchiveDirectories()) {
+        bytes += measureDirectory(archive);
+      }
+      return bytes;
     } catch (FileNotFoundException e) {
       return 0;
     }

@@ -6,12 +6,14 @@ import dev.tallow.common.model.TableSchema;
 import dev.tallow.hbase.CodecOptions;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.plugin.source.StoreFileLinks;
+import dev.tallow.plugin.source.StoreMarker;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -172,41 +174,75 @@ final class SnapshotFiles {
     return mobFiles;
   }
 
-  Path getArchiveDirectory() throws IOException {
-    return HFileArchiveUtil.getTableArchivePath(configuration, table);
+  /** Lists the archives of the tables that own the files; a clone links to those of others. */
+  Set<Path> listArchiveDirectories() {
+    return streamFiles()
+        .map(file -> file.link().getArchivePath().getParent().getParent().getParent())
+        .collect(Collectors.toSet());
   }
 
-  /** Returns the size of the archived files, without those of the rows {@code excludedRanges}. */
+  private Stream<StoreFile> streamFiles() {
+    return Stream.concat(
+        mobFiles.stream(), regions.values().stream().flatMap(region -> region.files().stream()));
+  }
+
+  /**
+   * Returns the size of the archived files, without those of the rows {@code excludedRanges}, and
+   * without those that HBase keeps for the table's own links.
+   */
   long measureArchivedBytes(List<KeyRange> excludedRanges) throws IOException {
     Set<String> names =
-        Stream.concat(
-                mobFiles.stream(),
-                regions.values().stream().flatMap(region -> region.files().stream()))
+        streamFiles()
             .filter(file -> excludedRanges.stream().noneMatch(file.keys()::overlaps))
             .map(file -> file.link().getArchivePath().getName())
-            .collect(Collectors.toSet());
-    return measureFiles(fileSystem, getArchiveDirectory(), names);
+            .collect(Collectors.toCollection(HashSet::new));
+    if (streamFiles().anyMatch(file -> isLinkName(file.name()))) {
+      for (Path root :
+          List.of(CommonFSUtils.getRootDir(configuration), MobUtils.getMobHome(configuration))) {
+        listFilesUnder(fileSystem, CommonFSUtils.getTableDir(root, table)).stream()
+            .map(file -> file.getPath().getName())
+            .filter(SnapshotFiles::isLinkName)
+            .forEach(name -> names.remove(StoreMarker.resolveFileName(name)));
+      }
+    }
+
+    long bytes = 0;
+    for (Path archive : listArchiveDirectories()) {
+      bytes += measureFiles(fileSystem, archive, names);
+    }
+    return bytes;
+  }
+
+  /** Whether {@code name} is that of a link, or of a reference to one. */
+  private static boolean isLinkName(String name) {
+    return name.contains("=");
   }
 
   /** Sums the files under {@code directory} that have one of {@code names}. */
   static long measureFiles(FileSystem fileSystem, Path directory, Set<String> names)
+      throws IOException {
+    return listFilesUnder(fileSystem, directory).stream()
+        .filter(file -> names.contains(file.getPath().getName()))
+        .mapToLong(FileStatus::getLen)
+        .sum();
+  }
+
+  private static List<FileStatus> listFilesUnder(FileSystem fileSystem, Path directory)
       throws IOException {
     FileStatus[] children;
     try {
       children = fileSystem.listStatus(directory);
     } catch (FileNotFoundException e) {
       // HBase's cleaner deletes empty directories at any time, and the others must still count.
-      return 0;
+      return List.of();
     }
-    long bytes = 0;
+
+    List<FileStatus> files = new ArrayList<>();
     for (FileStatus child : children) {
-      if (child.isDirectory()) {
-        bytes += measureFiles(fileSystem, child.getPath(), names);
-      } else if (names.contains(child.getPath().getName())) {
-        bytes += child.getLen();
-      }
+      files.addAll(
+          child.isDirectory() ? listFilesUnder(fileSystem, child.getPath()) : List.of(child));
     }
-    return bytes;
+    return files;
   }
 
   /** Opens a file, which the caller closes with {@code closeStoreFile(false)}. */

@@ -20,7 +20,6 @@ import org.apache.hadoop.hbase.io.HFileLink;
 import org.apache.hadoop.hbase.util.HFileArchiveUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SnapshotFilesTest {
   @Test
@@ -47,9 +46,6 @@ class SnapshotFilesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the archive of the snapshot's own table is measured",
-      withExceptions = AssertionError.class)
   void archivedFileBehindTheLinkOfACloneIsMeasured(@TempDir java.nio.file.Path root)
       throws IOException {
     Configuration configuration = new Configuration();
@@ -73,5 +69,9 @@ class SnapshotFilesTest {
     checkState(resolved.exists(fileSystem), "%s has no file", resolved);
 
     assertThat(files.measureArchivedBytes(List.of())).isEqualTo(100);
+
+    // While the clone has the link, deleting the snapshot would free nothing.
+    fileSystem.createNewFile(new Path(root.toUri() + "data/acme/clone/56ef/" + link));
+    assertThat(files.measureArchivedBytes(List.of())).isZero();
   }
 }
