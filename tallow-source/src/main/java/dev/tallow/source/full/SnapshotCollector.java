@@ -103,15 +103,23 @@ public final class SnapshotCollector {
         : context.remote().listNeededSnapshots(tenant);
   }
 
-  /** Measures pinned files, and deletes the snapshots that pin most until the rest fit the cap. */
+  /**
+   * Measures pinned files, and deletes the snapshots that pin most until the rest fit the cap. The
+   * failure to measure one snapshot is thrown after that.
+   */
   public void enforcePinnedCap() throws IOException {
     Map<String, String> tenants = context.source().listSnapshots();
     if (canDeferMeasurement(tenants.keySet())) {
       return;
     }
     Map<String, Long> sizes = new HashMap<>();
+    IOException failure = null;
     for (String name : tenants.keySet()) {
-      sizes.put(name, context.source().measurePinnedBytes(name, List.of()));
+      try {
+        sizes.put(name, context.source().measurePinnedBytes(name, List.of()));
+      } catch (IOException e) {
+        failure = e;
+      }
     }
     long total = sizes.values().stream().mapToLong(Long::longValue).sum();
     pinnedBytes = total;
@@ -132,12 +140,19 @@ public final class SnapshotCollector {
       }
       total -= snapshot.getValue();
     }
+    if (failure != null) {
+      throw failure;
+    }
   }
 
-  private boolean canDeferMeasurement(Set<String> snapshotNames) throws IOException {
+  private boolean canDeferMeasurement(Set<String> snapshotNames) {
     long maxBytes = 0;
     for (String name : snapshotNames) {
-      maxBytes += context.source().boundPinnedBytes(name);
+      try {
+        maxBytes += context.source().boundPinnedBytes(name);
+      } catch (IOException e) {
+        return false;
+      }
     }
     return maxBytes >= Math.max(LARGE_ARCHIVE_BYTES, pinnedBytes)
         && fitsCap(maxBytes)

@@ -39,6 +39,7 @@ final class SimulatedSource implements SnapshotSource {
   final Map<String, Snapshot> snapshots = new TreeMap<>();
   Runnable afterSnapshot = () -> {};
   final Set<String> offlineTenants = new HashSet<>();
+  final Set<String> unreadableSnapshots = new HashSet<>();
   int snapshotCount;
   int rangeCount = 2;
   int ttlSeconds = Integer.MAX_VALUE;
@@ -155,7 +156,11 @@ final class SimulatedSource implements SnapshotSource {
   }
 
   @Override
-  public long measurePinnedBytes(String snapshotName, List<KeyRange> excludedRanges) {
+  public long measurePinnedBytes(String snapshotName, List<KeyRange> excludedRanges)
+      throws IOException {
+    if (unreadableSnapshots.contains(snapshotName)) {
+      throw new FullSimulation.InjectedFailure();
+    }
     Snapshot snapshot = snapshots.get(snapshotName);
     TreeSet<Cell> live = getTable(snapshot.tenant(), snapshot.table());
     return extraPinnedBytes

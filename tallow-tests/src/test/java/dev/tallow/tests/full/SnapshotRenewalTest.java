@@ -1,6 +1,7 @@
 package dev.tallow.tests.full;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
@@ -88,5 +89,19 @@ class SnapshotRenewalTest extends FullSimulationTestBase {
 
   private Cell createTombstone(byte[] row) {
     return createCell(row, Cell.EMPTY, 1, CellType.DELETE_FAMILY, Cell.EMPTY);
+  }
+
+  @Test
+  void unreadableSnapshotDoesNotExemptTheOthersFromThePinnedCap() throws Exception {
+    start(1, Map.of("full.pinned-cap", "1MB"));
+    for (String name : List.of("damaged", "large")) {
+      simulation.source.snapshots.put(name, new SimulatedSource.Snapshot("acme", TABLE, List.of()));
+    }
+    simulation.source.unreadableSnapshots.add("damaged");
+    simulation.source.extraPinnedBytes = 2_000_000;
+
+    assertThatThrownBy(simulation::enforcePinnedCap)
+        .isInstanceOf(FullSimulation.InjectedFailure.class);
+    assertThat(simulation.source.snapshots).containsOnlyKeys("damaged");
   }
 }
