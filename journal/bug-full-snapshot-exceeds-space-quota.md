@@ -1,6 +1,9 @@
-# A full's snapshot counts against the tenant's space quota (open)
+# A full's snapshot counted against the tenant's space quota
 
-- **Found by:** an independent tester (a model), on release 0.3.0.
-- **Symptom:** A major compaction during a full doubles the usage, and a tenant at 60% of its quota is refused writes (2 of 2 runs).
-- **Cause, by reading:** HBase charges every snapshot's archived files to its table. `SnapshotCollector` reads no quota.
-- **State:** open; no fix was tried, and it has no test.
+- **Found by:** an independent tester (a model).
+- **Symptom:** A major compaction during a full doubled the usage, and a tenant at 60% of its quota was refused writes.
+- **Cause:** HBase charges every snapshot's archived files to its table.
+- **Fix:** The source's master plugin hides Tallow's snapshots from the listing of HBase's `SnapshotQuotaObserverChore`, and from no other.
+- **Cost:** The master logs a warning for each hidden snapshot in each pass of that chore. Snapshots at the remote site still count.
+- **Test:** `SnapshotPinIT.onlyTheTenantsOwnSnapshotCountsAgainstItsSpaceQuota`.
+- **The tester's script:** none.

@@ -32,6 +32,9 @@ import org.apache.hadoop.hbase.master.procedure.TruncateRegionProcedure;
 import org.apache.hadoop.hbase.master.procedure.TruncateTableProcedure;
 import org.apache.hadoop.hbase.procedure2.Procedure;
 import org.apache.hadoop.hbase.quotas.GlobalQuotaSettings;
+import org.apache.hadoop.hbase.quotas.QuotaUtil;
+import org.apache.hadoop.hbase.security.AccessDeniedException;
+import org.apache.hadoop.hbase.security.access.AccessChecker;
 import org.apache.hadoop.hbase.security.access.NamespacePermission;
 import org.apache.hadoop.hbase.security.access.TablePermission;
 import org.apache.hadoop.hbase.security.access.UserPermission;
@@ -341,6 +344,14 @@ final class MasterHooks implements MasterObserver {
       TableDescriptor descriptor) {
     TableName table = descriptor.getTableName();
     runHook(table, () -> getJournal().markRestoreSubmitted(table));
+  }
+
+  @Override
+  public void preListSnapshot(
+      ObserverContext<MasterCoprocessorEnvironment> context, SnapshotDescription snapshot)
+      throws AccessDeniedException {
+    Hook.runGuarded(
+        () -> SnapshotQuotas.hideSnapshot(snapshot), AccessDeniedException.class, cause -> {});
   }
 
   /** Records an invalidation of a table that has no open region. */

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 final class StuckSnapshots {
   private static final Logger LOG = LoggerFactory.getLogger(StuckSnapshots.class);
-  private static final Pattern TALLOW_SNAPSHOT = Pattern.compile("tallow-[a-z]+-[0-9a-f]{16}");
+  static final Pattern TALLOW_SNAPSHOT = Pattern.compile("tallow-[a-z]+-[0-9a-f]{16}");
 
   /** Longer than an agent waits for an offline region. */
   private static final long PROGRESS_TIMEOUT_MILLIS = 30_000;

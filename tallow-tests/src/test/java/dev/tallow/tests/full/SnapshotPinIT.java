@@ -19,6 +19,7 @@ import dev.tallow.tests.harness.CommandResult;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.util.Collection;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +36,9 @@ import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.SnapshotDescription;
 import org.apache.hadoop.hbase.client.SnapshotType;
+import org.apache.hadoop.hbase.quotas.QuotaSettingsFactory;
+import org.apache.hadoop.hbase.quotas.QuotaTableUtil;
+import org.apache.hadoop.hbase.quotas.SpaceViolationPolicy;
 import org.apache.hadoop.hbase.util.HFileArchiveUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -62,6 +66,9 @@ class SnapshotPinIT {
               .withSetting("full.concurrency", "1")
               .withSiteProperty(Site.SOURCE, "hbase.master.cleaner.interval", "1000")
               .withSiteProperty(Site.SOURCE, "hbase.master.hfilecleaner.ttl", "1")
+              .withSiteProperty(Site.SOURCE, "hbase.quota.enabled", "true")
+              .withSiteProperty(Site.SOURCE, "hbase.master.quotas.snapshot.chore.delay", "1000")
+              .withSiteProperty(Site.SOURCE, "hbase.master.quotas.snapshot.chore.period", "1000")
               .withLinkMbps(200)
               .withSetting("full.chunk-size", "256KiB")
               .withSetting("policy.standby", "false"));
@@ -216,5 +223,30 @@ class SnapshotPinIT {
     tenant.assertRestores(full);
     tenant.runFull();
     assertThat(tenant.listEventTypes()).doesNotContain("chain_mismatch");
+  }
+
+  @Test
+  void onlyTheTenantsOwnSnapshotCountsAgainstItsSpaceQuota() throws Exception {
+    FullTestTenant tenant = new FullTestTenant(FIXTURE, "limited");
+    TableName table = tenant.createTable("t", ColumnFamilyDescriptorBuilder.of(FAMILY));
+    tenant.putRows(table, IntStream.range(0, 100), 50);
+    tenant.waitUntilBackedUp();
+    tenant.admin.setQuota(
+        QuotaSettingsFactory.limitTableSpace(table, 1L << 30, SpaceViolationPolicy.NO_WRITES));
+
+    // The agents would delete a snapshot with the name of a full's.
+    String seedSnapshot = "tallow-seed-0123456789abcdef";
+    tenant.admin.snapshot(seedSnapshot, table);
+    tenant.admin.snapshot("own", table);
+
+    Collection<String> charged =
+        await()
+            .atMost(TIMEOUT)
+            .until(
+                () -> QuotaTableUtil.getTableSnapshots(tenant.admin.getConnection()).get(table),
+                names -> names.contains("own"));
+    tenant.admin.deleteSnapshot(seedSnapshot);
+    tenant.admin.deleteSnapshot("own");
+    assertThat(charged).containsExactly("own");
   }
 }
