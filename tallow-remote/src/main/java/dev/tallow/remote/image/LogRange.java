@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -28,6 +29,9 @@ import java.util.concurrent.Executor;
 public final class LogRange implements Closeable {
   /** The raw size of the blocks that a cursor holds. A log with more is merged on disk first. */
   public static final long MAX_OPEN_BLOCK_BYTES = 64L << 20;
+
+  /** A stored block, its decoded form and its current cell. */
+  private static final int HEAP_BYTES_PER_RAW_BYTE = 3;
 
   private final RunOpener opener;
   private final LogIndex index;
@@ -59,6 +63,17 @@ public final class LogRange implements Closeable {
         .flatMap(part -> part.blocks().stream())
         .mapToLong(RunFormat.Block::rawBytes)
         .sum();
+  }
+
+  /** Estimates the heap that a cursor over {@code range} and a batch of its cells take. */
+  public long estimateHeapBytes(String table, KeyRange range) throws IOException {
+    LongSummaryStatistics blocks =
+        index.listParts(table, 0).stream()
+            .filter(part -> part.toPiece().range().overlaps(range))
+            .mapToLong(LogPart::maxBlockBytes)
+            .summaryStatistics();
+    return HEAP_BYTES_PER_RAW_BYTE
+        * (Math.min(blocks.getSum(), MAX_OPEN_BLOCK_BYTES) + Math.max(0, blocks.getMax()));
   }
 
   /** Counts the regions, given by their {@code startKeys}, that the table's blocks overlap. */

@@ -85,8 +85,11 @@ final class SliceRunner implements Closeable {
     }
     KeyRange rows = table.divide(remaining.intersect(span), sliceBytes, 1).get(0);
     TableWriter writer = new TableWriter(replica, table.getSchema(), share.tombstones());
-    replica.loadCells(
-        range.destination(), CellCursors.map(table.read(rows, span, cut), writer::trackTombstone));
+    try (var unused = StepInput.reserveImageHeap()) {
+      replica.loadCells(
+          range.destination(),
+          CellCursors.map(table.read(rows, span, cut), writer::trackTombstone));
+    }
     if (Arrays.equals(rows.end(), span.end())) {
       table.releaseSpans(span::equals);
     }

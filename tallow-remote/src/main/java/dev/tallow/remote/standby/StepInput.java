@@ -2,6 +2,7 @@ package dev.tallow.remote.standby;
 
 import com.google.common.io.Closer;
 import dev.tallow.common.model.Cell;
+import dev.tallow.common.work.HeapBudget;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.image.LogRange;
 import dev.tallow.remote.image.TenantImage;
@@ -14,6 +15,15 @@ import org.jspecify.annotations.Nullable;
 
 /** What one server reads from the repository for a step. Its key ranges share it. Thread-safe. */
 final class StepInput implements Closeable {
+  /** Bounds the ranges that all steps and jobs of a server write at once. */
+  static final HeapBudget HEAP = new HeapBudget(Runtime.getRuntime().maxMemory() / 2);
+
+  /** A smaller range reserves nothing, so that a current tenant waits for no backlog. */
+  private static final long MIN_RESERVED_BYTES = 16 << 20;
+
+  /** The open blocks of a cursor over an image, and the block of an HFile. */
+  private static final long IMAGE_HEAP_BYTES = 96 << 20;
+
   private final StandbyContext context;
   private final Step step;
   private final Step precedingStep;
@@ -34,6 +44,17 @@ final class StepInput implements Closeable {
 
   private LogRange openLog(CatalogState state, Step range) {
     return resources.register(context.openLog(state, range.from(), range.to()));
+  }
+
+  /** Waits for the heap that applying the log of {@code range} takes. */
+  HeapBudget.Reservation reserveLogHeap(TableRange range) throws IOException {
+    long byteCount = log.estimateHeapBytes(range.table(), range.rows());
+    return HEAP.reserveBytes(byteCount < MIN_RESERVED_BYTES ? 0 : byteCount);
+  }
+
+  /** Waits for the heap that reading one range of an image takes. */
+  static HeapBudget.Reservation reserveImageHeap() throws IOException {
+    return HEAP.reserveBytes(IMAGE_HEAP_BYTES);
   }
 
   Step getStep() {

@@ -92,7 +92,8 @@ final class TableStep {
 
   /** Applies the cells and then the purges, and returns the bounds of the range's tombstones. */
   StandbyState.Tombstones applyRange(UnindexedPuts unindexedPuts) throws IOException {
-    try (CellCursor cells = input.getLog().read(range.table(), range.rows())) {
+    try (var unused = input.reserveLogHeap(range);
+        CellCursor cells = input.getLog().read(range.table(), range.rows())) {
       writeBatches(new RowBatches(cells, schema));
     }
     repairUndecidedRows();
