@@ -2,6 +2,7 @@ package dev.tallow.hbase.wal;
 
 import static dev.tallow.hbase.wal.CellLengthChecks.readLength;
 
+import dev.tallow.source.capture.WalSource;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -34,6 +35,9 @@ final class BoundedWalParser extends AbstractProtobufWALReader {
   /** A timestamp and a type, which no compression shortens. */
   private static final int MIN_CELL_BYTES = 9;
 
+  /** An entry whose decoded cells exceed this needs admission. */
+  private static final int LARGE_ENTRY_BYTES = 4 << 20;
+
   /** The codecs whose framing is known. Any other one decodes its cells unchecked. */
   private static final Set<String> KNOWN_CODECS =
       Set.of(WALCellCodec.class.getName(), SecureWALCellCodec.class.getName(), PhoenixCells.CODEC);
@@ -58,6 +62,9 @@ final class BoundedWalParser extends AbstractProtobufWALReader {
   /** HBase's own look-up compares a name with every table that the process has seen. */
   private final Map<ByteBuffer, TableName> tableNames = new HashMap<>();
 
+  /** The next entry is large and was not admitted. The parser is unusable afterwards. */
+  static final class DeferredEntryException extends IOException {}
+
   BoundedWalParser(WalInputStream input) {
     this.input = input;
   }
@@ -75,7 +82,13 @@ final class BoundedWalParser extends AbstractProtobufWALReader {
   }
 
   /** Returns null if the input ends inside the next entry, after which this parser is unusable. */
-  WAL.@Nullable Entry readEntry() throws IOException {
+  WAL.@Nullable Entry readEntry(WalSource.Admission admission) throws IOException {
+    return parseEntry(admission);
+  }
+
+  /** Discards the entry's cells if {@code admission} is null. */
+  private WAL.@Nullable Entry parseEntry(WalSource.@Nullable Admission admission)
+      throws IOException {
     if (!(cellDecoder instanceof CheckingDecoder)) {
       cellDecoder = new CheckingDecoder(cellDecoder);
       if (hasCompression) {
@@ -93,7 +106,20 @@ final class BoundedWalParser extends AbstractProtobufWALReader {
     }
     WAL.Entry entry = new WAL.Entry(convertKey(message), new WALEdit());
     try {
-      return entry.getEdit().readFromCells(cellDecoder, cellCount) == cellCount ? entry : null;
+      long heapBytes = 0;
+      for (int index = 0; index < cellCount; index++) {
+        if (!cellDecoder.advance()) {
+          return null;
+        }
+        if (admission != null) {
+          entry.getEdit().getCells().add(cellDecoder.current());
+          heapBytes += cellDecoder.current().heapSize();
+          if (heapBytes > LARGE_ENTRY_BYTES && !admission.admitLargeEntry()) {
+            throw new DeferredEntryException();
+          }
+        }
+      }
+      return entry;
     } catch (IOException | RuntimeException e) {
       if (extractHiddenEof(e) == null) {
         throw e;
@@ -135,7 +161,7 @@ final class BoundedWalParser extends AbstractProtobufWALReader {
   @Override
   protected void skipTo(long position) throws IOException {
     while (input.getPos() != position) {
-      if (input.getPos() > position || readEntry() == null) {
+      if (input.getPos() > position || parseEntry(null) == null) {
         throw new IOException("no entry ends at offset " + position);
       }
     }

@@ -231,9 +231,23 @@ public final class HBaseWalSource implements WalSource, Closeable {
   @Override
   public Read read(String server, String stream, WalPosition from, WalPosition end, long maxBytes)
       throws IOException {
+    return read(server, stream, from, end, maxBytes, Admission.UNLIMITED);
+  }
+
+  @Override
+  public Read read(
+      String server,
+      String stream,
+      WalPosition from,
+      WalPosition end,
+      long maxBytes,
+      Admission admission)
+      throws IOException {
     return server.equals(JOURNAL_SERVER)
         ? journal.read(from, end, maxBytes)
-        : readers.getUnchecked(new WalFileName(server, stream, 0)).read(from, end, maxBytes);
+        : readers
+            .getUnchecked(new WalFileName(server, stream, 0))
+            .read(from, end, new ReadLimit(maxBytes, admission));
   }
 
   @Override

@@ -14,6 +14,7 @@ import dev.tallow.plugin.source.WalOffset;
 import dev.tallow.source.capture.RegionEpoch;
 import dev.tallow.source.capture.WalEntry;
 import dev.tallow.source.capture.WalPosition;
+import dev.tallow.source.capture.WalSource.Admission;
 import dev.tallow.source.capture.WalSource.Loss;
 import dev.tallow.source.capture.WalSource.Read;
 import java.io.Closeable;
@@ -44,8 +45,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one WAL stream of a RegionServer, file after file. Calls are serialized. */
 final class StreamReader implements Closeable {
-  /** A read that exceeds its timeout is discarded, so it starts no further entry after this. */
-  private static final Duration MAX_READ_TIME = Duration.ofSeconds(5);
 
   private final SourceCluster cluster;
   private final String server;
@@ -64,20 +63,15 @@ final class StreamReader implements Closeable {
   private static final class Batch {
     final List<WalEntry> entries = new ArrayList<>();
     final Map<String, Loss> losses = new LinkedHashMap<>();
-    final long maxBytes;
-    final long deadlineNanos = System.nanoTime() + MAX_READ_TIME.toNanos();
+    final ReadLimit limit;
     WalOffset position;
     long walBytes;
     boolean epochsRefreshed;
     @Nullable WalChain chain;
 
-    Batch(WalOffset position, long maxBytes) {
+    Batch(WalOffset position, ReadLimit limit) {
       this.position = position;
-      this.maxBytes = maxBytes;
-    }
-
-    boolean isComplete() {
-      return walBytes >= maxBytes || (walBytes > 0 && System.nanoTime() - deadlineNanos > 0);
+      this.limit = limit;
     }
 
     void addLoss(Loss loss) {
@@ -93,7 +87,11 @@ final class StreamReader implements Closeable {
     this.epochs = epochs;
   }
 
-  synchronized Read read(WalPosition from, WalPosition endPosition, long maxBytes)
+  Read read(WalPosition from, WalPosition endPosition, long maxBytes) throws IOException {
+    return read(from, endPosition, new ReadLimit(maxBytes, Admission.UNLIMITED));
+  }
+
+  synchronized Read read(WalPosition from, WalPosition endPosition, ReadLimit limit)
       throws IOException {
     WalOffset end = new WalOffset(WalFileName.parse(endPosition.file()), endPosition.offset());
     if (end.offset() != HBaseWalSource.END_OF_FILE) {
@@ -101,8 +99,8 @@ final class StreamReader implements Closeable {
     }
     Batch batch =
         from.equals(WalPosition.START)
-            ? startStream(end, maxBytes)
-            : new Batch(new WalOffset(WalFileName.parse(from.file()), from.offset()), maxBytes);
+            ? startStream(end, limit)
+            : new Batch(new WalOffset(WalFileName.parse(from.file()), from.offset()), limit);
     boolean reachedEnd = batch.position.file().compareTo(end.file()) > 0;
     try {
       while (!reachedEnd && readFile(batch, end)) {
@@ -123,8 +121,8 @@ final class StreamReader implements Closeable {
         List.copyOf(batch.losses.values()));
   }
 
-  private Batch startStream(WalOffset end, long maxBytes) throws IOException {
-    Batch batch = new Batch(end, maxBytes);
+  private Batch startStream(WalOffset end, ReadLimit limit) throws IOException {
+    Batch batch = new Batch(end, limit);
     WalChain chain = getChain(batch, end);
     batch.position = new WalOffset(chain.getFirstFile(), 0);
     if (!chain.isContiguousFromStart()) {
@@ -316,10 +314,10 @@ final class StreamReader implements Closeable {
   }
 
   private boolean readEntries(Batch batch, WalFileReader current, long limit) throws IOException {
-    while (!batch.isComplete()) {
-      WAL.Entry entry = current.readEntry(limit);
+    while (!batch.limit.isReached(batch.walBytes)) {
+      WAL.Entry entry = batch.limit.readEntry(current, limit);
       if (entry == null) {
-        return true;
+        return !batch.limit.hasDeferredEntry();
       }
       WalOffset entryEnd = current.getOffset();
       batch.walBytes += entryEnd.offset() - batch.position.offset();

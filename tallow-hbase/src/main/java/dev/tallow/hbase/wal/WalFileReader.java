@@ -3,6 +3,7 @@ package dev.tallow.hbase.wal;
 import com.google.common.base.Throwables;
 import dev.tallow.plugin.source.WalFileName;
 import dev.tallow.plugin.source.WalOffset;
+import dev.tallow.source.capture.WalSource;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
@@ -131,6 +132,13 @@ final class WalFileReader implements Closeable {
    * is left; see {@link #hasParsed} and {@link #requireParsed}.
    */
   WAL.@Nullable Entry readEntry(long limit) throws IOException {
+    return readEntry(limit, WalSource.Admission.UNLIMITED);
+  }
+
+  /**
+   * Throws {@link BoundedWalParser.DeferredEntryException} if {@code admission} refuses the entry.
+   */
+  WAL.@Nullable Entry readEntry(long limit, WalSource.Admission admission) throws IOException {
     if (hasParsed(limit) || limit <= incompleteLimit) {
       return null;
     }
@@ -143,7 +151,9 @@ final class WalFileReader implements Closeable {
     }
     WAL.Entry entry = null;
     try {
-      entry = parser.readEntry();
+      entry = parser.readEntry(admission);
+    } catch (BoundedWalParser.DeferredEntryException e) {
+      throw e;
     } catch (IOException | RuntimeException e) {
       input.rethrowFailure();
       throw new DamagedWalException("WAL " + file + " is damaged after offset " + offset, e);

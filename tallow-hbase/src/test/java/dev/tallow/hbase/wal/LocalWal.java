@@ -36,6 +36,7 @@ import org.apache.phoenix.hbase.index.wal.IndexedKeyValue;
 /** A WAL file on the local filesystem, written by HBase's own writer. */
 final class LocalWal {
   static final WalFileName FILE = WalFileName.parse("host%2C1%2C2.3");
+  static final String REGION = "0".repeat(32);
 
   private final Configuration configuration = HBaseConfiguration.create();
   private final Path path;
@@ -132,7 +133,7 @@ final class LocalWal {
         }
         WALKeyImpl key =
             new WALKeyImpl(
-                new byte[32],
+                Bytes.toBytes(REGION),
                 tables.get(sequenceId % tables.size()),
                 sequenceId,
                 1,

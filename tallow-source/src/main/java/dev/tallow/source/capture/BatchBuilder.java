@@ -40,6 +40,7 @@ final class BatchBuilder implements AutoCloseable {
   private final Queue<Future<List<Slice>>> writes = new ArrayDeque<>();
   private final List<Slice> slices = new ArrayList<>();
   private final Map<String, List<StreamRead.TenantEntries>> tenants = new TreeMap<>();
+  private final LargeEntryBudget.Pass largeEntries = LargeEntryBudget.PROCESS.openPass();
   private long storedBytes;
 
   private long openRawBytes;
@@ -59,6 +60,11 @@ final class BatchBuilder implements AutoCloseable {
     this.budget = budget;
     this.freeBytes = budget.getCaptureBytes() - usedBytes;
     this.writers = writers;
+  }
+
+  /** Opens the admission of one read or scan. Any thread may call it. */
+  LargeEntryBudget.Lease openLease() {
+    return largeEntries.openLease();
   }
 
   /** Takes a read's entries, or returns false if it must be repeated when there is more space. */
@@ -145,7 +151,9 @@ final class BatchBuilder implements AutoCloseable {
   /** Waits for the writes of a failed pass, which the next pass must count as used space. */
   @Override
   public void close() throws IOException {
-    if (!writes.isEmpty()) {
+    if (writes.isEmpty()) {
+      largeEntries.close();
+    } else {
       try {
         IoFutures.getResult(writes.remove());
       } finally {

@@ -110,19 +110,25 @@ final class CapturePass {
     Lookahead lookahead =
         Objects.requireNonNullElse(cursor.lookahead(), Lookahead.startAt(cursor.position()));
     for (int i = 0; i < SCAN_READ_COUNT && lookahead.pass() <= base.pass(); i++) {
-      WalSource.Read read =
-          source.read(
-              stream.server(),
-              stream.stream(),
-              lookahead.position(),
-              getEnd(stream),
-              SCAN_READ_BYTES);
+      WalSource.Read read;
+      boolean refused;
+      try (LargeEntryBudget.Lease lease = batch.openLease()) {
+        read =
+            source.read(
+                stream.server(),
+                stream.stream(),
+                lookahead.position(),
+                getEnd(stream),
+                SCAN_READ_BYTES,
+                lease);
+        refused = lease.isRefused();
+      }
       if (!read.losses().isEmpty()) {
         // Any epoch may have had entries there, so only capturing the loss can pass it.
         break;
       }
       lookahead = lookahead.extend(read, base.pass() + 1);
-      if (!hasTimeLeft.getAsBoolean()) {
+      if (refused || !hasTimeLeft.getAsBoolean()) {
         break;
       }
     }

@@ -154,28 +154,39 @@ final class PassReader {
     for (long limit = maxBytes; ; limit = Math.max(1, limit / 8)) {
       StreamRead read =
           previous == null ? new StreamRead(base, stream, latestTime) : new StreamRead(previous);
-      long walLimit = read.getWalBytes() + limit;
-      boolean advanced;
-      do {
-        long callBytes = Math.min(SOURCE_READ_BYTES, walLimit - read.getWalBytes());
-        advanced =
-            read.append(
-                source.read(
-                    stream.server(),
-                    stream.stream(),
-                    read.getPosition(),
-                    getEnd(stream),
-                    callBytes));
-      } while (advanced
-          && read.getWalBytes() < walLimit
-          && read.getRawBytes() < limit
-          && read.getLastTime() <= lastTime
-          && hasTimeLeft.getAsBoolean());
-      read.compress();
+      try (LargeEntryBudget.Lease lease = batches.openLease()) {
+        appendEntries(stream, read, limit, lastTime, lease);
+        read.compress();
+        lease.retainBytes(read.getStoredBytes());
+      }
       if (read.getStoredBytes() <= budget.batchBytes() * 3 / 2 || limit == 1) {
         return read;
       }
     }
+  }
+
+  private void appendEntries(
+      StreamId stream, StreamRead read, long maxBytes, long lastTime, LargeEntryBudget.Lease lease)
+      throws IOException {
+    long walLimit = read.getWalBytes() + maxBytes;
+    boolean advanced;
+    do {
+      long callBytes = Math.min(SOURCE_READ_BYTES, walLimit - read.getWalBytes());
+      advanced =
+          read.append(
+              source.read(
+                  stream.server(),
+                  stream.stream(),
+                  read.getPosition(),
+                  getEnd(stream),
+                  callBytes,
+                  lease));
+    } while (advanced
+        && !lease.isRefused()
+        && read.getWalBytes() < walLimit
+        && read.getRawBytes() < maxBytes
+        && read.getLastTime() <= lastTime
+        && hasTimeLeft.getAsBoolean());
   }
 
   private long getNextTime(StreamId stream) {

@@ -99,7 +99,7 @@ public final class SliceCodec {
     byte[] frame = compressBuffer();
     frames.add(frame != null ? frame : Arrays.copyOf(buffer.array(), rawLength));
     framedRawBytes += rawLength;
-    buffer.clear();
+    buffer = rawLength > 2 * FRAME_BYTES ? ByteBuffer.allocate(0) : buffer.clear();
   }
 
   /** Returns null if the frame would not be smaller than its records. */

@@ -92,6 +92,18 @@ public interface WalSource {
   Read read(String server, String stream, WalPosition from, WalPosition end, long maxBytes)
       throws IOException;
 
+  /** As above, but ends before a large entry that {@code admission} refuses. */
+  default Read read(
+      String server,
+      String stream,
+      WalPosition from,
+      WalPosition end,
+      long maxBytes,
+      Admission admission)
+      throws IOException {
+    return read(server, stream, from, end, maxBytes);
+  }
+
   /** Whether a stream that is read up to {@code position} is known to be read up to {@code end}. */
   default boolean hasReached(WalPosition position, WalPosition end) {
     return position.file().equals(end.file()) && position.offset() >= end.offset();
@@ -112,6 +124,15 @@ public interface WalSource {
 
   /** Forgets a finished server whose streams are durably captured to their ends. */
   void retire(String server) throws IOException;
+
+  /** Bounds the entries that a process decodes at once. */
+  @FunctionalInterface
+  interface Admission {
+    Admission UNLIMITED = () -> true;
+
+    /** Returns whether the read may decode entries of several megabytes. It may block. */
+    boolean admitLargeEntry();
+  }
 
   /**
    * A server's durable positions.
