@@ -1,7 +1,9 @@
-# An obsolete bulk load keeps the budget for held files
+# An obsolete bulk load kept the budget for held files
 
-**Open.** Found by an independent tester (a model). After a breach, 90 MB of one tenant's loaded files stayed held, and a later outage of 17 s gave another tenant a gap.
-
-**Cause.** Only a captured WAL marker releases a loaded file. That marker was in a released WAL, and neither the gap nor the new baseline ends the hold.
-
-**Test.** None yet: it needs the master's cleaners and an agent.
+- **Found by:** an independent tester (a model).
+- **Symptom:** After a breach, 90 MB of one tenant's loaded files stayed held, and a later outage of 17 s gave another tenant a gap.
+- **Cause:** Only a captured WAL marker released a loaded file, and that marker was in a released WAL.
+- **Fix:** `HoldCollector` releases a file that no slice names once capture has passed a barrier that started 20 s after the hold was seen.
+- **Cost:** One listing every 5 s, on one agent. An obsolete hold lasts for about 30 s after capture has caught up.
+- **Test:** `HoldCollectorTest`.
+- **The tester's script:** not rerun.

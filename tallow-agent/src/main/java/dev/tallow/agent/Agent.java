@@ -15,13 +15,16 @@ import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SettingsFile;
 import dev.tallow.common.config.SiteSettings;
 import dev.tallow.common.config.SpoolSettings;
+import dev.tallow.common.link.ConnectedAgents;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.BalancedOwnership;
 import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Ownership;
 import dev.tallow.common.work.Placement;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.store.ObjectStores;
+import dev.tallow.hbase.wal.HBaseFileHolds;
 import dev.tallow.hbase.wal.HBaseWalSource;
 import dev.tallow.rpc.Daemon;
 import dev.tallow.rpc.membership.MemberGroup;
@@ -38,6 +41,7 @@ import java.time.InstantSource;
 public final class Agent {
 
   private static final Duration BUDGET_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration PRESENCE_INTERVAL = Duration.ofSeconds(5);
 
   private Agent() {}
 
@@ -63,7 +67,10 @@ public final class Agent {
     TaskRunner tasks = daemon.startTasks(file);
     Storage plainStorage = Storages.open(ObjectStores.open(spoolUri, site.getConfiguration()));
     membership.connectNotifications(plainStorage.notifications(), tasks);
-    BalancedOwnership ownership = new BalancedOwnership(membership, plainStorage);
+    BalancedOwnership balanced = new BalancedOwnership(membership, plainStorage);
+    ConnectedAgents connected =
+        new ConnectedAgents(membership, plainStorage, clock, tasks.getStalls());
+    Ownership ownership = connected.reassignKeys(balanced);
     Storage storage = plainStorage.withNotifyingLogs(ownership, clock);
     CappedSpool spool = new CappedSpool(storage, file, clock);
     HBaseWalSource walSource = daemon.register(new HBaseWalSource(site, spoolUri));
@@ -87,15 +94,20 @@ public final class Agent {
     tasks.repeat("held-file-loan", () -> BUDGET_INTERVAL, spool::updateOffer);
     BufferedSpool buffered = BufferService.start(context, spool);
     CaptureService capture = CaptureService.start(context, walSource, buffered);
+    capture.startHoldCollection(new HBaseFileHolds(site.getConfiguration(), spoolUri));
     SpoolService.start(context, spool, capture);
     LinkService link = daemon.register(LinkService.start(context, buffered));
     BackfillService.start(context, spool, link.getClient());
     capture.startSealPolling(link.getClient());
-    ownership.startBalancing(
+    tasks.repeat(
+        "link-presence",
+        () -> PRESENCE_INTERVAL,
+        () -> connected.updateAgents(link.getClient().isUp()));
+    balanced.startBalancing(
         tasks, () -> new Placement.Load(capture.measureCaptureLoad(), buffered.measureSealRates()));
     // Servers assign this work by hash, since they do not know the agents' placement.
     AgentContext hashedContext =
-        new AgentContext(file, clock, membership, tasks, site, storage, spool);
+        new AgentContext(file, clock, connected.filterMembers(), tasks, site, storage, spool);
     FailoverService.start(hashedContext, link.getClient(), capture);
     FullService fulls = FullService.start(hashedContext, link.getClient(), capture);
     daemon.register(AgentApi.start(context, walSource, capture, fulls));

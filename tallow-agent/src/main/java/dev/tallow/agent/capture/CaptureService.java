@@ -15,10 +15,13 @@ import dev.tallow.rpc.link.ServerLink;
 import dev.tallow.source.capture.CaptureClock;
 import dev.tallow.source.capture.CaptureStatus;
 import dev.tallow.source.capture.CaptureView;
+import dev.tallow.source.capture.FileHolds;
+import dev.tallow.source.capture.HoldCollector;
 import dev.tallow.source.capture.Progress;
 import dev.tallow.source.capture.Shard;
 import dev.tallow.source.capture.ShardCapture;
 import dev.tallow.source.capture.Shards;
+import dev.tallow.source.capture.Slice;
 import dev.tallow.source.capture.WalSource;
 import dev.tallow.source.sequence.BatchCollector;
 import dev.tallow.source.sequence.PartExchange;
@@ -28,6 +31,7 @@ import dev.tallow.source.sequence.ShardWorker;
 import dev.tallow.source.spool.BufferedSpool;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -43,6 +47,8 @@ public final class CaptureService implements CaptureClock {
   /** Each pass orders all slices of its tenant, so the results of a burst share one. */
   private static final Duration RESULT_WAKE_DELAY = Duration.ofMillis(25);
 
+  private static final String HOLD_JOB = "file-holds";
+  private static final Duration HOLD_INTERVAL = Duration.ofSeconds(5);
   private static final int SEALER_THREADS = 16;
   private static final Duration SEAL_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final int ENCODER_THREADS =
@@ -121,6 +127,26 @@ public final class CaptureService implements CaptureClock {
     exchange.subscribe(receiving::wake, tenant -> sealing.wakeAfter(tenant, RESULT_WAKE_DELAY));
     tasks.repeat("message-expiry", () -> Duration.ofHours(1), exchange::deleteAbandonedMessages);
     return service;
+  }
+
+  /** Starts to release the files whose WAL marker was lost, on one of the agents. */
+  public void startHoldCollection(FileHolds holds) {
+    HoldCollector collector = new HoldCollector(holds, this::readSlices, this, context.clock());
+    context
+        .tasks()
+        .repeat(
+            HOLD_JOB,
+            () -> HOLD_INTERVAL,
+            () -> {
+              if (context.ownership().owns(HOLD_JOB)) {
+                collector.runOnce();
+              }
+            });
+  }
+
+  private List<Slice> readSlices() throws IOException {
+    CaptureView view = shards.refresh();
+    return view.listTenants().stream().flatMap(tenant -> view.listSlices(tenant).stream()).toList();
   }
 
   private void startShard(Shard shard, WalSource source, Executor sourceCalls) {

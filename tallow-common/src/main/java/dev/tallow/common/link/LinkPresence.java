@@ -3,12 +3,15 @@ package dev.tallow.common.link;
 import dev.tallow.common.store.Storage;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 
 /**
- * Whether a server hears an agent. An {@link AgentLinkReport} in the repository cannot show an
- * outage: no newer one arrives, and on a slow link it stays valid for up to 68 s.
+ * Whether a server hears an agent or, in the spool, an agent reaches a server. An {@link
+ * AgentLinkReport} in the repository cannot show an outage: no newer one arrives, and on a slow
+ * link it stays valid for up to 68 s.
  */
 public record LinkPresence(long expiresAt, boolean connected) {
   private static final String DIRECTORY = "status/presence";
@@ -23,8 +26,7 @@ public record LinkPresence(long expiresAt, boolean connected) {
 
     public Publisher(Storage repository, String server) {
       this.repository = repository;
-      this.name =
-          DIRECTORY + "/" + HexFormat.of().formatHex(server.getBytes(StandardCharsets.UTF_8));
+      this.name = DIRECTORY + "/" + formatName(server);
     }
 
     public void publishPresence(boolean connected, long now) throws IOException {
@@ -47,5 +49,20 @@ public record LinkPresence(long expiresAt, boolean connected) {
         ? reported
         : new LinkStatus(
             false, reported.bandwidth(), 0, reported.sentBytes(), Map.of(), reported.capacity());
+  }
+
+  /** Reads the stored presences of {@code processes}, expired or not. */
+  static Map<String, LinkPresence> readPresences(Storage storage, List<String> processes)
+      throws IOException {
+    Map<String, LinkPresence> stored =
+        LinkStatus.readAdvisory(storage, DIRECTORY, LinkPresence.class);
+    Map<String, LinkPresence> presences = new HashMap<>();
+    processes.forEach(
+        process -> presences.computeIfAbsent(process, name -> stored.get(formatName(name))));
+    return presences;
+  }
+
+  private static String formatName(String process) {
+    return HexFormat.of().formatHex(process.getBytes(StandardCharsets.UTF_8));
   }
 }

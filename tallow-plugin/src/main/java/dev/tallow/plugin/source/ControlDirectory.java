@@ -151,12 +151,12 @@ public final class ControlDirectory {
     records.createMarker("loads/" + fileName + "/" + tenant);
   }
 
-  Set<String> listHeldStoreFiles() throws IOException {
+  public Set<String> listHeldStoreFiles() throws IOException {
     return records.listNames("loads");
   }
 
   /** Returns the tenant of a held bulk-loaded file. */
-  Optional<String> findLoadedFileTenant(String fileName) throws IOException {
+  public Optional<String> findLoadedFileTenant(String fileName) throws IOException {
     return records.listNames("loads/" + fileName).stream().findAny();
   }
 

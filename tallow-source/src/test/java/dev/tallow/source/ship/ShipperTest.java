@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.config.Settings;
-import dev.tallow.common.link.AgentLinkReport;
+import dev.tallow.common.link.ConnectedAgents;
 import dev.tallow.common.link.LogTransport;
 import dev.tallow.common.link.Priorities;
 import dev.tallow.common.link.Shipment;
@@ -16,6 +16,7 @@ import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Ownership;
+import dev.tallow.common.work.Stalls;
 import dev.tallow.source.spool.CappedSpool;
 import dev.tallow.source.spool.TenantSpool;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,7 +35,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ShipperTest {
   private static final List<String> AGENTS = List.of("connected", "disconnected");
@@ -61,9 +62,6 @@ class ShipperTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an agent without a link keeps its tenants",
-      withExceptions = AssertionError.class)
   void agentShipsTheTenantsOfAnAgentWithoutALink(@TempDir Path directory) throws IOException {
     Storage storage = Storages.open(new FileObjectStore(directory));
     CappedSpool spool = new CappedSpool(storage, settings, clock);
@@ -76,14 +74,16 @@ class ShipperTest {
       queue.append(new Segment(from, to, List.of(), List.of(drop), null));
     }
     List<Shipper> shippers = new ArrayList<>();
+    Map<ConnectedAgents, Boolean> links = new LinkedHashMap<>();
     for (String agent : AGENTS) {
       boolean isUp = agent.equals("connected");
-      new AgentLinkReport(Long.MAX_VALUE, isUp, 1_000_000, 0, Map.of(), 0, Map.of(), null)
-          .store(storage, agent);
+      Ownership membership = new Membership(agent, AGENTS);
+      ConnectedAgents agents = new ConnectedAgents(membership, storage, clock, new Stalls(clock));
+      links.put(agents, isUp);
       shippers.add(
           new Shipper(
               spool,
-              new Membership(agent, AGENTS),
+              agents.reassignKeys(membership),
               new RecordingTransport(isUp, shippedTenants),
               new Priorities(settings, clock),
               settings,
@@ -93,6 +93,9 @@ class ShipperTest {
 
     for (int minute = 0; minute < 10; minute++) {
       time.addAndGet(60_000);
+      for (Map.Entry<ConnectedAgents, Boolean> link : links.entrySet()) {
+        link.getKey().updateAgents(link.getValue());
+      }
       for (Shipper shipper : shippers) {
         shipper.updateTenants();
         shipper.runOnce();
