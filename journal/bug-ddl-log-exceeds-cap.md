@@ -6,4 +6,4 @@
 - **Fix:** An operation counts three times its uncompressed size, for a commit and two checkpoints, and is reserved before its commit. A queue's log gets a new checkpoint when it is much larger than its state. Over 128 MiB of unshipped operations of one tenant are a breach, because a checkpoint holds at most 256 MiB.
 - **Cost:** That breach can occur below `log.cap`. Operations that are captured and not yet sealed are still not counted.
 - **Test:** `CappedSpoolTest.schemaChangesCountAgainstTheCap`, which failed before, and the three tests after it.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes (one run).

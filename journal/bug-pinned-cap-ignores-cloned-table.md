@@ -6,4 +6,4 @@
 - **Fix:** The archive of every table that owns a file is searched. Files to which the table still links do not count: HBase keeps them anyway, and a large clone could otherwise never be backed up.
 - **Cost:** One more listing of a table whose snapshot has links.
 - **Test:** `SnapshotFilesTest.archivedFileBehindTheLinkOfACloneIsMeasured`, which failed before.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes (one run).

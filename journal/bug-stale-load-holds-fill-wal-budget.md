@@ -6,4 +6,4 @@
 - **Fix:** `HoldCollector` releases a file that no slice names once capture has passed a barrier that started 20 s after the hold was seen.
 - **Cost:** One listing every 5 s, on one agent. An obsolete hold lasts for about 30 s after capture has caught up.
 - **Test:** `HoldCollectorTest`.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes (one run).

@@ -48,7 +48,6 @@ import org.apache.hadoop.hbase.snapshot.SnapshotManifest;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.util.FSTableDescriptors;
-import org.apache.hadoop.hbase.util.HFileArchiveUtil;
 import org.jspecify.annotations.Nullable;
 
 /** The files of one snapshot or one store, wherever compactions have moved them since. */

@@ -4,6 +4,7 @@ import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Extends a tenant's log with a shipment, and with the gaps that the shipment reveals. */
 final class ReceivedLog {
@@ -13,7 +14,8 @@ final class ReceivedLog {
   static void appendSegments(
       CatalogUpdate update, TenantId tenant, List<Segment> segments, long sourceReleasedTo) {
     if (update.getState().logEnd() < sourceReleasedTo) {
-      appendLostRange(update, tenant, sourceReleasedTo);
+      appendLostRange(
+          update, tenant, sourceReleasedTo, segments.isEmpty() ? null : segments.get(0).gap());
     }
     for (Segment segment : segments) {
       if (segment.gap() != null) {
@@ -47,7 +49,7 @@ final class ReceivedLog {
   }
 
   private static void appendLostRange(
-      CatalogUpdate update, TenantId tenant, long sourceReleasedTo) {
+      CatalogUpdate update, TenantId tenant, long sourceReleasedTo, @Nullable Gap nextGap) {
     update.appendIdleRange();
     long logEnd = update.getState().logEnd();
     if (logEnd >= sourceReleasedTo || update.getState().dropped()) {
@@ -56,6 +58,14 @@ final class ReceivedLog {
     // A namespace that was created again continues its predecessor's commit times.
     if (logEnd == 0 && sourceReleasedTo <= tenant.incarnation()) {
       update.append(Segment.ofIdle(0, sourceReleasedTo));
+    } else if (logEnd > 0 && nextGap != null && nextGap.cause() == Gap.Cause.CAPTURE_LOSS) {
+      // An older spool can release this range as the log of a dropped namespace with the same name.
+      Gap gap =
+          new Gap(
+              Gap.Cause.CAPTURE_LOSS,
+              "the log before a loss of capture is missing too, so an older copy has replaced the spool or the repository");
+      update.append(
+          Segment.ofGap(logEnd, sourceReleasedTo, gap.assignId(update.getTime(), logEnd)));
     } else {
       String message =
           logEnd == 0
