@@ -100,8 +100,7 @@ final class PurgeRecorder extends ForwardingScanner {
         trackRetainedTombstone(cell);
       }
     }
-    // A compaction that wrote as many cells as it read dropped no tombstone.
-    if (!hasMore && intent == null && outputCellCount != countInputCells()) {
+    if (!hasMore && intent == null && !hasWrittenEveryCell()) {
       Hook.runGuarded(this::beginPurge, this::recordLoss);
     }
   }
@@ -268,6 +267,12 @@ final class PurgeRecorder extends ForwardingScanner {
     return request.getFiles().containsAll(store.getStorefiles())
         ? Math.max(inputLimit, limit)
         : inputLimit;
+  }
+
+  /** The cell count of a split's reference file is an estimate, which proves nothing. */
+  private boolean hasWrittenEveryCell() {
+    return request.getFiles().stream().noneMatch(StoreFile::isReference)
+        && outputCellCount == countInputCells();
   }
 
   private long countInputCells() {

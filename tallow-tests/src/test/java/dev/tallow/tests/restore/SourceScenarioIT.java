@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterables;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.devcluster.ClusterSpec;
@@ -123,7 +124,7 @@ class SourceScenarioIT extends RestoreScenarioBase {
     openClients(FIXTURE);
     admin.balancerSwitch(false, true);
     TENANTS.put("ddl", new ComparedTenant(source, client, "ddl", "truncated", "dropped", "t"));
-    for (String name : List.of("codecs", "window", "race", "secured", "reused", "moved")) {
+    for (String name : List.of("codecs", "window", "race", "secured", "reused", "moved", "split")) {
       TENANTS.put(name, new ComparedTenant(source, client, name, "t"));
     }
     for (ComparedTenant tenant : TENANTS.values()) {
@@ -179,6 +180,28 @@ class SourceScenarioIT extends RestoreScenarioBase {
     tenant.assertCopiesEqualSource();
     assertThat(tenant.listEventTypes())
         .doesNotContain("capture_loss", "rebaseline", "chain_mismatch");
+  }
+
+  /** HBase estimates the cells of a daughter as half of the parent's: here 1, as in its output. */
+  @Test
+  @Order(1)
+  void purgeByTheFirstCompactionAfterASplitIsLogged() throws Exception {
+    ComparedTenant tenant = TENANTS.get("split");
+    Delete delete = new Delete(Bytes.toBytes("x")).addFamily(Bytes.toBytes("a"));
+    tenant.putCell("t", "a", "a", 1);
+    tenant.putCell("t", "z", "a", 1);
+    try (Table table = source.getConnection().getTable(tenant.getTable("t"))) {
+      table.delete(delete);
+      admin.flush(table.getName());
+      admin.split(table.getName(), Bytes.toBytes("m"));
+      Scan scan = new Scan().setStartStopRowForPrefixScan(delete.getRow()).setRaw(true);
+      await()
+          .atMost(RestoreClient.TIMEOUT)
+          .until(() -> Iterables.size(table.getScanner(new Scan(scan))) == 0);
+    }
+    tenant.putCell("t", "x", "a", 1);
+
+    tenant.assertCopiesEqualSource();
   }
 
   @Test
