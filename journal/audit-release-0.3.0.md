@@ -46,3 +46,23 @@ Leads:
 - `repository.minimum-retention` cannot be set to zero.
 - A failure between a revert's write and its check skips the check, and loses that batch's counts.
 - On a link of 1 Mbps that was configured as 800 Mbps, a table full of 2 MB stayed at 0% for two minutes, once, under heavy load.
+
+## 99bec6d6
+
+| part | run | result |
+| --- | --- | --- |
+| core | 350 s with 44 faults: 173,587 rows, 110 restores, 309 standby scans | All matched the record. The worst recovery point was 89 s old. |
+| core | random DDL, loads and compactions, without faults: about 416 restores and 581 standby comparisons | 12 differed: [after splits](bug-split-compaction-purge-not-logged.md) and [around tombstones](bug-fuzzer-masked-cells-differ.md). The checker found a planted error. |
+| clients | about 30 tenants with unusual names, attributes and sizes; request bodies; tokens; webhooks across outages | Five bugs. |
+| operator | a rolling upgrade from 0.3.0 with a held and a promoted tenant; failbacks; a hold across a drop | One bug. No fault was injected, and the loaded plugin's version was not confirmed. |
+
+Not checked: the cap, hundreds of tenants, S3, key rotation, repairs, drills, seeds, and promotion under faults.
+
+Leads:
+
+- `tenant erase` was refused once because of a pin, 11 minutes after the tenant's last restore.
+- The documented recovery of a lost promoted copy omits `--keep-ttl`, so a failback would remove the source's TTLs. `promoteCopy` enables a stale table that its owner disabled.
+- A standby loads no stale table while any is invalid, so frequent clones may stop its sync point.
+- A standby family whose name is not UTF-8 aborted a RegionServer once, in HBase's WAL replay.
+- A promoted tenant's token saw the source's later cuts as restorable in its timeline.
+- Three fuzzed tenants hung on an offline source region or an unfinished procedure.
