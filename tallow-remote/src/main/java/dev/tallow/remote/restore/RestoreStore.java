@@ -33,10 +33,18 @@ public final class RestoreStore {
     return directory;
   }
 
+  void createPlan(String id, RestorePlan plan) throws IOException {
+    directory.createDocument(id, "plan", plan);
+  }
+
   /** The job exists once its spec is in the active directory. */
-  void create(RestoreSpec spec, RestorePlan plan) throws IOException {
-    directory.createDocument(spec.id(), "plan", plan);
-    directory.activateJob(spec.id(), spec);
+  void activate(RestoreSpec spec) throws IOException {
+    try {
+      directory.activateJob(spec.id(), spec);
+    } catch (IOException e) {
+      // The write may take effect later. Only a successful repetition settles its outcome.
+      directory.activateJob(spec.id(), spec);
+    }
   }
 
   RestorePlan readPlan(String id) throws IOException {

@@ -63,27 +63,13 @@ public final class Restores {
       try (TenantImage image = TenantImages.open(context.storage(), catalog, plan)) {
         spec = createSpec(id, started, request, plan, selectTables(image, request, plan));
       }
+      context.store().createPlan(id, plan);
     } catch (IOException | RuntimeException e) {
       catalog.unpin(id);
       throw e;
     }
-    try {
-      context.store().create(spec, plan);
-    } catch (IOException e) {
-      // The job may exist or still appear, and must not run without its pin.
-      RestoreJob.Change failure =
-          new RestoreJob.Finish(
-              RestoreJob.Phase.PREPARING,
-              RestoreStatus.State.FAILED,
-              context.clock().millis(),
-              List.of(),
-              "the job could not be stored: " + e.getMessage(),
-              null);
-      if (context.store().commitChange(id, failure).finish() != null) {
-        catalog.unpin(id);
-      }
-      throw e;
-    }
+    // If this fails, the job may still appear, so it keeps its pin.
+    context.store().activate(spec);
     return RestoreJob.MACHINE.getInitialState().toStatus(spec, started);
   }
 

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
@@ -40,8 +41,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores into targets that hold no data, while a site or the repository fails. */
@@ -121,10 +120,20 @@ class RestoreFaultTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"/plan", "restores/active/"})
-  void failedSubmissionLeavesNeitherAPinNorARunningJob(String failingName) throws IOException {
-    failsAfterWrite = name -> name.contains(failingName);
+  @Test
+  void submissionSucceedsIfTheResponseToItsActivationIsLost() throws IOException {
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    failsAfterWrite = name -> name.contains("restores/active/") && !hasFailed.getAndSet(true);
+
+    String id = submitRestore(RestoreRequest.Site.REMOTE);
+
+    assertThat(hasFailed).isTrue();
+    assertThat(restores.listJobs()).extracting(RestoreStatus::id).containsExactly(id);
+  }
+
+  @Test
+  void failedSubmissionLeavesNeitherAPinNorARunningJob() throws IOException {
+    failsAfterWrite = name -> name.contains("/plan");
 
     assertThatThrownBy(() -> submitRestore(RestoreRequest.Site.REMOTE))
         .hasMessage("the response is lost");
