@@ -102,7 +102,7 @@ public final class SourceReporter implements SiteReader<SourceReport> {
       throws IOException, InterruptedException {
     for (SourceTenant queue : reports.collect(id.name()).reports()) {
       TenantId current = queue.id();
-      if (current != null && current.compareTo(id) > 0) {
+      if (current != null && current.name().equals(id.name()) && current.compareTo(id) > 0) {
         events.removeIf(event -> event.tenant() != null && event.time() >= current.incarnation());
       }
     }
