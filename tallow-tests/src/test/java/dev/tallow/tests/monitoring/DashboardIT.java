@@ -168,11 +168,6 @@ class DashboardIT {
     pressKeys(Keys.BACK_SPACE.toString().repeat("bad name".length()), "copy", Keys.ENTER);
 
     waitForText("#restores", ROW_COUNT + " rows in");
-    // A name would restore the newest tenant of that name, whichever one the page shows.
-    assertThat(FIXTURE.runJson("audit").findValuesAsText("body"))
-        .filteredOn(body -> body.contains("to_namespace"))
-        .isNotEmpty()
-        .allMatch(body -> body.contains("\"tenant\":\"acme@"));
     try (Table table =
         FIXTURE.getConnection(Site.REMOTE).getTable(TableName.valueOf("copy:data"))) {
       assertThat(Iterables.size(table.getScanner(new Scan()))).isEqualTo(ROW_COUNT);

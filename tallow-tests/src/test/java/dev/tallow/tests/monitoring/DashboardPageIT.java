@@ -28,6 +28,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WebElement;
@@ -39,6 +41,7 @@ class DashboardPageIT {
 
   private final Map<String, String> responsesByRoute = new ConcurrentHashMap<>();
   private final List<String> requests = new CopyOnWriteArrayList<>();
+  private final List<String> postedBodies = new CopyOnWriteArrayList<>();
   private final Semaphore eventPermits = new Semaphore(1 << 20);
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private HttpServer server;
@@ -86,6 +89,19 @@ class DashboardPageIT {
 
     assertThat(browser.executeScript("return window.submitCount")).isEqualTo(1L);
     assertThat(requests).containsOnlyOnce("POST /v1/restores");
+  }
+
+  /** The server selects the history of a name, and restores an id as it is. */
+  @ParameterizedTest
+  @ValueSource(strings = {"acme", "acme@1"})
+  void restoreNamesTheTenantAsThePageDoes(String nameOrId) {
+    openPage("&tenant=" + nameOrId, "#restores", "No restores");
+    findElement("#restore-namespace").sendKeys("copy");
+
+    findElement("#start-restore").click();
+
+    createWait().until(() -> !postedBodies.isEmpty());
+    assertThat(postedBodies.get(0)).contains("\"tenant\":\"" + nameOrId + "\"");
   }
 
   @Test
@@ -185,6 +201,9 @@ class DashboardPageIT {
 
   private void sendResponse(HttpExchange exchange) throws IOException {
     requests.add(exchange.getRequestMethod() + " " + exchange.getRequestURI());
+    if (exchange.getRequestMethod().equals("POST")) {
+      postedBodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+    }
     String path = exchange.getRequestURI().getPath();
     String name = path.substring(path.lastIndexOf('/') + 1);
     try (exchange) {
@@ -234,8 +253,11 @@ class DashboardPageIT {
   }
 
   private static List<String> listTexts(String selector) {
-    return browser.findElements(By.cssSelector(selector)).stream()
-        .map(WebElement::getText)
-        .toList();
+    // One script, because a refresh can replace the elements between two calls.
+    Object texts =
+        browser.executeScript(
+            "return [...document.querySelectorAll(arguments[0])].map((cell) => cell.innerText)",
+            selector);
+    return ((List<?>) texts).stream().map(String::valueOf).toList();
   }
 }

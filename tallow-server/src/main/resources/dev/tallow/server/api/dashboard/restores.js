@@ -5,6 +5,8 @@ import { formatCut } from './format.js';
 
 const form = getElement('restore-form');
 let tenantId;
+/** The server selects the history of a name by the restore point, and restores an id as it is. */
+let selectedTenant;
 
 function describeOutcome(job) {
   const outcome = job.state === 'running' ? createProgress(job.progress, job)
@@ -21,8 +23,9 @@ export function canRestore(session) {
   return session.role !== 'viewer';
 }
 
-/** Renders the form and the `jobs` of `tenant`. */
-export function renderRestores(tenant, jobs, timeline, session) {
+/** Renders the form and the `jobs` of `tenant`, which `nameOrId` selected. */
+export function renderRestores(tenant, nameOrId, jobs, timeline, session) {
+  selectedTenant = nameOrId;
   if (tenantId !== (tenant.id ?? tenant.name)) {
     tenantId = tenant.id ?? tenant.name;
     form.reset();
@@ -68,7 +71,7 @@ form.addEventListener('submit', async (event) => {
   const { point, value, namespace, table, site, suspect } = form.elements;
   getElement('start-restore').disabled = true;
   await sendChange('restores', {
-    tenant: tenantId,
+    tenant: selectedTenant,
     [point.value]: point.value === 'latest' || value.value.trim(),
     to_namespace: namespace.value.trim(),
     table: table.value.trim() || null,

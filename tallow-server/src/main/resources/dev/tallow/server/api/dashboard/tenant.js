@@ -88,7 +88,7 @@ export async function loadTenant(status, session, nameOrId) {
     renderSummary(tenant, status);
     renderRunningFull(fulls, status);
     renderTimeline(timeline, tenant, status);
-    renderRestores(tenant, jobs, timeline, session);
+    renderRestores(tenant, nameOrId, jobs, timeline, session);
     fullTable.renderItems(fulls);
     incrementalTable.renderItems(incrementals);
   };
