@@ -57,13 +57,10 @@ final class BoundedRetention extends Invariant {
               case CORRUPTION ->
                   simulation.spoolSwap.isDone()
                       && gap.message().contains("in the spool is missing");
+              case OPERATOR, TENANT_REMOVED -> simulation.onceExcluded.contains(tenant.name());
               default -> false;
             };
-        require(
-            justified || simulation.onceExcluded.contains(tenant.name()),
-            "%s lost %s without cause",
-            tenant,
-            segment);
+        require(justified, "%s lost %s without cause", tenant, segment);
         require(
             state.events().stream().anyMatch(event -> reportsGap(event, segment)),
             "no event of %s reports %s",

@@ -35,7 +35,7 @@ final class FreshRecoveryPoint extends Invariant {
     }
     long target = simulation.settings.get(PolicySettings.TARGET).toMillis();
     for (String name : simulation.cluster.listTenants()) {
-      if (simulation.onceExcluded.contains(name)) {
+      if (simulation.mayFallBehind(name)) {
         continue;
       }
       TenantId tenant = simulation.repository.findTenant(name).orElse(null);

@@ -34,6 +34,11 @@ final class Simulation {
   /** Namespaces that a script excluded at some time. They may have gaps and fall behind. */
   final Set<String> onceExcluded = new HashSet<>();
 
+  private final Set<String> excluded = new HashSet<>();
+
+  /** For each namespace whose exclusion has ended, the time by which it must be current again. */
+  private final Map<String, Long> recoveryDeadlines = new HashMap<>();
+
   final MemoryObjectStore spoolDisk = new MemoryObjectStore();
   final MemoryObjectStore repositoryDisk = new MemoryObjectStore();
 
@@ -195,8 +200,18 @@ final class Simulation {
     agentsDownUntil = Math.max(agentsDownUntil, scheduler.getTime() + millis);
   }
 
+  boolean mayFallBehind(String namespace) {
+    return onceExcluded.contains(namespace)
+        && scheduler.getTime() < recoveryDeadlines.getOrDefault(namespace, Long.MAX_VALUE);
+  }
+
   void setExcluded(String... namespaces) {
-    onceExcluded.addAll(List.of(namespaces));
+    long recoveryMillis = RECOVERY_TICKS * scenario.tickMillis();
+    excluded.forEach(name -> recoveryDeadlines.put(name, scheduler.getTime() + recoveryMillis));
+    excluded.clear();
+    excluded.addAll(List.of(namespaces));
+    recoveryDeadlines.keySet().removeAll(excluded);
+    onceExcluded.addAll(excluded);
     Map<String, String> values = new HashMap<>(scenario.settings());
     values.put("namespaces.exclude", String.join(",", namespaces));
     settings = new Settings(values);
