@@ -59,6 +59,10 @@ public final class ControlDirectory {
     return new PendingChanges(records, encodedRegion);
   }
 
+  RecordDirectory getRecords() {
+    return records;
+  }
+
   PendingRaises getPendingRaises(TableName table) {
     return new PendingRaises(records, table);
   }

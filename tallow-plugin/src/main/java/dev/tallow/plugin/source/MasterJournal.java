@@ -36,6 +36,7 @@ final class MasterJournal {
   private final MasterFence fence;
   private final RecordWriter writer;
   private final NamespaceDirectories directories;
+  private final StaleRegions staleRegions;
   private final Set<DdlIntent> intents = new HashSet<>();
   private final Map<TableName, Long> submissionDeadlines = new ConcurrentHashMap<>();
   private final Map<DdlIntent, Long> markerDeadlines = new HashMap<>();
@@ -47,6 +48,7 @@ final class MasterJournal {
 
   MasterJournal(MasterServices master) throws IOException {
     this.master = master;
+    this.staleRegions = new StaleRegions(master);
     String process = PROCESS_PREFIX + master.getServerName();
     this.fence = new MasterFence(master.getConfiguration(), master.getServerName());
     this.writer =
@@ -147,6 +149,8 @@ final class MasterJournal {
         RetentionChange.classify(previous, current, regions.size(), master.getConfiguration());
     if (change.invalidation() != null) {
       begin(intent, Kind.INVALIDATE_TABLE, Bytes.toBytes(change.invalidation()));
+      Set<String> openings = staleRegions.listOpenings(table);
+      writer.write(control -> staleRegions.addOpenings(control.getRecords(), intent, openings));
     }
     byte[] descriptor = TableDescriptorBuilder.toByteArray(current);
     boolean addsFamily =
@@ -223,7 +227,7 @@ final class MasterJournal {
   }
 
   void complete(DdlIntent intent) {
-    writer.write(control -> removeIntent(control.getJournal(), intent));
+    writer.write(control -> removeIntent(control, intent));
   }
 
   void defineNamespaces(List<NamespaceDescriptor> namespaces) {
@@ -294,9 +298,13 @@ final class MasterJournal {
               if (intent.lossUnlessCompleted()) {
                 appendRollback(files, intent);
               }
-              removeIntent(files, intent);
+              removeIntent(control, intent);
             }
           }
+          staleRegions.reportLosses(
+              control.getRecords(),
+              intents,
+              (table, cause) -> appendTableLoss(files, table, cause));
           // A successor may have acknowledged operations that follow lastNumber.
           fence.checkActive();
           String server = master.getServerName().getServerName();
@@ -326,10 +334,14 @@ final class MasterJournal {
     if (now < markerDeadlines.computeIfAbsent(intent, key -> now + MARKER_TIMEOUT_MILLIS)) {
       return true;
     }
-    byte[] cause = Bytes.toBytes("a region did not reopen after its family's limits were raised");
-    appendFile(
-        control.getJournal(), List.of(createRecord(Kind.LOSS, intent.table(), 0, List.of(cause))));
+    String cause = "a region did not reopen after its family's limits were raised";
+    appendTableLoss(control.getJournal(), intent.table(), cause);
     return false;
+  }
+
+  private void appendTableLoss(JournalFiles files, TableName table, String cause)
+      throws IOException {
+    appendFile(files, List.of(createRecord(Kind.LOSS, table, 0, List.of(Bytes.toBytes(cause)))));
   }
 
   /**
@@ -393,6 +405,7 @@ final class MasterJournal {
     JournalFiles files = control.getJournal();
     lastNumber = files.listNumbers().stream().reduce(0L, Math::max);
     files.listIntents().forEach(name -> intents.add(DdlIntent.parse(name)));
+    staleRegions.loadRecords(control.getRecords());
     ClusterFlags flags = new ClusterFlags(master.getConfiguration());
     if (hasMissingRecords(control, flags)) {
       control.recordReset();
@@ -437,8 +450,9 @@ final class MasterJournal {
     files.addIntent(intent.formatName());
   }
 
-  private void removeIntent(JournalFiles files, DdlIntent intent) throws IOException {
-    files.removeIntent(intent.formatName());
+  private void removeIntent(ControlDirectory control, DdlIntent intent) throws IOException {
+    staleRegions.completeIntent(control.getRecords(), intent);
+    control.getJournal().removeIntent(intent.formatName());
     intents.remove(intent);
     generations.remove(intent);
     markerDeadlines.remove(intent);
