@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.hadoop.hbase.KeepDeletedCells;
 import org.apache.hadoop.hbase.TableName;
@@ -205,8 +206,75 @@ final class RandomHistory {
     admin.modifyColumnFamily(name, createFamily("two", 1).build());
     recordStep("ALTER");
     earlierAnswers.keySet().removeIf(column -> column.contains("/one:"));
+    limitEarlierAnswers("two");
+    recordWrite();
+  }
+
+  /** Lowers VERSIONS under the default rules, and moves family "keep2" into MOB. */
+  void lowerLimitsAndEnableMob(Admin admin) throws IOException {
+    flush(admin);
+    modifyFamilies(
+        admin,
+        Map.of(
+            "mob", family -> family.setMaxVersions(1),
+            "delayed", family -> family.setMaxVersions(1),
+            "ttl", family -> family.setMaxVersions(1),
+            "keep2", family -> family.setMobEnabled(true).setMobThreshold(3)));
+    List.of("mob", "delayed", "ttl").forEach(this::limitEarlierAnswers);
+  }
+
+  /**
+   * Lowers VERSIONS under NEW_VERSION_BEHAVIOR, and disables MOB without a compaction. No MOB
+   * family follows that family, so every read returns its references.
+   */
+  void lowerOrderedLimitAndDisableMob(Admin admin) throws IOException {
+    flush(admin);
+    modifyFamilies(
+        admin, Map.of("ordered3", family -> family.setMaxVersions(2).setMobEnabled(false)));
+  }
+
+  private void modifyFamilies(
+      Admin admin, Map<String, UnaryOperator<ColumnFamilyDescriptorBuilder>> changes)
+      throws IOException {
+    TableDescriptor before = admin.getDescriptor(name);
+    TableDescriptorBuilder after = TableDescriptorBuilder.newBuilder(before);
+    changes.forEach(
+        (family, change) -> {
+          var builder =
+              ColumnFamilyDescriptorBuilder.newBuilder(
+                  before.getColumnFamily(Bytes.toBytes(family)));
+          after.modifyColumnFamily(change.apply(builder).build());
+        });
+    admin.modifyTable(after.build());
+    recordStep("MODIFY " + changes.keySet());
+    recordWrite();
+  }
+
+  /** Returns a backdated put for each column with one valid answer, which reveals tombstones. */
+  List<Put> createProbes(TableDescriptor table) {
+    List<Put> puts = new ArrayList<>();
+    for (int row = 0; row < ROW_COUNT; row++) {
+      for (ColumnFamilyDescriptor family : table.getColumnFamilies()) {
+        if (!family.isNewVersionBehavior()
+            && !unstableStores.contains(formatRow(row) + "/" + family.getNameAsString())) {
+          Put put = new Put(Bytes.toBytes(formatRow(row)));
+          for (String column : QUALIFIERS) {
+            long timestamp = baseTimestamp + random.nextInt(TIMESTAMP_COUNT);
+            put.addColumn(
+                family.getName(), Bytes.toBytes(column), timestamp, Bytes.toBytes("probe"));
+            trace(formatRow(row), family.getNameAsString(), "probe " + column, timestamp);
+          }
+          puts.add(put);
+        }
+      }
+    }
+    return puts;
+  }
+
+  /** Keeps the newest version of each earlier answer in {@code family}. */
+  private void limitEarlierAnswers(String family) {
     for (String column : List.copyOf(earlierAnswers.keySet())) {
-      if (column.contains("/two:")) {
+      if (column.contains("/" + family + ":")) {
         earlierAnswers.replaceValues(
             column,
             earlierAnswers.get(column).stream()
@@ -216,7 +284,6 @@ final class RandomHistory {
                 .toList());
       }
     }
-    recordWrite();
   }
 
   /** Makes every family without NEW_VERSION_BEHAVIOR keep more, or no longer keep deleted cells. */

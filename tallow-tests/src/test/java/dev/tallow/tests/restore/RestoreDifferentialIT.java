@@ -3,11 +3,13 @@ package dev.tallow.tests.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SettingsFile;
 import dev.tallow.common.config.SiteSettings;
+import dev.tallow.common.model.Event;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Site;
@@ -30,6 +32,8 @@ import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
@@ -87,6 +91,16 @@ class RestoreDifferentialIT {
       compareRestores();
       assertThat(catalog.refresh().events())
           .noneMatch(event -> event.type().toString().contains("rebaseline"));
+
+      cuts.clear();
+      runSchemaChanges(admin);
+      compareRestores();
+      cuts.clear();
+      comparePromotedCopy(admin);
+      runFailback(admin);
+      compareRestores();
+      assertThat(catalog.refresh().events())
+          .noneMatch(event -> event.type() == Event.Type.CHAIN_MISMATCH);
     }
     softly.assertAll();
   }
@@ -148,6 +162,53 @@ class RestoreDifferentialIT {
     history.compact(admin);
     history.mutate(2, 3);
     recordCut("purged");
+  }
+
+  private void runSchemaChanges(Admin admin) throws Exception {
+    history.lowerOrderedLimitAndDisableMob(admin);
+    waitUntilRestorable(System.currentTimeMillis());
+    history.mutate(1);
+    recordCut("invalidated");
+
+    history.lowerLimitsAndEnableMob(admin);
+    history.mutate(2);
+    history.flush(admin);
+    history.compact(admin);
+    history.mutate(1);
+    history.flush(admin);
+    recordCut("lowered");
+  }
+
+  /** Writes the same puts to the promoted copy and to a clone of the source's table. */
+  private void comparePromotedCopy(Admin admin) throws Exception {
+    TableName clone = TableName.valueOf("reference", "t");
+    admin.createNamespace(NamespaceDescriptor.create("reference").build());
+    admin.snapshot("reference", TABLE);
+    admin.cloneSnapshot("reference", clone);
+    FIXTURE.runJson("standby", "promote", TENANT);
+    List<Put> probes = history.createProbes(admin.getDescriptor(TABLE));
+    try (Table expected = FIXTURE.getConnection(Site.SOURCE).getTable(clone);
+        Table promoted = FIXTURE.getConnection(Site.REMOTE).getTable(TABLE)) {
+      expected.put(probes);
+      promoted.put(probes);
+    }
+    Cut cut = new Cut("promoted", 0, scanTable(Site.SOURCE, clone), history.getEarlierAnswers());
+    compare("promoted copy", cut, scanTable(Site.REMOTE, TABLE));
+  }
+
+  private void runFailback(Admin admin) throws Exception {
+    try (Admin remote = FIXTURE.getConnection(Site.REMOTE).getAdmin()) {
+      remote.flush(TABLE);
+    }
+    Cut frozen = new Cut("frozen", 0, scanTable(Site.REMOTE, TABLE), ImmutableSetMultimap.of());
+    FIXTURE.runJson("standby", "failback", TENANT, "--timeout", "4m");
+    compare("source", frozen, scanTable(Site.SOURCE, TABLE));
+
+    history.mutate(2);
+    history.flush(admin);
+    history.compact(admin);
+    history.mutate(2);
+    recordCut("failed_back");
   }
 
   /** Scans the quiescent source, and compares the standby once it has reached that time. */
