@@ -35,6 +35,8 @@ import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.TableNotFoundException;
 import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.RegionLocator;
@@ -306,11 +308,22 @@ final class HBaseReplica implements StandbyReplica {
     return HBaseRestoreTarget.canCloneFiles(qualify(table));
   }
 
-  /** A clone of a split parent can lose its files, so the regions stay as they are. */
+  /**
+   * A clone of a split parent can lose its files, so the regions stay as they are. HBase's MOB
+   * cleaner archives a clone's links, so the values stay in the store files.
+   */
   @Override
   public void createStagingTable(TableSchema schema, List<byte[]> splitKeys) throws IOException {
     TableDescriptorBuilder table =
         TableDescriptorBuilder.newBuilder(SchemaConverter.toHBase(schema, qualify(schema.name())));
+    for (ColumnFamilyDescriptor family : table.build().getColumnFamilies()) {
+      if (family.isMobEnabled()) {
+        table.modifyColumnFamily(
+            ColumnFamilyDescriptorBuilder.newBuilder(family)
+                .setMobThreshold(Long.MAX_VALUE)
+                .build());
+      }
+    }
     createTable(
         SchemaConverter.fromHBase(table.setSplitEnabled(false).setMergeEnabled(false).build()),
         splitKeys);

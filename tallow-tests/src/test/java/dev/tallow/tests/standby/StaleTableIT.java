@@ -328,6 +328,11 @@ class StaleTableIT implements PromotionCases {
   }
 
   @Test
+  void replacedTableLinksToNoMobFile() throws Exception {
+    StagedMobCase.checkCloneHasNoMobLink(createTenant("staged_mob"), cluster, openSite());
+  }
+
+  @Test
   void stripeEngineIsSuspendedUntilThePromotion() throws Exception {
     ScriptedTenant tenant = createTenant("striped");
     String key = StoreEngine.STORE_ENGINE_CLASS_KEY;
