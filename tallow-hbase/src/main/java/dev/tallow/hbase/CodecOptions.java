@@ -9,6 +9,8 @@ import org.apache.hadoop.hbase.regionserver.StoreUtils;
 
 /** The attributes that decompression needs and an HFile lacks, such as a ZSTD dictionary's path. */
 public final class CodecOptions {
+  public static final String DICTIONARY_KEY = "hbase.io.compress.zstd.dictionary";
+
   private static final String PREFIX = "hbase.io.compress.";
 
   private CodecOptions() {}

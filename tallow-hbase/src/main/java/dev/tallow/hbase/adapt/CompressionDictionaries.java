@@ -1,5 +1,6 @@
 package dev.tallow.hbase.adapt;
 
+import dev.tallow.hbase.CodecOptions;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
@@ -14,23 +15,22 @@ import org.apache.hadoop.security.AccessControlException;
 
 /** A flush that cannot load its family's ZSTD dictionary aborts the RegionServer. */
 final class CompressionDictionaries {
-  static final String KEY = "hbase.io.compress.zstd.dictionary";
-
   private CompressionDictionaries() {}
 
   /** {@code isInUse} decides for a path that only a RegionServer can resolve. */
   static void suspendMissingFiles(
       TableAttributes table, Configuration site, Predicate<String> isInUse) throws IOException {
     for (Attributes map : table.listAllMaps()) {
-      String path = map.findValue(KEY);
+      String path = map.findValue(CodecOptions.DICTIONARY_KEY);
       if (path != null && !probeFile(site, path).orElseGet(() -> isInUse.test(path))) {
-        map.suspendKey(KEY);
+        map.suspendKey(CodecOptions.DICTIONARY_KEY);
       }
     }
   }
 
   static boolean usesDictionary(TableAttributes table, String path) {
-    return table.listAllMaps().stream().anyMatch(map -> path.equals(map.findValue(KEY)));
+    return table.listAllMaps().stream()
+        .anyMatch(map -> path.equals(map.findValue(CodecOptions.DICTIONARY_KEY)));
   }
 
   /** Returns whether {@code path} is a file, or empty if the site's file systems cannot tell. */

@@ -5,6 +5,7 @@ import dev.tallow.common.link.ReturnBudget;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.hbase.CellConverter;
+import dev.tallow.hbase.CodecOptions;
 import dev.tallow.hbase.store.HdfsClients;
 import java.io.Closeable;
 import java.io.IOException;
@@ -116,6 +117,8 @@ final class HFileSetWriter implements Closeable {
     Configuration storeConfiguration = new Configuration(false);
     StoreUtils.createStoreConfiguration(configuration, table, family)
         .forEach(entry -> storeConfiguration.set(entry.getKey(), entry.getValue()));
+    // HBase's load tool reads the file without the dictionary, and a store with one reads it too.
+    storeConfiguration.unset(CodecOptions.DICTIONARY_KEY);
     HFileContext context =
         new HFileContextBuilder()
             .withTableName(table.getTableName().getName())

@@ -1,13 +1,18 @@
 package dev.tallow.hbase.restore;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.github.luben.zstd.ZstdDictTrainer;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
+import dev.tallow.hbase.CodecOptions;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.util.EnumSet;
+import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FSDataOutputStream;
@@ -18,6 +23,8 @@ import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.io.compress.Compression;
+import org.apache.hadoop.hbase.io.hfile.HFile;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.util.Progressable;
 import org.junit.jupiter.api.Test;
@@ -58,6 +65,36 @@ class HFileSetWriterTest {
   @Test
   void writeFailureIsReportedWhenCloseThrowsTheSameException() {
     assertThatIOException().isThrownBy(this::writeRows).withMessage("no space left on device");
+  }
+
+  @Test
+  void fileOfAFamilyWithADictionaryOpensWithTheSiteConfiguration() throws IOException {
+    ZstdDictTrainer trainer = new ZstdDictTrainer(1 << 20, 1024);
+    IntStream.range(0, 2000).forEach(index -> trainer.addSample(Bytes.toBytes("the row " + index)));
+    File dictionary = new File(directory, "dictionary");
+    Files.write(dictionary.toPath(), trainer.trainSamples());
+    TableDescriptor table =
+        TableDescriptorBuilder.newBuilder(TABLE)
+            .modifyColumnFamily(
+                ColumnFamilyDescriptorBuilder.newBuilder(FAMILY)
+                    .setCompressionType(Compression.Algorithm.ZSTD)
+                    .setConfiguration(CodecOptions.DICTIONARY_KEY, dictionary.getPath())
+                    .build())
+            .build();
+    Configuration site = new Configuration();
+    site.set("hbase.io.compress.zstd.codec", "org.apache.hadoop.hbase.io.compress.zstd.ZstdCodec");
+    Compression.Algorithm.ZSTD.reload(site);
+    HFileSetWriter writer =
+        new HFileSetWriter(
+            site, new Path(directory.toURI()), table, new byte[][] {Cell.EMPTY}, Cell.EMPTY, null);
+    try (writer) {
+      writer.append(new Cell(FAMILY, FAMILY, FAMILY, 1, CellType.PUT, FAMILY, Cell.EMPTY, 1, 1));
+    }
+    Path file = writer.getFiles().get(FAMILY).get(0);
+
+    try (HFile.Reader reader = HFile.createReader(file.getFileSystem(site), file, site)) {
+      assertThat(reader.getFirstRowKey()).contains(FAMILY);
+    }
   }
 
   private void writeRows() throws IOException {
