@@ -11,8 +11,8 @@ snapshot, bulk loads and raised limits from the table's current descriptor, and 
 
 **Cost.** One read of the table's descriptor for each bulk load and raised store.
 
-**Not covered.** By reading: if the table or family is dropped before an agent reads its bulk load, the dictionary's
-path is unknown. The plugin's check of a loaded file's family (`LoadedFamilies`) cannot open such a file, and logs a
+**Not covered.** [A drop before an agent reads the load](bug-dictionary-load-then-drop.md) is a gap in that table.
+The plugin's check of a loaded file's family (`LoadedFamilies`) cannot open such a file, and logs a
 warning. HBase 2.6.4's `DictionaryCache` loads a process's first dictionary for every path, in an agent as in a
 RegionServer.
 

@@ -1,5 +1,7 @@
 package dev.tallow.hbase.snapshot;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import com.google.common.base.Throwables;
 import dev.tallow.common.store.CorruptObjectException;
 import java.io.IOException;
@@ -40,6 +42,14 @@ final class ScanFailures {
             frame ->
                 frame.getClassName().equals(FixedFileTrailer.class.getName())
                     && frame.getMethodName().equals("readFromStream"))) {
+      throwIfCorrupt(file, failure);
+    }
+  }
+
+  /** No retry reads a file that was compressed with another dictionary than the configured one. */
+  static void throwIfDictionaryDiffers(Path file, Exception failure) throws IOException {
+    if (Throwables.getRootCause(failure) instanceof ZstdException cause
+        && cause.getErrorCode() == Zstd.errDictionaryWrong()) {
       throwIfCorrupt(file, failure);
     }
   }

@@ -255,6 +255,10 @@ final class SnapshotFiles {
       file.initReader();
     } catch (CorruptHFileException e) {
       ScanFailures.throwIfTrailerIsCorrupt(file.getPath(), e);
+      if (schema == null) {
+        // These options are the table's current ones, which a drop or an alter can have changed.
+        ScanFailures.throwIfDictionaryDiffers(file.getPath(), e);
+      }
       throw e;
     }
     return file;

@@ -1,9 +1,11 @@
 package dev.tallow.hbase.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.ZstdDictTrainer;
 import com.google.common.io.Closer;
+import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.tests.plugin.LocalFiles;
 import dev.tallow.tests.plugin.LocalRegions;
 import java.io.File;
@@ -11,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.KeyValue;
@@ -84,7 +87,7 @@ class RegionCursorTest {
   }
 
   @Test
-  void fileWithAZstdDictionaryIsReadByFullsAndBulkLoads() throws IOException {
+  void fileWithAZstdDictionaryIsReadByFullsAndBulkLoads() throws Exception {
     ZstdDictTrainer trainer = new ZstdDictTrainer(1 << 20, 1024);
     for (int index = 0; index < 2000; index++) {
       trainer.addSample(Bytes.toBytes("the value of the row with the index " + index));
@@ -109,15 +112,21 @@ class RegionCursorTest {
         "f/" + region.getStore(FAMILY).getStorefiles().iterator().next().getPath().getName();
 
     assertThat(readSnapshot()).containsExactly("f/f:f/1=f");
-    assertThat(
+    Callable<List<String>> readLoad =
+        () ->
             LocalFiles.readPuts(
                 LoadedCells.openCursor(
                     site,
                     region.getFilesystem(),
                     region.getRegionInfo().getTable(),
                     region.getRegionInfo().getEncodedName(),
-                    List.of(path))))
-        .containsExactly("f/f:f/1=f");
+                    List.of(path)));
+    assertThat(readLoad.call()).containsExactly("f/f:f/1=f");
+
+    // After a drop, no retry can find the dictionary.
+    Path tableDirectory = region.getRegionFileSystem().getTableDir();
+    region.getFilesystem().delete(new Path(tableDirectory, ".tabledesc"), true);
+    assertThatThrownBy(readLoad::call).isInstanceOf(CorruptObjectException.class);
   }
 
   private Pair<byte[], String> writeFile(String name, List<KeyValue> cells) throws IOException {
