@@ -42,6 +42,13 @@ public sealed interface Operation {
   /** The namespace was dropped. Nothing follows under the same {@link TenantId}. */
   record DropNamespace() implements Operation {}
 
+  /**
+   * A master became active at {@code startTime}, which changes nothing. The commit time directly
+   * follows what capture had read from its predecessor. So a log that passes that commit time
+   * without this operation comes from a history of the source that a rollback has discarded.
+   */
+  record StartMaster(long startTime) implements Operation {}
+
   /** The table now exists and is empty. */
   record CreateTable(TableSchema schema, List<byte[]> splitKeys) implements Operation {}
 

@@ -84,6 +84,12 @@ public record Segment(
         .anyMatch(timed -> timed.operation() instanceof Operation.DropNamespace);
   }
 
+  public List<TimedOperation> listMasterStarts() {
+    return operations.stream()
+        .filter(timed -> timed.operation() instanceof Operation.StartMaster)
+        .toList();
+  }
+
   /** Returns the part of this segment after {@code time}, which must precede {@link #to}. */
   public Segment trimTo(long time) {
     if (time <= from) {

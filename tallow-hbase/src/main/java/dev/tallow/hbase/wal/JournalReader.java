@@ -162,6 +162,8 @@ final class JournalReader {
     return switch (record.kind()) {
       case DEFINE_NAMESPACE ->
           List.of(new Operation.DefineNamespace(readSettings(record, number, end)));
+      case START_MASTER ->
+          List.of(new Operation.StartMaster(Bytes.toLong(record.arguments().get(0))));
       case DROP_NAMESPACE -> List.of(new Operation.DropNamespace());
       case CREATE_TABLE -> List.of(convertCreation(record));
       case ALTER_TABLE, RAISE_LIMITS -> List.of(convertSchema(record, Operation.AlterTable::new));

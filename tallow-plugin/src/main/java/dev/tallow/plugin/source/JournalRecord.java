@@ -4,6 +4,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.List;
+import org.apache.hadoop.hbase.util.Bytes;
 
 /**
  * One operation in the master's journal.
@@ -22,6 +23,8 @@ public record JournalRecord(
     /** Arguments: each property's key and value. */
     DEFINE_NAMESPACE,
     DROP_NAMESPACE,
+    /** Arguments: the time of the start. The record's own time is zero. */
+    START_MASTER,
     /** Arguments: the table descriptor, then the split keys. */
     CREATE_TABLE,
     /**
@@ -45,6 +48,15 @@ public record JournalRecord(
      * Arguments: the cause; optionally the generations that rolled back, which are then no loss.
      */
     LOSS
+  }
+
+  /**
+   * Returns a master's first record for {@code tenant}. Capture raises its time to just after the
+   * predecessor's last sample, where a log from before a rollback of HDFS lacks it.
+   */
+  static JournalRecord createMasterStart(String tenant) {
+    byte[] startTime = Bytes.toBytes(System.currentTimeMillis());
+    return new JournalRecord(Kind.START_MASTER, tenant, "", 0, 0, List.of(startTime));
   }
 
   void write(DataOutputStream output) throws IOException {

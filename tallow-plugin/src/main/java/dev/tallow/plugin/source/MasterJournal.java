@@ -410,6 +410,9 @@ final class MasterJournal {
     if (hasMissingRecords(control, flags)) {
       control.recordReset();
       repairJournal(control);
+    } else if (lastNumber > 0) {
+      appendFile(
+          files, files.listNamespaces().stream().map(JournalRecord::createMasterStart).toList());
     }
     boolean hasPredecessor =
         flags.listWriters().stream()

@@ -18,6 +18,7 @@ final class ReceivedLog {
           update, tenant, sourceReleasedTo, segments.isEmpty() ? null : segments.get(0).gap());
     }
     for (Segment segment : segments) {
+      SourceRollback.maybeAppendGap(update, segment);
       if (segment.gap() != null) {
         // Cuts in the idle range were reported restorable, so the gap starts after it.
         update.appendIdleRange();

@@ -67,7 +67,7 @@ final class TenantHistory {
       update(uncover.table(), time, table -> table.discardHiddenCells(time, uncover));
     } else if (operation instanceof Operation.InvalidateTable invalidate) {
       update(invalidate.table(), time, table -> table.invalidate(invalidate.cause()));
-    } else {
+    } else if (!(operation instanceof Operation.StartMaster)) {
       throw new IllegalArgumentException("operation " + operation + " has no effect defined");
     }
   }

@@ -110,7 +110,7 @@ public final class LogReceiver {
               .toList();
       if (parts.size() == segment.parts().size()) {
         segments.add(segment.withParts(parts));
-      } else if (segment.to() > knownLogEnd) {
+      } else if (segment.to() > knownLogEnd || !segment.listMasterStarts().isEmpty()) {
         partsMissing = true;
         break;
       }

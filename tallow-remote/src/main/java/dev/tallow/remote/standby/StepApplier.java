@@ -114,7 +114,7 @@ final class StepApplier {
     } else if (operation instanceof Operation.DropTable drop) {
       replica.dropTable(drop.table());
       tables.remove(drop.table());
-    } else if (!Step.changesOneStore(operation)) {
+    } else if (!Step.changesOneStore(operation) && !(operation instanceof Operation.StartMaster)) {
       throw new IllegalArgumentException("operation " + operation + " cannot be part of a step");
     }
   }

@@ -13,6 +13,7 @@ import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.model.TimedOperation;
 import dev.tallow.common.store.Checksums;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.IoFutures;
@@ -275,7 +276,7 @@ final class TenantShipper {
     return IoFutures.call(
         () -> {
           if (receipt.logEnd() >= shipment.segments().get(0).to()) {
-            spool.release(shipment.tenant(), receipt.logEnd());
+            spool.release(shipment.tenant(), findReleaseTime(shipment, receipt));
           } else if (!receipt.partsMissing()) {
             throw new IOException(
                 "the remote site did not accept the log after %d; its log ends at %d"
@@ -288,6 +289,25 @@ final class TenantShipper {
           return receipt;
         },
         executor);
+  }
+
+  /**
+   * The remote log may extend beyond {@code shipment}. A master's start in that range stays queued
+   * until a server has examined it, because it reveals a rollback of the source.
+   */
+  private long findReleaseTime(Shipment shipment, Shipment.Receipt receipt) throws IOException {
+    List<TimedOperation> examinedStarts =
+        receipt.partsMissing()
+            ? List.of()
+            : shipment.segments().stream()
+                .flatMap(segment -> segment.listMasterStarts().stream())
+                .toList();
+    SpoolState current = spool.getState();
+    return current.queue().stream()
+        .map(SpoolState.Queued::segment)
+        .filter(segment -> !examinedStarts.containsAll(segment.listMasterStarts()))
+        .mapToLong(Segment::from)
+        .reduce(Math.min(receipt.logEnd(), current.sealedTo()), Math::min);
   }
 
   private synchronized void recordEnd(

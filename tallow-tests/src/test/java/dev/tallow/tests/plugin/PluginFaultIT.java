@@ -383,6 +383,10 @@ class PluginFaultIT {
     assertThat(rig.probe.listOperations("failover"))
         .containsOnlyOnce(new Operation.SetTableEnabled("t", false));
     assertThat(rig.probe.listGaps("failover")).isEmpty();
+    assertThat(rig.probe.listEntries("failover", WalEntry.Change.class))
+        .filteredOn(entry -> entry.writeTime() == 0)
+        .map(entry -> ((WalEntry.Change) entry.payload()).operation())
+        .hasExactlyElementsOfTypes(Operation.StartMaster.class);
   }
 
   @Test

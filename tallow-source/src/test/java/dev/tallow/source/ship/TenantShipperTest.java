@@ -1,0 +1,91 @@
+package dev.tallow.source.ship;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.link.LogTransport;
+import dev.tallow.common.link.Priorities;
+import dev.tallow.common.link.Shipment;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.model.TimedOperation;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.source.spool.CappedSpool;
+import dev.tallow.source.spool.SpoolState;
+import dev.tallow.source.spool.TenantSpool;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TenantShipperTest {
+  private final InstantSource clock = InstantSource.fixed(Instant.ofEpochMilli(1_000_000));
+  private final Supplier<Settings> settings =
+      () -> new Settings(Map.of("link.bandwidth", "8Mbps", "log.cap", "1GB"));
+  private final List<CompletableFuture<Shipment.Receipt>> receipts = new ArrayList<>();
+
+  private final class ManualTransport implements LogTransport {
+    @Override
+    public boolean isUp() {
+      return true;
+    }
+
+    @Override
+    public CompletableFuture<Shipment.Receipt> sendShipment(Shipment shipment, byte[] payload) {
+      CompletableFuture<Shipment.Receipt> receipt = new CompletableFuture<>();
+      receipts.add(receipt);
+      return receipt;
+    }
+
+    @Override
+    public CompletableFuture<?> sendIdleRanges(Map<TenantId, Segment> ranges) {
+      return CompletableFuture.completedFuture(null);
+    }
+  }
+
+  @Test
+  void masterStartWithinTheRemoteLogStaysQueuedUntilAServerHasExaminedIt(@TempDir Path directory)
+      throws IOException {
+    TenantSpool queue =
+        new CappedSpool(Storages.open(new FileObjectStore(directory)), settings, clock).open("a");
+    queue.register();
+    queue.append(createSegment(0, 10, new Operation.DropTable("t")));
+    TenantShipper shipper =
+        new TenantShipper(
+            "a",
+            queue,
+            new ManualTransport(),
+            new Priorities(settings, clock),
+            clock,
+            Runnable::run,
+            () -> {});
+    shipper.updateState();
+    shipper.startShipment(true);
+    Segment restart = createSegment(10, 20, new Operation.StartMaster(90));
+    queue.append(restart);
+
+    receipts.get(0).complete(new Shipment.Receipt(50, false));
+    assertThat(queue.refresh().queue()).map(SpoolState.Queued::segment).containsExactly(restart);
+
+    shipper.startShipment(true);
+    receipts.get(1).complete(new Shipment.Receipt(50, true));
+    assertThat(queue.refresh().queue()).map(SpoolState.Queued::segment).containsExactly(restart);
+
+    shipper.startShipment(true);
+    receipts.get(2).complete(new Shipment.Receipt(51, false));
+    assertThat(queue.refresh().queue()).isEmpty();
+  }
+
+  private static Segment createSegment(long from, long to, Operation operation) {
+    return new Segment(from, to, List.of(), List.of(new TimedOperation(from + 1, operation)), null);
+  }
+}
