@@ -19,6 +19,6 @@ master. An alter that reopens its regions costs one more record and no further g
 **Not covered.** A region that is opening during the alter is not recorded. Splits, merges, crashes and a change of
 master were not run.
 
-**Test.** `StaleRegionIT.regionThatReopensLongAfterAnInvalidatingAlterIsALossOfItsTable`.
+**Test.** `StaleRegionIT.regionThatReopensLongAfterAnInvalidatingAlterIsALossOfItsTable`. It failed without the fix.
 
 **The tester's script.** Its steps passed once after the fix, on a cluster shared with three other cases.
