@@ -56,7 +56,7 @@ final class ServerRegistry {
    * as of that listing.
    */
   boolean isLive(String server) throws IOException {
-    return unsampledServers.remove(server) || cluster.wals().isLive(server);
+    return unsampledServers.remove(server) || cluster.isLive(server);
   }
 
   private void refreshMembership() throws IOException {
@@ -68,8 +68,14 @@ final class ServerRegistry {
     cluster.flags().listWriters().stream()
         .filter(ServerName::isFullServerName)
         .forEach(servers::add);
+    Set<String> live = new TreeSet<>();
+    for (String server : directories.live()) {
+      if (!cluster.wasFenced(server)) {
+        live.add(server);
+      }
+    }
     knownServers = servers;
-    liveServers = directories.live();
+    liveServers = live;
   }
 
   /** Records the archived WALs of servers that did not record them. */

@@ -11,6 +11,7 @@ import dev.tallow.plugin.source.ServerRecords;
 import dev.tallow.plugin.source.SpoolContinuity;
 import dev.tallow.plugin.source.StoreMarker;
 import dev.tallow.plugin.source.WalFileName;
+import dev.tallow.plugin.source.WalLinks;
 import dev.tallow.source.capture.WalSource.Loss;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -55,6 +56,21 @@ record SourceCluster(
 
   Set<String> listTenants() throws IOException {
     return namespaces.listNamespaces();
+  }
+
+  /** Whether the master has not fenced the server. */
+  boolean isLive(String server) throws IOException {
+    return wals.hasDirectory(server) && !wasFenced(server);
+  }
+
+  /**
+   * A server that resumes after its fencing creates its directory again if it starts another WAL,
+   * as for hbase:meta or with the multiwal provider. It cannot acknowledge writes any more.
+   */
+  boolean wasFenced(String server) throws IOException {
+    return wals.hasSplittingDirectory(server)
+        || flags.getWalLinks(server).listMarkers().lengths().stream()
+            .anyMatch(length -> length.kind() == WalLinks.LengthKind.RECOVERED);
   }
 
   /** Without complete presence records, the answer is every tenant. */

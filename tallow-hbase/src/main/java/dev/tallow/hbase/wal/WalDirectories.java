@@ -70,9 +70,13 @@ final class WalDirectories implements Closeable {
     return fileSystem.getFileStatus(live).getModificationTime();
   }
 
-  /** Whether the master has not yet fenced the server by renaming its directory. */
-  boolean isLive(String server) throws IOException {
+  /** The master fences a server by renaming this directory. */
+  boolean hasDirectory(String server) throws IOException {
     return fileSystem.exists(new Path(live, server));
+  }
+
+  boolean hasSplittingDirectory(String server) throws IOException {
+    return hasDirectory(server + SPLITTING_SUFFIX);
   }
 
   /**
@@ -159,7 +163,7 @@ final class WalDirectories implements Closeable {
    * RegionServer, for example, archives a WAL that it could not close.
    */
   void recoverAbandonedFile(WalFileName file) throws IOException {
-    if (!isLive(file.server()) && !isSplitting(file.server())) {
+    if (!isSplitting(file.server())) {
       applyToFile(
           file,
           (system, path) ->

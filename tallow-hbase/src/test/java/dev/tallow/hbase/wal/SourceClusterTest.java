@@ -52,6 +52,24 @@ class SourceClusterTest {
         .hasMessageContainingAll("def is missing", "older copy");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'.tallow/wals/host,1,2/SYNCED=host%2C1%2C2.3=9',true",
+    "'.tallow/wals/host,1,2/RECOVERED=host%2C1%2C2.3=9',false",
+    "'WALs/host,1,2-splitting/host%2C1%2C2.3',false"
+  })
+  void fencedServerStaysDeadAlthoughItCreatesItsDirectoryAgain(String marker, boolean expectedLive)
+      throws IOException {
+    createMarker(marker);
+    createMarker("WALs/host,1,2/host%2C1%2C2.regiongroup-1.4");
+    ServerRegistry registry = new ServerRegistry(cluster);
+
+    assertThat(registry.listServers()).containsExactly("host,1,2");
+    // Only the first call answers from the listing.
+    assertThat(List.of(registry.isLive("host,1,2"), registry.isLive("host,1,2")))
+        .containsOnly(expectedLive);
+  }
+
   private void createMarker(String name) throws IOException {
     Path marker = directory.resolve(name);
     Files.createDirectories(marker.getParent());
