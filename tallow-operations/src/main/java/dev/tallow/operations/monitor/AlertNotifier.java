@@ -28,6 +28,11 @@ public final class AlertNotifier {
   /** A webhook that is configured later is not sent the losses from before this. */
   private static final Duration INITIAL_LOOKBACK = Duration.ofHours(1);
 
+  /** A time further ahead is from a wrong clock. */
+  private static final Duration MAX_CLOCK_LEAD = Duration.ofMinutes(1);
+
+  private static final String TIME_SEPARATOR = "#";
+
   private final AlertSource source;
   private final Sink sink;
   private final Supplier<Settings> settings;
@@ -49,7 +54,8 @@ public final class AlertNotifier {
   /**
    * What the receiver has acknowledged. As a change, it replaces the state.
    *
-   * @param lossTimes the time of the newest delivered event, by type and tenant
+   * @param lossTimes the time of the newest delivered event, by type and tenant. An event from a
+   *     clock that was ahead has an entry of its own.
    * @param firing the conditions that fire once {@code pending} is delivered
    * @param pending not acknowledged yet, oldest first; absent before format 4
    */
@@ -60,6 +66,29 @@ public final class AlertNotifier {
 
     public Delivered {
       pending = Objects.requireNonNullElse(pending, List.of());
+    }
+
+    boolean hasDelivered(Event event) {
+      return event.time() <= lossTimes.getOrDefault(getKey(event), since)
+          || lossTimes.containsKey(getKey(event) + TIME_SEPARATOR + event.time());
+    }
+
+    /**
+     * Replaces each bound that lies ahead of {@code now}, which would hide later losses. Losses
+     * within {@link #INITIAL_LOOKBACK} may then be delivered again.
+     */
+    Delivered withoutFutureBounds(long now) {
+      long limit = now + MAX_CLOCK_LEAD.toMillis();
+      long bound = now - INITIAL_LOOKBACK.toMillis();
+      Map<String, Long> times = new TreeMap<>(lossTimes);
+      lossTimes.forEach(
+          (key, time) -> {
+            if (time > limit && !key.contains(TIME_SEPARATOR)) {
+              times.put(key + TIME_SEPARATOR + time, time);
+              times.put(key, bound);
+            }
+          });
+      return new Delivered(since == 0 || since > now ? bound : since, firing, times, pending);
     }
 
     Delivered addTransition(Transition transition) {
@@ -100,12 +129,12 @@ public final class AlertNotifier {
   }
 
   public void runOnce() throws IOException, InterruptedException {
-    long since = clock.millis() - INITIAL_LOOKBACK.toMillis();
+    long now = clock.millis();
     log.commit(
-        state ->
-            state.since() == 0
-                ? List.of(new Delivered(since, Set.of(), Map.of(), List.of()))
-                : List.of());
+        state -> {
+          Delivered corrected = state.withoutFutureBounds(now);
+          return corrected.equals(state) ? List.of() : List.of(corrected);
+        });
     rejections.clear();
     try {
       deliverLosses();
@@ -122,10 +151,7 @@ public final class AlertNotifier {
     Delivered delivered = log.getCached().state();
     Map<Event.Type, List<Event>> eventsByType =
         source.listLosses().stream()
-            .filter(
-                event ->
-                    event.time()
-                        > delivered.lossTimes().getOrDefault(getKey(event), delivered.since()))
+            .filter(event -> !delivered.hasDelivered(event))
             .collect(Collectors.groupingBy(Event::type, TreeMap::new, Collectors.toList()));
     for (List<Event> events : eventsByType.values()) {
       List<String> tenants =
@@ -140,10 +166,14 @@ public final class AlertNotifier {
       if (!tryDeliver(first.type().toString(), Alert.State.FIRING, tenants, text)) {
         continue;
       }
+      long limit = clock.millis() + MAX_CLOCK_LEAD.toMillis();
       log.commit(
           state -> {
             Map<String, Long> times = new TreeMap<>(state.lossTimes());
-            events.forEach(event -> times.merge(getKey(event), event.time(), Math::max));
+            for (Event event : events) {
+              String suffix = event.time() > limit ? TIME_SEPARATOR + event.time() : "";
+              times.merge(getKey(event) + suffix, event.time(), Math::max);
+            }
             return List.of(new Delivered(state.since(), state.firing(), times, state.pending()));
           });
     }

@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class HistoryRecorder {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryRecorder.class);
   private static final long PERIOD_MILLIS = Duration.ofHours(1).toMillis();
+  private static final long MAX_CLOCK_ERROR_MILLIS = Duration.ofMinutes(5).toMillis();
 
   private final HistoryStore store;
   private final SiteReader<RemoteReport> reader;
@@ -47,7 +48,12 @@ public final class HistoryRecorder {
     HistoryPeriod previous =
         latest != null && now - latest.to() <= 2 * intervalMillis ? latest : readLatest();
     if (previous != null && now <= previous.to()) {
-      return;
+      if (previous.to() - now < MAX_CLOCK_ERROR_MILLIS || !confirmsTime(report, now)) {
+        return;
+      }
+      // A clock was ahead. The period that starts now ends the one that it extended.
+      store.deletePeriodsAfter(now);
+      previous = null;
     }
     Map<String, HistoryPeriod.Point> sample = buildSample(report, previous);
     HistoryPeriod period;
@@ -64,6 +70,13 @@ public final class HistoryRecorder {
       store.deleteObsolete(
           now - settings.get().get(MonitoringSettings.HISTORY_RETENTION).toMillis());
     }
+  }
+
+  /** Whether the newest recovery point, which is from the source's clock, is near {@code now}. */
+  private static boolean confirmsTime(RemoteReport report, long now) {
+    long newest =
+        report.tenants().stream().mapToLong(RemoteTenant::getRecoveryPoint).max().orElse(0);
+    return Math.abs(newest - now) < MAX_CLOCK_ERROR_MILLIS;
   }
 
   private @Nullable HistoryPeriod readLatest() throws IOException {

@@ -62,6 +62,15 @@ public record HistoryStore(Storage storage) {
     }
   }
 
+  /** Deletes the periods that start after {@code time}. */
+  void deletePeriodsAfter(long time) throws IOException {
+    for (HistoryPeriod.Span span : listSpans()) {
+      if (span.from() > time) {
+        storage.objects().delete(formatName(span.from(), span.to()));
+      }
+    }
+  }
+
   private List<HistoryPeriod.Span> listSpans() throws IOException {
     return storage.objects().list(DIRECTORY).stream()
         .map(entry -> NAME_FORMAT.matcher(entry.name()))

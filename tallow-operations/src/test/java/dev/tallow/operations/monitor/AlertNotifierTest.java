@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AlertNotifierTest {
   @TempDir Path directory;
@@ -101,6 +103,27 @@ class AlertNotifierTest {
     assertThat(alerts)
         .extracting(Alert::alert)
         .containsExactly("drill_failed", "source_silent", "corruption");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lossFromAClockThatWasAheadHidesNoLaterLoss(boolean sharesClock) throws Exception {
+    long leadMillis = Duration.ofHours(12).toMillis();
+    AlertNotifier notifier = newNotifier();
+    site.events.add(Event.of(now + leadMillis, Event.Type.CORRUPTION, "acme", "first"));
+    now += sharesClock ? leadMillis : 0;
+    notifier.runOnce();
+    now -= sharesClock ? leadMillis : 0;
+
+    site.events.add(Event.of(now, Event.Type.CORRUPTION, "acme", "second"));
+    site.events.add(Event.of(now, Event.Type.CORRUPTION, "other", "third"));
+    runForSeconds(notifier, 30);
+    now += leadMillis;
+    runForSeconds(notifier, 30);
+
+    assertThat(alerts)
+        .extracting(Alert::tenants)
+        .containsExactly(List.of("acme"), List.of("acme", "other"));
   }
 
   private AlertNotifier newNotifier() throws IOException {

@@ -98,6 +98,35 @@ class ComplianceReportTest {
     assertThat(store.storage().objects().list("monitoring/history")).hasSize(48);
   }
 
+  @Test
+  void sampleFromAClockThatWasAheadInventsNoMissAndHidesNoLaterSample() throws Exception {
+    HistoryRecorder recorder = newRecorder();
+    recordCurrentSamples(recorder, 10);
+    now += 12 * HOUR;
+    recorder.runOnce();
+    now += MINUTE;
+    recorder.runOnce();
+    now -= 12 * HOUR;
+    recordCurrentSamples(recorder, 90);
+    recordCurrentSamples(newRecorder(), 90);
+
+    ComplianceReport.Tenant tenant = computeTenant(START, now);
+    assertThat(tenant.misses()).isEmpty();
+    assertThat(tenant.observedSeconds()).isEqualTo((now - START - MINUTE) / 1000.0);
+  }
+
+  @Test
+  void clockThatIsBehindTheRecoveryPointsRecordsNothing() throws Exception {
+    HistoryRecorder recorder = newRecorder();
+    recordCurrentSamples(recorder, 90);
+    Map<Long, Long> periods = store.listPeriods();
+
+    now -= HOUR;
+    recorder.runOnce();
+
+    assertThat(store.listPeriods()).isEqualTo(periods);
+  }
+
   private HistoryRecorder newRecorder() {
     return new HistoryRecorder(store, site, () -> SETTINGS, () -> Instant.ofEpochMilli(now));
   }
