@@ -82,6 +82,13 @@ public final class LogReceiver {
 
   public Shipment.Receipt receiveShipment(Shipment shipment, byte[] payload) throws IOException {
     if (catalog.isErased(shipment.tenant())) {
+      for (Segment segment : shipment.segments()) {
+        // A first drop precedes the ids of all successors.
+        if (segment.dropsNamespace()) {
+          Segment gap = Segment.ofGap(segment.from(), segment.to(), REPEATED_DROP);
+          appendToSuccessors(shipment.tenant(), gap, segment.to());
+        }
+      }
       // The receipt lets the agent delete its copy.
       return new Shipment.Receipt(
           shipment.segments().stream().mapToLong(Segment::to).max().orElse(0), false);
@@ -120,7 +127,10 @@ public final class LogReceiver {
       // An older copy of the spool ends the tenant a second time: with a gap and a later drop.
       for (Segment segment : segments) {
         if (segment.dropsNamespace() && segment.to() > logEnd) {
-          appendToSuccessors(shipment.tenant(), Segment.ofGap(logEnd, segment.to(), REPEATED_DROP));
+          appendToSuccessors(
+              shipment.tenant(),
+              Segment.ofGap(logEnd, segment.to(), REPEATED_DROP),
+              Long.MAX_VALUE);
         }
       }
       logEnd =
@@ -132,11 +142,16 @@ public final class LogReceiver {
     return new Shipment.Receipt(logEnd, partsMissing);
   }
 
-  /** Appends {@code gap} to the logs of the namespace's ids after {@code tenant}. */
-  private void appendToSuccessors(TenantId tenant, Segment gap) throws IOException {
+  /**
+   * Appends {@code gap} to the logs of the namespace's ids after {@code tenant} and below {@code
+   * incarnationLimit}.
+   */
+  private void appendToSuccessors(TenantId tenant, Segment gap, long incarnationLimit)
+      throws IOException {
     for (TenantId other : catalog.listTenants()) {
       if (other.name().equals(tenant.name())
           && other.compareTo(tenant) > 0
+          && other.incarnation() < incarnationLimit
           && catalog.open(other).getState().controls().failover() == null) {
         catalog.open(other).appendSegments(List.of(gap), 0);
       }

@@ -3,10 +3,12 @@ package dev.tallow.remote.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.link.Shipment;
+import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.common.model.TimedOperation;
 import dev.tallow.remote.receive.LogReceiver;
 import java.io.IOException;
@@ -16,6 +18,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A master starts after the source's capture had reached {@link #resolvedTime}. */
 class SourceRollbackTest {
@@ -91,6 +95,23 @@ class SourceRollbackTest {
                 new byte[0]);
 
     assertThat(receipt.partsMissing()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedDropOfAnErasedTenantEndsTheChainOfItsSuccessor(boolean isRepeated)
+      throws IOException {
+    TenantId erased = new TenantId("acme", 0);
+    fixture.storage.objects().create("tenants/" + erased + ".erased", Cell.EMPTY);
+    // The first drop precedes the successor's id, and the repeated one lies within its log.
+    long to = isRepeated ? resolvedTime : RepositoryFixture.TENANT.incarnation();
+    TimedOperation drop = new TimedOperation(to, new Operation.DropNamespace());
+    Segment segment = new Segment(to - 1, to, List.of(), List.of(drop), null);
+
+    new LogReceiver(fixture.repository, fixture.clock, Runnable::run)
+        .receiveShipment(new Shipment(erased, 0, List.of(), List.of(segment)), new byte[0]);
+
+    assertThat(listCaptureLosses()).hasSize(isRepeated ? 1 : 0);
   }
 
   private Segment createRestartSegment() {
