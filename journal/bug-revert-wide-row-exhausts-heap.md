@@ -3,7 +3,7 @@
 - **Found by:** an independent tester (a model).
 - **Symptom:** A row of 1,500,000 small cells left the server in garbage collection.
 - **Cause:** Rows and batches were limited by raw bytes only.
-- **Fix:** A row has at most 200,000 cells, or the job fails and names it. A batch ends at 50,000 cells.
-- **Cost:** Rows between that and 64 MiB can no longer be reverted; a restore brings them back.
-- **Test:** `ColumnPlannerTest.rowOfManySmallCellsIsRefusedByName`.
+- **Fix:** A row has at most 200,000 cells, or it is [divided](bug-revert-fails-on-wide-row.md). A batch ends at 50,000 cells.
+- **Cost:** Rows between that and 64 MiB no longer change in one write.
+- **Test:** `RevertRunnerTest.rowOverTheLimitIsRevertedInSlices`.
 - **The tester's script:** passes.

@@ -16,8 +16,11 @@ import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Row;
 import org.apache.hadoop.hbase.client.RowMutations;
 import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.filter.BinaryComparator;
 import org.apache.hadoop.hbase.filter.FilterList;
+import org.apache.hadoop.hbase.filter.QualifierFilter;
 import org.apache.hadoop.hbase.filter.SingleColumnValueFilter;
+import org.apache.hadoop.hbase.util.Bytes;
 
 /** Expresses a row's revert as one conditional, atomic HBase write. */
 final class ConditionalWrites {
@@ -34,9 +37,9 @@ final class ConditionalWrites {
       for (Cell cell : column.puts()) {
         put.add(CellConverter.toHBase(cell));
       }
-      for (long timestamp : column.deletedTimestamps()) {
-        delete.add(CellConverter.toHBase(row.createTombstone(column, timestamp)));
-      }
+    }
+    for (Cell tombstone : row.tombstones()) {
+      delete.add(CellConverter.toHBase(tombstone));
     }
     RowMutations mutations =
         RowMutations.of(
@@ -62,13 +65,23 @@ final class ConditionalWrites {
                 column ->
                     table.hasColumnFamily(column.family())
                         && !table.getColumnFamily(column.family()).isMobEnabled())
+            .limit(MAX_CONDITION_COUNT)
             .toList();
     if (columns.stream().allMatch(column -> column.currentValue() == null)) {
       ColumnRevert first = written.get(0);
       return builder.ifEquals(first.family(), first.qualifier(), first.currentValue());
     }
-    FilterList conditions = new FilterList();
-    for (ColumnRevert column : Iterables.limit(columns, MAX_CONDITION_COUNT)) {
+    List<byte[]> qualifiers =
+        columns.stream().map(ColumnRevert::qualifier).sorted(Bytes.BYTES_COMPARATOR).toList();
+    // The other cells of a wide row reach neither the conditions nor the RegionServer's result.
+    FilterList conditions =
+        new FilterList(
+            new QualifierFilter(
+                CompareOperator.GREATER_OR_EQUAL, new BinaryComparator(qualifiers.get(0))),
+            new QualifierFilter(
+                CompareOperator.LESS_OR_EQUAL,
+                new BinaryComparator(Iterables.getLast(qualifiers))));
+    for (ColumnRevert column : columns) {
       byte[] value = column.currentValue();
       // No value is less than the empty one, so only a missing column passes that filter.
       var condition =

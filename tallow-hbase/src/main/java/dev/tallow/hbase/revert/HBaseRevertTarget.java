@@ -170,7 +170,7 @@ public final class HBaseRevertTarget implements RevertTarget {
   public List<CurrentRow> readRows(List<RowHistory> rows, TableSchema currentSchema)
       throws IOException {
     Map<byte[], CurrentRow> current = new TreeMap<>(Bytes.BYTES_COMPARATOR);
-    List<Get> gets = new ArrayList<>();
+    Map<byte[], Get> gets = new TreeMap<>(Bytes.BYTES_COMPARATOR);
     List<MultiRowRangeFilter.RowRange> ranges = new ArrayList<>();
     Scan scan =
         new Scan()
@@ -182,24 +182,28 @@ public final class HBaseRevertTarget implements RevertTarget {
       current.put(row.row(), new CurrentRow(new ArrayList<>(), new ArrayList<>()));
       Get get = new Get(row.row()).readAllVersions();
       for (RowHistory.Column column : row.columns()) {
-        if (currentSchema.findFamily(column.family()).isPresent()) {
+        if (currentSchema.findFamily(column.family()).isPresent() && !column.isOversized()) {
           get.addColumn(column.family(), column.qualifier());
           scan.addFamily(column.family());
         }
       }
       if (get.hasFamilies()) {
-        gets.add(get);
+        gets.put(row.row(), get);
         ranges.add(new MultiRowRangeFilter.RowRange(row.row(), true, row.row(), true));
       }
     }
     if (!gets.isEmpty()) {
-      scan.withStartRow(gets.get(0).getRow())
-          .withStopRow(gets.get(gets.size() - 1).getRow(), true)
+      scan.withStartRow(ranges.get(0).getStartRow())
+          .withStopRow(ranges.get(ranges.size() - 1).getStopRow(), true)
           .setFilter(new FilterList(new MultiRowRangeFilter(ranges), new KeyOnlyFilter()));
       try (Table table = site.getConnection().getTable(name)) {
-        addCells(Arrays.asList(table.get(gets)), current, CurrentRow::visible);
+        addCells(
+            Arrays.asList(table.get(List.copyOf(gets.values()))),
+            gets,
+            current,
+            CurrentRow::visible);
         try (ResultScanner scanner = table.getScanner(scan)) {
-          addCells(scanner, current, CurrentRow::stored);
+          addCells(scanner, gets, current, CurrentRow::stored);
         } catch (UncheckedIOException e) {
           throw e.getCause();
         }
@@ -208,14 +212,24 @@ public final class HBaseRevertTarget implements RevertTarget {
     return List.copyOf(current.values());
   }
 
+  /** Leaves out the columns that {@code gets} lack, of which a row may have millions. */
   private static void addCells(
       Iterable<Result> results,
+      Map<byte[], Get> gets,
       Map<byte[], CurrentRow> rows,
       Function<CurrentRow, List<Cell>> destination) {
     for (Result result : results) {
       if (!result.isEmpty()) {
         List<Cell> cells = destination.apply(Objects.requireNonNull(rows.get(result.getRow())));
-        result.listCells().forEach(cell -> cells.add(CellConverter.fromHBase(cell, 0)));
+        var columns = Objects.requireNonNull(gets.get(result.getRow())).getFamilyMap();
+        for (org.apache.hadoop.hbase.Cell stored : result.rawCells()) {
+          Cell cell = CellConverter.fromHBase(stored, 0);
+          Set<byte[]> qualifiers = columns.get(cell.family());
+          if (qualifiers != null
+              && (cell.type().isFamilyTombstone() || qualifiers.contains(cell.qualifier()))) {
+            cells.add(cell);
+          }
+        }
       }
     }
   }

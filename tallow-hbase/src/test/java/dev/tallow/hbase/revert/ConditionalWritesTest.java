@@ -3,6 +3,7 @@ package dev.tallow.hbase.revert;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.remote.revert.ColumnRevert;
+import dev.tallow.remote.revert.RevertTag;
 import dev.tallow.remote.revert.RowRevert;
 import java.io.IOException;
 import java.util.List;
@@ -27,7 +28,7 @@ class ConditionalWritesTest {
   private static Row createWrite(ColumnRevert.Outcome outcome) throws IOException {
     ColumnRevert column = new ColumnRevert(NAME, NAME, outcome, NAME, null, List.of(), Set.of(5L));
     return ConditionalWrites.createWrite(
-        new RowRevert(NAME, List.of(column)),
+        RowRevert.of(NAME, List.of(column), new RevertTag(1, 9, 9, 0, 0), null),
         TableDescriptorBuilder.newBuilder(TableName.valueOf(NAME))
             .setColumnFamily(ColumnFamilyDescriptorBuilder.of(NAME))
             .build());

@@ -7,6 +7,7 @@ import dev.tallow.common.model.TableSchema;
 import dev.tallow.remote.catalog.CatalogState;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reverts the batches of {@link ChangedRows}, one at a time.
@@ -35,6 +37,9 @@ final class BatchReverter {
   private RevertRange range;
   private RevertTarget.CurrentTable table;
   private long refreshTime;
+
+  /** The last divided row that was counted as changed. */
+  private byte @Nullable [] countedRow;
 
   /** Decides whether the job may still write. */
   @FunctionalInterface
@@ -104,7 +109,7 @@ final class BatchReverter {
           changedMeanwhile.add(pending.get(index));
           continue;
         }
-        totals = totals.addRow(plan);
+        totals = addSlice(totals, plan, pending.get(index));
         if (needsWrite(plan)) {
           written.put(pending.get(index), plan);
         }
@@ -117,6 +122,19 @@ final class BatchReverter {
     return Optional.of(totals);
   }
 
+  private RevertTotals addSlice(RevertTotals totals, RowRevert plan, int index) {
+    List<RevertTag> earlierWrites =
+        rows.getHistory(index, range).revertTags().values().stream()
+            .filter(spec.toTag()::hasSameJob)
+            .toList();
+    boolean countsRow =
+        (plan.hasWrites() || !earlierWrites.isEmpty()) && !Arrays.equals(plan.row(), countedRow);
+    if (countsRow && !rows.isWholeRow(index)) {
+      countedRow = plan.row();
+    }
+    return totals.addSlice(plan, earlierWrites, countsRow ? 1 : 0);
+  }
+
   private List<RowRevert> planRows(List<Integer> indexes) throws IOException {
     List<RowHistory> histories =
         indexes.stream().map(index -> rows.getHistory(index, range)).toList();
@@ -126,7 +144,7 @@ final class BatchReverter {
             : target.readRows(histories, table.schema());
     var bounds =
         new ColumnPlanner.Bounds(
-            spec.to(), rows.getLogEnd(), context.clock().millis(), table.maxCellBytes());
+            spec.toTag(), rows.getLogEnd(), context.clock().millis(), table.maxCellBytes());
     TableSchema families = range.selectFamilies(earlierSchema, table.schema());
     return Streams.zip(
             histories.stream(),
@@ -135,20 +153,24 @@ final class BatchReverter {
         .toList();
   }
 
-  /** Deletes the puts that a client's delete or truncation preceded. The keys are row indexes. */
+  /** Deletes the puts that a client's delete, truncation or drop preceded, by row index. */
   private void checkWrites(Map<Integer, RowRevert> written) throws IOException {
     long plannedEnd = rows.getLogEnd();
     CatalogState state = logWait.waitForCurrentLog(spec);
     rows.extendLog(state);
-    boolean isCleared = RevertRange.clearsTableAfter(spec, state, plannedEnd);
+    boolean isCleared = state.dropped() || RevertRange.clearsTableAfter(spec, state, plannedEnd);
     List<RowRevert> deletions = new ArrayList<>();
     written.forEach(
         (index, row) ->
             deletions.add(
                 isCleared
-                    ? OvertakenPuts.planDeletionOfAll(row, table.schema())
+                    ? OvertakenPuts.planDeletionOfAll(row, table.schema(), spec.toTag())
                     : OvertakenPuts.planDeletion(
-                        row, rows.getHistory(index, range), plannedEnd, table.schema())));
+                        row,
+                        rows.getHistory(index, range),
+                        plannedEnd,
+                        table.schema(),
+                        spec.toTag())));
     deletions.removeIf(row -> !row.hasWrites());
     if (!deletions.isEmpty() && target.findTable().isPresent()) {
       target.writeRows(deletions);

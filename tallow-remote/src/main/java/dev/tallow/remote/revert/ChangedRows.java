@@ -56,9 +56,7 @@ final class ChangedRows implements Closeable {
   private Closer latestResources = Closer.create();
   private long recentEnd;
   private long logEnd;
-  private final List<RowCells> batch = new ArrayList<>();
-
-  private record RowCells(byte[] row, List<Cell> earlier, List<Cell> reverted, List<Cell> later) {}
+  private final List<RowSlice> batch = new ArrayList<>();
 
   /**
    * Reads {@code rows}; {@code table} is the content before the range, and {@code state} is pinned.
@@ -102,8 +100,8 @@ final class ChangedRows implements Closeable {
     try (Closer owner = Closer.create()) {
       RowReader added =
           openLog(new LogRange(storage, catalog, state, logEnd, state.logEnd()), owner);
-      for (RowCells cells : batch) {
-        cells.later().addAll(added.readRow(cells.row()));
+      for (RowSlice slice : batch) {
+        slice.addLaterLog(added);
       }
     }
     logEnd = state.logEnd();
@@ -119,9 +117,15 @@ final class ChangedRows implements Closeable {
     latest = openLog(new LogRange(storage, catalog, state, recentEnd, logEnd), latestResources);
   }
 
-  /** Moves to the next rows, and returns their number; zero at the end. */
+  /** Moves to the next rows, and returns their number; zero at the end. A divided row ends one. */
   int readBatch() throws IOException {
+    Optional<Cell> nextColumn = findNextColumn();
     batch.clear();
+    var readers = new RowSlice.Readers(earlier, reverted, List.of(later, recent, latest));
+    if (nextColumn.isPresent()) {
+      batch.add(new RowSlice(nextColumn.get().row(), nextColumn.get(), readers));
+      return 1;
+    }
     long bytes = 0;
     long cellCount = 0;
     while (batch.size() < BATCH_ROW_COUNT && bytes < BATCH_BYTES && cellCount < BATCH_CELL_COUNT) {
@@ -134,32 +138,37 @@ final class ChangedRows implements Closeable {
       if (row == null) {
         break;
       }
-      List<Cell> laterCells = new ArrayList<>(later.readRow(row));
-      laterCells.addAll(recent.readRow(row));
-      laterCells.addAll(latest.readRow(row));
-      RowCells cells = new RowCells(row, earlier.readRow(row), reverted.readRow(row), laterCells);
-      batch.add(cells);
-      for (List<Cell> list : List.of(cells.earlier(), cells.reverted(), laterCells)) {
-        bytes += list.stream().mapToLong(Cell::rawSize).sum();
-        cellCount += list.size();
+      RowSlice slice = new RowSlice(row, null, readers);
+      batch.add(slice);
+      if (!slice.isWholeRow()) {
+        break;
+      }
+      for (RowReader.Cells cells : List.of(slice.earlier, slice.reverted, slice.later)) {
+        bytes += cells.rawBytes;
+        cellCount += cells.list.size();
       }
     }
     return batch.size();
   }
 
-  byte[] getLastRow() {
-    return batch.get(batch.size() - 1).row();
+  /** Returns the batch's last row; empty if the next batch has more of its columns. */
+  Optional<byte[]> findLastRow() {
+    return findNextColumn().isPresent()
+        ? Optional.empty()
+        : Optional.of(batch.get(batch.size() - 1).row);
+  }
+
+  private Optional<Cell> findNextColumn() {
+    return batch.isEmpty() ? Optional.empty() : batch.get(batch.size() - 1).findNextColumn();
+  }
+
+  boolean isWholeRow(int index) {
+    return batch.get(index).isWholeRow();
   }
 
   /** Returns the row at {@code index} of the batch, which may have no changed column. */
   RowHistory getHistory(int index, RevertRange range) {
-    RowCells cells = batch.get(index);
-    return RowHistory.of(
-        cells.row(),
-        cells.earlier(),
-        cells.reverted(),
-        cells.later().stream().filter(cell -> !range.isUncovered(cell)).toList(),
-        clearedFamilies);
+    return RowHistory.of(batch.get(index), clearedFamilies, range::isUncovered);
   }
 
   /** Divides the job's rows into ranges of about equal work. */

@@ -1,8 +1,12 @@
 package dev.tallow.remote.revert;
 
+import static dev.tallow.remote.revert.Tombstones.isMasked;
+import static dev.tallow.remote.revert.Tombstones.listTombstones;
+import static dev.tallow.remote.revert.Tombstones.masks;
+
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
-import com.google.common.collect.Sets;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.TableSchema;
@@ -10,12 +14,13 @@ import dev.tallow.common.resolve.CellTtl;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +33,8 @@ import java.util.stream.Stream;
 final class ColumnPlanner {
   private final RowHistory.Column history;
   private final TableSchema.Family family;
+  private final List<Cell> earlier;
+  private final LaterChanges later;
   private final List<Cell> visible;
   private final List<Cell> stored;
   private final Bounds bounds;
@@ -35,22 +42,31 @@ final class ColumnPlanner {
   /**
    * What is common to all columns.
    *
-   * @param rangeEnd the end of the reverted range
+   * @param range the reverted range
    * @param logEnd the columns' later logs have every change up to this time
    */
-  record Bounds(long rangeEnd, long logEnd, long now, long maxCellBytes) {}
+  record Bounds(RevertTag range, long logEnd, long now, long maxCellBytes) {}
 
   private ColumnPlanner(
       RowHistory.Column history,
+      Map<Cell, RevertTag> revertTags,
       TableSchema.Family family,
-      List<Cell> visible,
-      List<Cell> stored,
+      RevertTarget.CurrentRow current,
       Bounds bounds) {
     this.history = history;
     this.family = family;
-    this.visible = visible;
-    this.stored = stored;
+    this.later =
+        LaterChanges.analyzeLog(history, revertTags, bounds.range(), family.newVersionBehavior());
     this.bounds = bounds;
+    // Only a bulk load writes at Long.MAX_VALUE, and only a truncation or drop removes such a put.
+    boolean storesGreatest = current.stored().stream().anyMatch(ColumnPlanner::isGreatestPut);
+    this.earlier =
+        history.earlier().stream()
+            .filter(put -> !isGreatestPut(put) || !storesGreatest)
+            .map(put -> isGreatestPut(put) ? moveBelowGreatest(put) : put)
+            .toList();
+    this.visible = current.visible().stream().filter(put -> !isGreatestPut(put)).toList();
+    this.stored = current.stored().stream().filter(cell -> !isGreatestPut(cell)).toList();
   }
 
   /** Plans the columns of {@code history} whose families are in {@code schema}. */
@@ -59,33 +75,70 @@ final class ColumnPlanner {
     ColumnIndex visible = new ColumnIndex(current.visible());
     ColumnIndex stored = new ColumnIndex(current.stored());
     List<ColumnRevert> columns = new ArrayList<>();
+    RowRevert.Marker marker = null;
     for (RowHistory.Column column : history.columns()) {
-      schema
-          .findFamily(column.family())
-          .flatMap(
-              family ->
-                  new ColumnPlanner(
-                          column,
-                          family,
-                          visible.listCells(column.family(), column.qualifier()),
-                          stored.listCells(column.family(), column.qualifier()),
-                          bounds)
-                      .planColumn())
-          .ifPresent(columns::add);
+      TableSchema.Family family = schema.findFamily(column.family()).orElse(null);
+      if (family == null) {
+        continue;
+      }
+      var cells =
+          new RevertTarget.CurrentRow(
+              visible.listCells(column.family(), column.qualifier()),
+              stored.listCells(column.family(), column.qualifier()));
+      ColumnPlanner planner =
+          new ColumnPlanner(column, history.revertTags(), family, cells, bounds);
+      ColumnRevert plan = planner.planColumn().orElse(null);
+      if (plan == null) {
+        continue;
+      }
+      columns.add(plan);
+      if (marker == null && plan.hasWrites() && canDeleteVersions(family, column.qualifier())) {
+        marker = new RowRevert.Marker(plan, planner.findUnusedTimestamp(plan));
+      }
     }
-    return new RowRevert(history.row(), columns);
+    return RowRevert.of(history.row(), columns, bounds.range(), marker);
+  }
+
+  /** Returns a timestamp at which a version tombstone masks nothing. */
+  private long findUnusedTimestamp(ColumnRevert plan) {
+    Set<Long> timestamps = listPutTimestamps(stored, plan.puts());
+    long timestamp = bounds.range().to();
+    while (timestamps.contains(timestamp)) {
+      timestamp--;
+    }
+    return timestamp;
   }
 
   private Optional<ColumnRevert> planColumn() {
-    List<Cell> laterTombstones = listLaterTombstones();
-    List<Cell> expected = listExpectedVersions(laterTombstones);
-    if (listContents(expected).equals(listContents(visible))) {
+    if (later.isReverted()) {
+      return Optional.empty();
+    }
+    if (history.isOversized()
+        || history.revertedLog().stream()
+            .anyMatch(put -> isGreatestPut(put) && !hasVersion(history.earlier(), put))) {
+      return Optional.of(createPlan(ColumnRevert.Outcome.UNWRITABLE, List.of(), Set.of()));
+    }
+    List<Cell> unloggedTombstones = listUnloggedTombstones();
+    List<Cell> remaining =
+        later
+            .listRemainingVersions(
+                earlier, family.newVersionBehavior() ? family.maxVersions() : Integer.MAX_VALUE)
+            .stream()
+            .filter(put -> !isMasked(put.timestamp(), unloggedTombstones))
+            .toList();
+    List<Cell> expected = selectVisible(remaining);
+    List<Cell> laterPuts = later.listRemainingPuts();
+    if ((isVisible(expected) && isVisible(selectVisible(mergeVersions(remaining, laterPuts))))
+        || isRangeSuperseded(laterPuts)) {
       return Optional.empty();
     }
     ColumnRevert plan =
-        hasLaterWrite() || wasEmptiedByVersionDelete(laterTombstones)
-            ? planBelowLaterWrite()
+        !laterPuts.isEmpty() || hasUnloggedPut() || hasAmbiguousVersionDelete(unloggedTombstones)
+            ? planBelowLaterWrite(expected, laterPuts)
             : planVersions(expected);
+    if (!plan.hasWrites() && !plan.outcome().isConflict()) {
+      return Optional.empty();
+    }
     boolean breaksReads =
         !canDeleteVersions(family, history.qualifier()) && !plan.deletedTimestamps().isEmpty();
     return Optional.of(
@@ -99,16 +152,19 @@ final class ColumnPlanner {
     return !family.newVersionBehavior() || qualifier.length > 0;
   }
 
-  /** Returns the earlier versions that later deletes and the family's current rules leave. */
-  private List<Cell> listExpectedVersions(List<Cell> laterTombstones) {
+  private boolean isVisible(List<Cell> versions) {
+    return listContents(versions).equals(listContents(visible));
+  }
+
+  /** Returns the versions that the family's current rules leave. */
+  private List<Cell> selectVisible(List<Cell> descendingPuts) {
     long minTimestamp =
         family.ttlSeconds() == Integer.MAX_VALUE
             ? Long.MIN_VALUE
             : bounds.now() - family.ttlSeconds() * 1000L;
     List<Cell> versions = new ArrayList<>();
-    for (Cell put : history.earlier()) {
-      if (!isMasked(put.timestamp(), laterTombstones)
-          && !CellTtl.isExpired(put, bounds.now())
+    for (Cell put : descendingPuts) {
+      if (!CellTtl.isExpired(put, bounds.now())
           && versions.size()
               < (put.timestamp() < minTimestamp ? family.minVersions() : family.maxVersions())) {
         versions.add(put);
@@ -117,83 +173,104 @@ final class ColumnPlanner {
     return versions;
   }
 
-  /**
-   * HBase gives a version delete without a timestamp that of the newest version, or the current
-   * time if the column is empty. Without the range, it would have deleted an earlier version.
-   */
-  private boolean wasEmptiedByVersionDelete(List<Cell> laterTombstones) {
-    Set<Long> revertedTimestamps = listPutTimestamps(history.revertedLog());
-    Set<Long> unrelatedTimestamps = listPutTimestamps(history.earlier());
-    for (Cell put : history.laterLog()) {
-      // A later put that displaces no earlier version, and is not a revert's copy of one.
-      if (put.type() == CellType.PUT
-          && family.maxVersions() > history.earlier().size()
-          && history.earlier().stream().noneMatch(old -> Arrays.equals(old.value(), put.value()))) {
-        unrelatedTimestamps.add(put.timestamp());
-      }
-    }
-    Set<Cell> ofEarlierReverts = new TreeSet<>(Cell::compareKeys);
-    history.laterLog().stream().filter(RowRevert::isRevertTombstone).forEach(ofEarlierReverts::add);
-    return visible.isEmpty()
-        && laterTombstones.stream()
-            .filter(tombstone -> tombstone.type() == CellType.DELETE_VERSION)
-            .filter(tombstone -> !ofEarlierReverts.contains(tombstone))
-            .anyMatch(
-                tombstone ->
-                    revertedTimestamps.contains(tombstone.timestamp())
-                        || (tombstone.commitTime() > bounds.rangeEnd()
-                            && !unrelatedTimestamps.contains(tombstone.timestamp())));
+  private static List<Cell> mergeVersions(List<Cell> left, List<Cell> right) {
+    return Stream.concat(left.stream(), right.stream())
+        .sorted(Comparator.comparingLong(Cell::timestamp).reversed())
+        .toList();
   }
 
-  /** Includes the deletes that the source stores and that have not reached the repository. */
-  private List<Cell> listLaterTombstones() {
-    Set<Cell> reverted = new TreeSet<>(Cell::compareKeys);
-    reverted.addAll(listTombstones(history.revertedLog()));
+  /** Whether a delete emptied the column, with or without the range, before {@code laterPuts}. */
+  private boolean isRangeSuperseded(List<Cell> laterPuts) {
+    List<Cell> revertedTombstones = listTombstones(history.revertedLog());
+    if (laterPuts.isEmpty()
+        || (!family.newVersionBehavior()
+            && laterPuts.stream().anyMatch(put -> isMasked(put.timestamp(), revertedTombstones)))) {
+      return false;
+    }
+    Cell firstPut = Collections.min(laterPuts, Cell::compareCommitOrder);
+    List<Cell> puts = listPuts(earlier, history.revertedLog(), later.undonePuts());
+    return later.writes().stream()
+        .filter(Tombstones::masksOlderVersions)
+        .filter(tombstone -> Cell.compareCommitOrder(tombstone, firstPut) < 0)
+        .anyMatch(
+            tombstone ->
+                puts.stream()
+                    .allMatch(
+                        put ->
+                            masks(tombstone, put.timestamp())
+                                && (!family.newVersionBehavior()
+                                    || Cell.compareCommitOrder(put, tombstone) < 0)));
+  }
+
+  /**
+   * HBase gives a version delete without a timestamp that of the newest version, or the current
+   * time if the column is empty. Without the range, it would have deleted an earlier version. A
+   * delete of another revert's put means the version that the put restored.
+   */
+  private boolean hasAmbiguousVersionDelete(List<Cell> unloggedTombstones) {
+    Set<Long> revertedTimestamps = listPutTimestamps(history.revertedLog());
+    Set<Long> undoneTimestamps = listPutTimestamps(later.undonePuts());
+    Set<Long> unrelatedTimestamps = listPutTimestamps(earlier);
+    if (family.maxVersions() > earlier.size()) {
+      // These puts displace no earlier version.
+      unrelatedTimestamps.addAll(listPutTimestamps(later.writes()));
+    }
+    for (Cell tombstone : Iterables.concat(listTombstones(later.writes()), unloggedTombstones)) {
+      if (Tombstones.masksOlderVersions(tombstone) || RevertTag.findTag(tombstone).isPresent()) {
+        continue;
+      }
+      long timestamp = tombstone.timestamp();
+      if (undoneTimestamps.contains(timestamp)
+          || (visible.isEmpty()
+              && tombstone.type() == CellType.DELETE_VERSION
+              && (revertedTimestamps.contains(timestamp)
+                  || (tombstone.commitTime() > bounds.range().to()
+                      && !unrelatedTimestamps.contains(timestamp))))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the deletes that the source stores and that have not reached the repository. */
+  private List<Cell> listUnloggedTombstones() {
+    Set<Cell> logged = new TreeSet<>(Cell::compareKeys);
+    logged.addAll(listTombstones(history.revertedLog()));
+    logged.addAll(listTombstones(history.laterLog()));
     // Under NEW_VERSION_BEHAVIOR, a tombstone from before the range may lie above a visible put.
     Range<Long> timestamps =
         family.newVersionBehavior()
             ? Range.openClosed(Math.min(bounds.logEnd(), bounds.now()), bounds.now())
             : Range.all();
-    return Stream.concat(
-            listTombstones(history.laterLog()).stream(),
-            listTombstones(stored).stream()
-                .filter(cell -> timestamps.contains(cell.timestamp()) && !reverted.contains(cell)))
+    return listTombstones(stored).stream()
+        .filter(cell -> timestamps.contains(cell.timestamp()) && !logged.contains(cell))
         .toList();
   }
 
-  private boolean hasLaterWrite() {
-    return !listLaterPuts().isEmpty()
-        || (!visible.isEmpty()
-            && !hasVersion(history.earlier(), visible.get(0))
-            && !hasVersion(history.revertedLog(), visible.get(0)));
-  }
-
-  /** Omits the puts that were deleted again, and those that a column reset only repeats. */
-  private List<Cell> listLaterPuts() {
-    List<Cell> log = history.laterLog();
-    List<Cell> resets = log.stream().filter(cell -> cell.type() == CellType.COLUMN_RESET).toList();
-    List<Cell> tombstones = listTombstones(log);
-    return log.stream()
-        .filter(cell -> cell.type() == CellType.PUT)
-        .filter(put -> resets.stream().noneMatch(reset -> Cell.compareCommitOrder(reset, put) == 0))
-        .filter(
-            put ->
-                tombstones.stream()
-                    .noneMatch(
-                        tombstone ->
-                            masks(tombstone, put.timestamp())
-                                && Cell.compareCommitOrder(tombstone, put) >= 0))
-        .toList();
+  /** An unknown version below all known ones is an excess one that the source shows again. */
+  private boolean hasUnloggedPut() {
+    if (visible.isEmpty()) {
+      return false;
+    }
+    Cell newest = visible.get(0);
+    List<Cell> known = earlier.isEmpty() ? listPuts(history.revertedLog()) : earlier;
+    return known.stream().anyMatch(put -> put.timestamp() <= newest.timestamp())
+        && !hasVersion(
+            listPuts(earlier, history.revertedLog(), later.undonePuts(), later.repeatedPuts()),
+            newest);
   }
 
   /** Keeps the newest version, and deletes the older ones that the range added. */
-  private ColumnRevert planBelowLaterWrite() {
+  private ColumnRevert planBelowLaterWrite(List<Cell> expected, List<Cell> laterPuts) {
     Set<Long> deleted = listRemovableTimestamps();
-    Stream.of(history.earlier(), listLaterPuts())
-        .flatMap(List::stream)
-        .forEach(put -> deleted.remove(put.timestamp()));
+    deleted.removeAll(listPutTimestamps(earlier, laterPuts));
+    Set<Content> expectedContents = Set.copyOf(listContents(expected));
     for (Cell put : visible) {
-      if (put.equals(visible.get(0)) || !hasVersion(history.revertedLog(), put)) {
+      boolean isUndone =
+          hasVersion(later.undonePuts(), put)
+              ? !expectedContents.contains(getContent(put))
+              : hasVersion(history.revertedLog(), put);
+      if (put.equals(visible.get(0)) || !isUndone) {
         deleted.remove(put.timestamp());
       }
     }
@@ -208,7 +285,7 @@ final class ColumnPlanner {
         Stream.concat(
                 listTombstones(stored).stream(),
                 listTombstones(history.revertedLog()).stream()
-                    .filter(cell -> cell.timestamp() <= bounds.rangeEnd()))
+                    .filter(cell -> cell.timestamp() <= bounds.range().to()))
             .sorted(Comparator.comparingLong(Cell::timestamp))
             .toList();
     Set<Long> deleted = listRemovableTimestamps();
@@ -258,8 +335,7 @@ final class ColumnPlanner {
   /** Includes excess versions, which HBase shows again once the newer ones are deleted. */
   private Set<Long> listRemovableTimestamps() {
     Set<Long> timestamps = listPutTimestamps(family.newVersionBehavior() ? visible : stored);
-    timestamps.retainAll(
-        Sets.union(listPutTimestamps(history.earlier()), listPutTimestamps(history.revertedLog())));
+    timestamps.retainAll(listPutTimestamps(earlier, history.revertedLog(), later.undonePuts()));
     if (!family.newVersionBehavior()) {
       List<Cell> tombstones = listTombstones(stored);
       timestamps.removeIf(timestamp -> isMasked(timestamp, tombstones));
@@ -279,17 +355,40 @@ final class ColumnPlanner {
         deleted);
   }
 
-  private static Set<Long> listPutTimestamps(List<Cell> cells) {
-    return cells.stream()
-        .filter(cell -> cell.type() == CellType.PUT)
-        .map(Cell::timestamp)
-        .collect(Collectors.toCollection(TreeSet::new));
+  @SafeVarargs
+  private static Set<Long> listPutTimestamps(List<Cell>... lists) {
+    Set<Long> timestamps = new TreeSet<>();
+    for (List<Cell> cells : lists) {
+      listPuts(cells).forEach(put -> timestamps.add(put.timestamp()));
+    }
+    return timestamps;
   }
 
-  private static List<Cell> listTombstones(List<Cell> cells) {
-    return cells.stream()
-        .filter(cell -> cell.type() != CellType.PUT && cell.type() != CellType.COLUMN_RESET)
-        .toList();
+  @SafeVarargs
+  private static List<Cell> listPuts(List<Cell>... lists) {
+    List<Cell> puts = new ArrayList<>();
+    for (List<Cell> cells : lists) {
+      cells.stream().filter(cell -> cell.type() == CellType.PUT).forEach(puts::add);
+    }
+    return puts;
+  }
+
+  /** In a client's put or delete, HBase replaces this timestamp with another. */
+  private static boolean isGreatestPut(Cell cell) {
+    return cell.type() == CellType.PUT && cell.timestamp() == Long.MAX_VALUE;
+  }
+
+  private static Cell moveBelowGreatest(Cell put) {
+    return new Cell(
+        put.row(),
+        put.family(),
+        put.qualifier(),
+        Long.MAX_VALUE - 1,
+        put.type(),
+        put.value(),
+        put.tags(),
+        0,
+        0);
   }
 
   /** What a revert restores of a version. */
@@ -310,15 +409,5 @@ final class ColumnPlanner {
                 cell.type() == CellType.PUT
                     && cell.timestamp() == put.timestamp()
                     && Arrays.equals(cell.value(), put.value()));
-  }
-
-  private static boolean isMasked(long timestamp, List<Cell> tombstones) {
-    return tombstones.stream().anyMatch(tombstone -> masks(tombstone, timestamp));
-  }
-
-  private static boolean masks(Cell tombstone, long timestamp) {
-    return tombstone.type() == CellType.DELETE_FAMILY || tombstone.type() == CellType.DELETE_COLUMN
-        ? timestamp <= tombstone.timestamp()
-        : timestamp == tombstone.timestamp();
   }
 }

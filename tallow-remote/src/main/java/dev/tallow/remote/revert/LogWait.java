@@ -16,8 +16,14 @@ record LogWait(RevertContext context, Consumer<String> sealRequester) {
   private static final long POLL_MILLIS = 100;
   private static final long MIN_TIMEOUT_MILLIS = 40_000;
 
-  /** Whether the log of {@code state} reaches {@code requiredEnd}. Throws if it is overdue. */
+  /**
+   * Whether the log of {@code state} reaches {@code requiredEnd}, or ends with the namespace's
+   * drop. Throws if it is overdue.
+   */
   boolean hasLog(RevertSpec spec, CatalogState state, long requiredEnd) throws IOException {
+    if (state.dropped()) {
+      return true;
+    }
     RevertRange.requireSourceTenant(spec.tenant(), state);
     if (state.logEnd() >= requiredEnd) {
       return true;

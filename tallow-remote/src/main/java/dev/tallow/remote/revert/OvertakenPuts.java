@@ -25,7 +25,7 @@ final class OvertakenPuts {
    * {@code written} was planned from the log up to {@code plannedEnd}; {@code history} has more.
    */
   static RowRevert planDeletion(
-      RowRevert written, RowHistory history, long plannedEnd, TableSchema schema) {
+      RowRevert written, RowHistory history, long plannedEnd, TableSchema schema, RevertTag tag) {
     Map<Cell, List<Cell>> logs = new TreeMap<>(ColumnIndex.COLUMN_ORDER);
     for (RowHistory.Column column : history.columns()) {
       if (!column.earlier().isEmpty()) {
@@ -33,16 +33,19 @@ final class OvertakenPuts {
       }
     }
     return planDeletion(
-        written, schema, put -> followsDelete(put, logs.getOrDefault(put, List.of()), plannedEnd));
+        written,
+        schema,
+        tag,
+        put -> followsDelete(put, logs.getOrDefault(put, List.of()), plannedEnd));
   }
 
   /** Deletes every put of {@code written}, because its table was truncated meanwhile. */
-  static RowRevert planDeletionOfAll(RowRevert written, TableSchema schema) {
-    return planDeletion(written, schema, put -> true);
+  static RowRevert planDeletionOfAll(RowRevert written, TableSchema schema, RevertTag tag) {
+    return planDeletion(written, schema, tag, put -> true);
   }
 
   private static RowRevert planDeletion(
-      RowRevert written, TableSchema schema, Predicate<Cell> isOvertaken) {
+      RowRevert written, TableSchema schema, RevertTag tag, Predicate<Cell> isOvertaken) {
     List<ColumnRevert> columns = new ArrayList<>();
     for (ColumnRevert column : written.columns()) {
       Set<Long> timestamps =
@@ -64,7 +67,7 @@ final class OvertakenPuts {
                 timestamps));
       }
     }
-    return new RowRevert(written.row(), columns);
+    return RowRevert.of(written.row(), columns, tag, null);
   }
 
   private static boolean followsDelete(Cell put, List<Cell> log, long plannedEnd) {
@@ -74,8 +77,7 @@ final class OvertakenPuts {
             .filter(cell -> cell.type() == CellType.PUT && cell.timestamp() == put.timestamp())
             .min(Cell::compareCommitOrder);
     return unplanned.stream()
-        .filter(
-            cell -> cell.type() == CellType.DELETE_FAMILY || cell.type() == CellType.DELETE_COLUMN)
+        .filter(Tombstones::masksOlderVersions)
         .filter(tombstone -> tombstone.timestamp() >= put.timestamp())
         .anyMatch(
             tombstone -> logged.isEmpty() || Cell.compareCommitOrder(tombstone, logged.get()) < 0);

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** One server's run of a revert, from its next row until it ends, fails or changes its owner. */
 final class RevertAttempt {
@@ -39,7 +40,12 @@ final class RevertAttempt {
   }
 
   void runJob() throws IOException {
+    if (spec.mode() == RevertSpec.Mode.APPLY) {
+      // Since the job's last attempt, the table's name may have gone to another table or tenant.
+      logWait.waitForCurrentLog(spec);
+    }
     CatalogState state = pin.acquire();
+    RevertRange.requireSourceTenant(spec.tenant(), state);
     try (TenantImage image =
         TenantImages.open(context.storage(), catalog, RevertRange.planEarlierCut(spec, state))) {
       TenantImage.TableImage table = RevertRange.requireTable(spec, image);
@@ -67,7 +73,7 @@ final class RevertAttempt {
             warnings.addAll(target.applyQuotasAndGrants(image.getSettings()));
           }
         }
-        commitJob(
+        RevertJob complete =
             new RevertJob(
                 RevertJob.State.COMPLETE,
                 job.nextRow(),
@@ -76,7 +82,8 @@ final class RevertAttempt {
                 context.clock().millis(),
                 warnings,
                 null,
-                false));
+                false);
+        context.store().commitIf(spec, current -> current.continues(job), current -> complete);
       }
     }
   }
@@ -99,36 +106,53 @@ final class RevertAttempt {
       List<KeyRange> shares = rows.divideRows();
       BatchReverter reverter =
           new BatchReverter(logWait, spec, target, rows, table.getSchema(), range);
+      RevertTotals totals = job.totals();
       for (int rowCount = rows.readBatch(); rowCount > 0; rowCount = rows.readBatch()) {
         // The job may have been cancelled, or continued elsewhere while this server was paused.
         if (!context.ownership().owns(spec.id()) || !context.store().readJob(spec).continues(job)) {
           return false;
         }
-        RevertTotals totals =
-            reverter.revertBatch(rowCount, job.totals(), this::beginWrite).orElse(null);
-        if (totals == null) {
+        Optional<RevertTotals> result = reverter.revertBatch(rowCount, totals, this::beginWrite);
+        if (result.isEmpty()) {
           return false;
         }
-        byte[] lastRow = rows.getLastRow();
-        double progress =
-            shares.stream().filter(share -> !share.endsAfter(lastRow)).count()
-                / (double) shares.size();
-        long now = context.clock().millis();
-        commitJob(
-            new RevertJob(
-                RevertJob.State.RUNNING,
-                Arrays.copyOf(lastRow, lastRow.length + 1),
-                progress,
-                totals,
-                now,
-                List.of(),
-                null,
-                false));
+        totals = result.get();
+        Optional<byte[]> lastRow = rows.findLastRow();
+        if (lastRow.isPresent()) {
+          commitBatch(lastRow.get(), totals, shares);
+        }
         deadlines.recordStep(spec.id(), RevertRunner.describeStep(spec, job));
         pin.maybeRenew();
       }
     }
     return true;
+  }
+
+  /** A job that was cancelled during the batch gets the batch's counts too. */
+  private void commitBatch(byte[] lastRow, RevertTotals totals, List<KeyRange> shares)
+      throws IOException {
+    double progress =
+        shares.stream().filter(share -> !share.endsAfter(lastRow)).count() / (double) shares.size();
+    long now = context.clock().millis();
+    RevertJob previous = job;
+    RevertJob next =
+        new RevertJob(
+            RevertJob.State.RUNNING,
+            Arrays.copyOf(lastRow, lastRow.length + 1),
+            progress,
+            totals,
+            now,
+            List.of(),
+            null,
+            false);
+    // If the commit is stale, the check before the next batch ends this attempt.
+    context
+        .store()
+        .commitIf(
+            spec,
+            current -> current.continues(previous) || current.isCancelledDuringWrite(previous),
+            current -> next.withState(current.state(), now, null));
+    job = next;
   }
 
   /** Records that a write follows, so that a cancellation either prevents it or waits for it. */
@@ -138,12 +162,5 @@ final class RevertAttempt {
             .store()
             .commitIf(spec, current -> current.continues(job), current -> current.withWriting(true))
             .continues(job);
-  }
-
-  /** If the commit is stale, the check before the next batch ends this attempt. */
-  private void commitJob(RevertJob next) throws IOException {
-    RevertJob previous = job;
-    context.store().commitIf(spec, current -> current.continues(previous), current -> next);
-    job = next;
   }
 }

@@ -55,6 +55,11 @@ public record RevertJob(
     return state == State.RUNNING && Arrays.equals(nextRow, earlier.nextRow);
   }
 
+  /** Whether this job was cancelled during the write of the batch after {@code earlier}. */
+  boolean isCancelledDuringWrite(RevertJob earlier) {
+    return state == State.CANCELLED && writing && Arrays.equals(nextRow, earlier.nextRow);
+  }
+
   RevertJob withState(State next, long now, @Nullable String newError) {
     return new RevertJob(
         next, nextRow, progress, totals, now, warnings, newError, writing && next != State.FAILED);

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  *
  * @param clearedFamilies the families whose cells a drop or truncation in the range removed
  * @param excludedFamilies the families that were dropped after the range, and stay as they are
- * @param uncoveredStores the raised limits after the range, which log old cells again
+ * @param uncoveredStores the raised limits in and after the range, which log old cells again
  * @param dropsTable whether the range dropped the table
  */
 record RevertRange(
@@ -95,7 +95,7 @@ record RevertRange(
           dropsTable = true;
           familiesAtEnd.clear();
         }
-      } else if (operation instanceof Operation.UncoverCells && !isReverted) {
+      } else if (operation instanceof Operation.UncoverCells) {
         uncoveredStores.add(timed);
       } else if (operation instanceof Operation.CreateTable create && isReverted) {
         familiesAtEnd = listFamilies(create.schema());

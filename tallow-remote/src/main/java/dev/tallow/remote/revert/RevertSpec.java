@@ -18,4 +18,8 @@ public record RevertSpec(
     DRY_RUN,
     APPLY
   }
+
+  RevertTag toTag() {
+    return new RevertTag(from, to, started, 0, 0);
+  }
 }

@@ -31,9 +31,15 @@ public record RevertTotals(
       byte @Nullable [] currentValue,
       byte @Nullable [] earlierValue) {}
 
-  RevertTotals addRow(RowRevert row) {
-    long restored = 0;
-    long deleted = 0;
+  /**
+   * Adds one slice of a row.
+   *
+   * @param earlierWrites the job's writes to the slice in an attempt that was interrupted
+   * @param addedRowCount 1 if this is the first slice of its row that has changed, and otherwise 0
+   */
+  RevertTotals addSlice(RowRevert row, List<RevertTag> earlierWrites, int addedRowCount) {
+    long restored = earlierWrites.stream().mapToLong(RevertTag::putCount).sum();
+    long deleted = earlierWrites.stream().mapToLong(RevertTag::deleteCount).sum();
     long conflicts = 0;
     List<Sample> allSamples = new ArrayList<>(samples);
     for (ColumnRevert column : row.columns()) {
@@ -53,7 +59,7 @@ public record RevertTotals(
       }
     }
     return new RevertTotals(
-        rowCount + (row.hasWrites() ? 1 : 0),
+        rowCount + addedRowCount,
         restoredCellCount + restored,
         deletedCellCount + deleted,
         conflictCount + conflicts,

@@ -4,53 +4,87 @@ import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/** What the repository knows of the columns of one row that the reverted range changed. */
-public record RowHistory(byte[] row, List<Column> columns) {
+/**
+ * What the repository knows of the columns of one row that the reverted range changed.
+ *
+ * @param revertTags the tags of the later WAL entries that reverts wrote, by commit order
+ */
+public record RowHistory(byte[] row, List<Column> columns, Map<Cell, RevertTag> revertTags) {
   /**
    * One column. Its logs include the tombstones of its family.
    *
    * @param earlier the versions that were visible before the range, whether or not they have
    *     expired since
+   * @param uncovered the old cells that a raised limit logged again, which neither log includes
+   * @param isOversized whether the lists lack the column's cells, because they exceed a slice
    */
   public record Column(
       byte[] family,
       byte[] qualifier,
       List<Cell> earlier,
       List<Cell> revertedLog,
-      List<Cell> laterLog) {}
+      List<Cell> laterLog,
+      List<Cell> uncovered,
+      boolean isOversized) {
+    /** Whether the range wrote a put, or deleted or masked one that it did not write. */
+    private boolean isChanged(Set<byte[]> clearedFamilies) {
+      if (!earlier.isEmpty() || isOversized) {
+        return !revertedLog.isEmpty() || clearedFamilies.contains(family);
+      }
+      List<Cell> tombstones = Tombstones.listTombstones(revertedLog);
+      return revertedLog.stream().anyMatch(cell -> cell.type() == CellType.PUT)
+          || laterLog.stream()
+              .anyMatch(
+                  cell ->
+                      cell.type() == CellType.PUT
+                          && Tombstones.isMasked(cell.timestamp(), tombstones));
+    }
+  }
 
   /** Selects the changed columns; a drop or truncation has emptied {@code clearedFamilies}. */
-  static RowHistory of(
-      byte[] row,
-      List<Cell> earlier,
-      List<Cell> revertedLog,
-      List<Cell> laterLog,
-      Set<byte[]> clearedFamilies) {
+  static RowHistory of(RowSlice slice, Set<byte[]> clearedFamilies, Predicate<Cell> isUncovered) {
+    List<Cell> earlier = slice.earlier.list;
+    // An oversized column's first cell shows that the range changed it.
+    List<Cell> revertedLog = new ArrayList<>(slice.reverted.list);
+    revertedLog.addAll(slice.reverted.oversizedColumns);
+    List<Cell> laterLog = slice.later.list;
+    Set<Cell> oversizedColumns = slice.listOversizedColumns();
     ColumnIndex earlierCells = new ColumnIndex(earlier);
-    ColumnIndex revertedCells = new ColumnIndex(revertedLog);
-    ColumnIndex laterCells = new ColumnIndex(laterLog);
+    ColumnIndex revertedCells =
+        new ColumnIndex(revertedLog.stream().filter(isUncovered.negate()).toList());
+    ColumnIndex laterCells =
+        new ColumnIndex(laterLog.stream().filter(isUncovered.negate()).toList());
+    ColumnIndex uncoveredCells =
+        new ColumnIndex(
+            Stream.concat(revertedLog.stream(), laterLog.stream()).filter(isUncovered).toList());
     Set<Cell> keys = new TreeSet<>(ColumnIndex.COLUMN_ORDER);
-    keys.addAll(earlier);
-    keys.addAll(revertedLog);
+    Stream.of(earlier, revertedLog, laterLog, oversizedColumns).forEach(keys::addAll);
     List<Column> columns = new ArrayList<>();
     for (Cell key : keys) {
-      List<Cell> versions = earlierCells.listCells(key.family(), key.qualifier());
-      List<Cell> changes = revertedCells.listCells(key.family(), key.qualifier());
-      if (versions.isEmpty()
-          ? changes.stream().anyMatch(cell -> cell.type() == CellType.PUT)
-          : (!changes.isEmpty() || clearedFamilies.contains(key.family()))) {
-        columns.add(
-            new Column(
-                key.family(),
-                key.qualifier(),
-                versions,
-                changes,
-                laterCells.listCells(key.family(), key.qualifier())));
+      Column column =
+          new Column(
+              key.family(),
+              key.qualifier(),
+              earlierCells.listCells(key.family(), key.qualifier()),
+              revertedCells.listCells(key.family(), key.qualifier()),
+              laterCells.listCells(key.family(), key.qualifier()),
+              uncoveredCells.listCells(key.family(), key.qualifier()),
+              oversizedColumns.contains(key));
+      if (column.isChanged(clearedFamilies)) {
+        columns.add(column);
       }
     }
-    return new RowHistory(row, columns);
+    Map<Cell, RevertTag> revertTags = new TreeMap<>(Cell::compareCommitOrder);
+    laterLog.stream()
+        .filter(isUncovered.negate())
+        .forEach(cell -> RevertTag.findTag(cell).ifPresent(tag -> revertTags.put(cell, tag)));
+    return new RowHistory(slice.row, columns, revertTags);
   }
 }

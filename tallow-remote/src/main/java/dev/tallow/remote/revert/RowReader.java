@@ -1,6 +1,5 @@
 package dev.tallow.remote.revert;
 
-import dev.tallow.common.config.Units;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.KeyRange;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -20,15 +20,37 @@ final class RowReader implements Closeable {
   /** About the cost of opening the inputs again at a distant row. */
   private static final long MAX_SKIPPED_BYTES = 4 << 20;
 
-  private static final long MAX_ROW_BYTES = 64 << 20;
+  private static final long MAX_SLICE_BYTES = 64 << 20;
 
   /** Planning a column takes about 1 KB of heap, however small its cells are. */
-  private static final int MAX_ROW_CELL_COUNT = 200_000;
+  private static final int MAX_SLICE_CELL_COUNT = 200_000;
 
   private final SortedRun.Source source;
   private final KeyRange rows;
   private @Nullable CellCursor cursor;
   private @Nullable Cell nextCell;
+
+  /** The tombstones that were passed in the family of the last cell. */
+  private Cells familyTombstones = new Cells();
+
+  /** Cells with a limit on their size. */
+  static final class Cells {
+    final List<Cell> list = new ArrayList<>();
+
+    /** The first cell of each column that alone exceeds the limit, and lacks its other cells. */
+    final List<Cell> oversizedColumns = new ArrayList<>();
+
+    long rawBytes;
+
+    private void addCell(Cell cell) {
+      list.add(cell);
+      rawBytes += cell.rawSize();
+    }
+
+    boolean isFull() {
+      return rawBytes > MAX_SLICE_BYTES || list.size() > MAX_SLICE_CELL_COUNT;
+    }
+  }
 
   RowReader(SortedRun.Source source, KeyRange rows) {
     this.source = source;
@@ -43,40 +65,87 @@ final class RowReader implements Closeable {
     return Optional.ofNullable(nextCell).map(Cell::row);
   }
 
-  List<Cell> readRow(byte[] row) throws IOException {
-    CellCursor input = cursor == null ? openAt(row) : cursor;
+  /**
+   * Moves to {@code column} of {@code row}, or to the row's start if that is null. Adds the
+   * tombstones of the column's family that precede it to {@code output}.
+   */
+  void seekColumn(byte[] row, @Nullable Cell column, Cells output) throws IOException {
+    if (cursor == null) {
+      openAt(row);
+    }
     long skippedBytes = 0;
     while (nextCell != null && Arrays.compareUnsigned(nextCell.row(), row) < 0) {
       skippedBytes += nextCell.rawSize();
       if (skippedBytes > MAX_SKIPPED_BYTES) {
-        input = openAt(row);
+        openAt(row);
       } else {
-        nextCell = input.next();
+        nextCell = Objects.requireNonNull(cursor).next();
       }
     }
-    List<Cell> cells = new ArrayList<>();
-    long rowBytes = 0;
-    for (; nextCell != null && Arrays.equals(nextCell.row(), row); nextCell = input.next()) {
-      cells.add(nextCell);
-      rowBytes += nextCell.rawSize();
-      if (rowBytes > MAX_ROW_BYTES || cells.size() > MAX_ROW_CELL_COUNT) {
-        throw new RefusedException(
-            "row %s has over %s or %d cells, or as much log, which is a revert's limit; leave it out with --start-row and --stop-row"
-                .formatted(
-                    HexFormat.of().withPrefix("\\x").withUpperCase().formatHex(row),
-                    Units.formatSize(MAX_ROW_BYTES),
-                    MAX_ROW_CELL_COUNT));
-      }
+    if (column == null) {
+      return;
     }
-    return cells;
+    for (Cell cell = findNextColumn(row);
+        cell != null && ColumnIndex.COLUMN_ORDER.compare(cell, column) < 0;
+        cell = findNextColumn(row)) {
+      passCell(cell);
+    }
+    familyTombstones.list.stream()
+        .filter(tombstone -> isSameStore(tombstone, column))
+        .forEach(output::addCell);
   }
 
-  private CellCursor openAt(byte[] row) throws IOException {
+  /** Returns the next cell, unless it belongs to another row than {@code row}. */
+  @Nullable Cell findNextColumn(byte[] row) {
+    return nextCell != null && Arrays.equals(nextCell.row(), row) ? nextCell : null;
+  }
+
+  /** Adds the cells of the column of {@code key} to {@code output}, if they are the next ones. */
+  void readColumn(Cell key, Cells output) throws IOException {
+    Cells column = new Cells();
+    for (Cell cell = findNextColumn(key.row());
+        cell != null && ColumnIndex.COLUMN_ORDER.compare(cell, key) == 0;
+        cell = findNextColumn(key.row())) {
+      if (cell.type().isFamilyTombstone()) {
+        output.addCell(cell);
+      } else if (!column.isFull()) {
+        column.addCell(cell);
+      }
+      passCell(cell);
+    }
+    if (column.isFull()) {
+      output.oversizedColumns.add(column.list.get(0));
+    } else {
+      column.list.forEach(output::addCell);
+    }
+  }
+
+  private void passCell(Cell cell) throws IOException {
+    if (!familyTombstones.list.isEmpty() && !isSameStore(familyTombstones.list.get(0), cell)) {
+      familyTombstones = new Cells();
+    }
+    if (cell.type().isFamilyTombstone()) {
+      familyTombstones.addCell(cell);
+      if (familyTombstones.isFull()) {
+        throw new RefusedException(
+            "row %s has over %d deletes of one family in the log, which is a revert's limit; leave it out with --start-row and --stop-row"
+                .formatted(
+                    HexFormat.of().withPrefix("\\x").withUpperCase().formatHex(cell.row()),
+                    familyTombstones.list.size() - 1));
+      }
+    }
+    nextCell = Objects.requireNonNull(cursor).next();
+  }
+
+  private static boolean isSameStore(Cell left, Cell right) {
+    return Arrays.equals(left.row(), right.row()) && Arrays.equals(left.family(), right.family());
+  }
+
+  private void openAt(byte[] row) throws IOException {
     close();
     CellCursor opened = source.read(new KeyRange(row, rows.end()));
     cursor = opened;
     nextCell = opened.next();
-    return opened;
   }
 
   @Override

@@ -1,31 +1,36 @@
 package dev.tallow.remote.revert;
 
 import dev.tallow.common.model.Cell;
-import dev.tallow.common.model.CellType;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** The columns of one row that differ from their content before the reverted range. */
-public record RowRevert(byte[] row, List<ColumnRevert> columns) {
-  /** An HBase tag of a custom type, which tells a revert's tombstones from a client's. */
-  private static final byte[] TOMBSTONE_TAG = {0, 1, 85};
+/**
+ * The columns of one row that differ from their content before the reverted range.
+ *
+ * @param tombstones one for each deleted version; without any, one that only carries the tag
+ */
+public record RowRevert(byte[] row, List<ColumnRevert> columns, List<Cell> tombstones) {
+  /** The key of a tombstone that masks no version. */
+  public record Marker(ColumnRevert column, long timestamp) {}
 
-  static boolean isRevertTombstone(Cell cell) {
-    return cell.type() == CellType.DELETE_VERSION && Arrays.equals(cell.tags(), TOMBSTONE_TAG);
-  }
-
-  public Cell createTombstone(ColumnRevert column, long timestamp) {
-    return new Cell(
-        row,
-        column.family(),
-        column.qualifier(),
-        timestamp,
-        CellType.DELETE_VERSION,
-        Cell.EMPTY,
-        TOMBSTONE_TAG,
-        0,
-        0);
+  /** {@code marker} is written only if {@code columns} delete no version. */
+  public static RowRevert of(
+      byte[] row, List<ColumnRevert> columns, RevertTag job, @Nullable Marker marker) {
+    RevertTag tag =
+        job.withCounts(
+            columns.stream().mapToInt(column -> column.puts().size()).sum(),
+            columns.stream().mapToInt(column -> column.deletedTimestamps().size()).sum());
+    List<Cell> tombstones = new ArrayList<>();
+    for (ColumnRevert column : columns) {
+      column
+          .deletedTimestamps()
+          .forEach(timestamp -> tombstones.add(tag.createTombstone(row, column, timestamp)));
+    }
+    if (tombstones.isEmpty() && marker != null) {
+      tombstones.add(tag.createTombstone(row, marker.column(), marker.timestamp()));
+    }
+    return new RowRevert(row, columns, tombstones);
   }
 
   boolean hasWrites() {
@@ -34,14 +39,13 @@ public record RowRevert(byte[] row, List<ColumnRevert> columns) {
 
   /** Returns the size of the row's puts, tombstones and expected values. */
   public long getRawBytes() {
-    long bytes = 0;
+    long bytes = tombstones.stream().mapToLong(Cell::rawSize).sum();
     for (ColumnRevert column : columns) {
       if (column.hasWrites()) {
-        Cell tombstone = createTombstone(column, 0);
+        byte[] currentValue = column.currentValue();
         bytes +=
             column.puts().stream().mapToLong(Cell::rawSize).sum()
-                + (long) column.deletedTimestamps().size() * tombstone.rawSize()
-                + Objects.requireNonNullElse(column.currentValue(), Cell.EMPTY).length;
+                + (currentValue == null ? 0 : currentValue.length);
       }
     }
     return bytes;

@@ -10,6 +10,7 @@ import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TableSchema;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -26,7 +27,8 @@ class ColumnPlannerTest {
       TableSchema.ofFamily(
           new TableSchema.Family(
               NAME, 2, 0, Integer.MAX_VALUE, TableSchema.KeepDeleted.FALSE, false));
-  private static final ColumnPlanner.Bounds BOUNDS = new ColumnPlanner.Bounds(100, 120, 200, 50);
+  private static final RevertTag RANGE = new RevertTag(50, 100, 110, 0, 0);
+  private static final ColumnPlanner.Bounds BOUNDS = new ColumnPlanner.Bounds(RANGE, 120, 200, 50);
 
   @Test
   void maskedVersionsMoveAboveEveryTombstoneInTheirOrder() {
@@ -90,32 +92,50 @@ class ColumnPlannerTest {
   void putThatArrivedAfterAnUnplannedDeleteIsDeletedAgain(long deleteTime, int expectedCount) {
     List<Cell> earlier = List.of(createPut(10, 1));
     List<Cell> reverted = List.of(createTombstone(CellType.DELETE_COLUMN, 60));
-    RowRevert written = new RowRevert(NAME, planColumn(earlier, reverted, List.of(), reverted));
+    RowRevert written =
+        RowRevert.of(NAME, planColumn(earlier, reverted, List.of(), reverted), RANGE, null);
     List<Cell> laterLog =
         List.of(
             createTombstone(CellType.DELETE_FAMILY, deleteTime).withPosition(deleteTime, 1),
             createPut(61, 1).withPosition(140, 1));
-    RowHistory history = RowHistory.of(NAME, earlier, reverted, laterLog, Set.of());
+    RowHistory history = createHistory(earlier, reverted, laterLog);
 
-    assertThat(OvertakenPuts.planDeletion(written, history, BOUNDS.logEnd(), SCHEMA).columns())
+    assertThat(
+            OvertakenPuts.planDeletion(written, history, BOUNDS.logEnd(), SCHEMA, RANGE).columns())
         .hasSize(expectedCount)
         .allMatch(column -> column.deletedTimestamps().equals(Set.of(61L)));
   }
 
   @Test
-  void rowOfManySmallCellsIsRefusedByName() throws IOException {
-    List<Cell> cells = Collections.nCopies(1_500_000, createPut(10, 1));
-    try (RowReader reader = new RowReader(range -> CellCursor.of(cells), KeyRange.ALL)) {
-      assertThatThrownBy(() -> reader.readRow(NAME))
-          .isInstanceOf(RefusedException.class)
-          .hasMessageContaining("row \\x78");
+  void rowOfManyFamilyTombstonesIsRefusedByName() {
+    List<Cell> cells = Collections.nCopies(1_500_000, createTombstone(CellType.DELETE_FAMILY, 60));
+
+    assertThatThrownBy(() -> createHistory(List.of(), cells, List.of()))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("row \\x78");
+  }
+
+  private static RowHistory createHistory(
+      List<Cell> earlier, List<Cell> reverted, List<Cell> later) {
+    try {
+      var readers =
+          new RowSlice.Readers(
+              openReader(earlier), openReader(reverted), List.of(openReader(later)));
+      return RowHistory.of(
+          new RowSlice(NAME, null, readers), new TreeSet<>(Arrays::compareUnsigned), cell -> false);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
+  }
+
+  private static RowReader openReader(List<Cell> cells) {
+    return new RowReader(
+        range -> CellCursor.of(cells.stream().sorted(Cell.ORDER).toList()), KeyRange.ALL);
   }
 
   private static List<ColumnRevert> planColumn(
       List<Cell> earlier, List<Cell> log, List<Cell> visible, List<Cell> stored) {
-    RowHistory history =
-        RowHistory.of(NAME, earlier, log, List.of(), new TreeSet<>(Arrays::compareUnsigned));
+    RowHistory history = createHistory(earlier, log, List.of());
     return ColumnPlanner.planRow(
             history, new RevertTarget.CurrentRow(visible, stored), SCHEMA, BOUNDS)
         .columns();

@@ -1,0 +1,231 @@
+package dev.tallow.remote.revert;
+
+import static dev.tallow.remote.revert.ScriptedSource.createCell;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Ownership;
+import dev.tallow.remote.catalog.Repository;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs whole jobs on a repository, with faults at exact steps. */
+class RevertRunnerTest {
+  private static final byte[] ROW = {'r'};
+
+  private final AtomicLong time = new AtomicLong(1_000_000);
+  private ScriptedSource source;
+  private RevertStore store;
+  private Reverts reverts;
+  private RevertRunner runner;
+
+  private record Membership(String getSelf, List<String> getMembers) implements Ownership {}
+
+  @BeforeEach
+  void openRepository(@TempDir Path directory) throws IOException {
+    InstantSource clock = () -> Instant.ofEpochMilli(time.get());
+    Storage storage = Storages.open(new FileObjectStore(directory));
+    Repository repository = new Repository(storage, clock);
+    source = new ScriptedSource(storage, repository.open(ScriptedSource.TENANT), time);
+    store = new RevertStore(storage, repository);
+    var context =
+        new RevertContext(
+            () -> new Settings(Map.of()),
+            clock,
+            new Membership("server", List.of("server")),
+            storage,
+            repository,
+            store,
+            spec -> source);
+    reverts = new Reverts(context);
+    runner =
+        new RevertRunner(
+            context,
+            tenant -> {
+              try {
+                source.sealSegment();
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
+  }
+
+  @Test
+  void delayedJobCreatesNoTableInARecreatedNamespace() throws IOException {
+    long from = putColumns(1);
+    source.dropTable();
+    RevertSpec spec = submitJob(from, source.sealSegment());
+    source.logOperation(new Operation.DropNamespace());
+
+    assertThat(runJob(spec).error()).contains("namespace acme was dropped");
+    assertThat(source.hasTable).isFalse();
+  }
+
+  @Test
+  void putsThatReachARecreatedNamespaceAreDeletedAgain() throws IOException {
+    RevertSpec spec = submitJob(putColumns(1), deleteRow());
+    source.beforeWrite =
+        () -> {
+          source.dropTable();
+          source.logOperation(new Operation.DropNamespace());
+          source.hasTable = true;
+        };
+
+    assertThat(runJob(spec).error()).contains("namespace acme was dropped");
+    assertThat(source.puts).isEmpty();
+  }
+
+  @Test
+  void countsIncludeABatchWhoseAttemptFailed() throws IOException {
+    RevertSpec spec = submitJob(putColumns(3), deleteRow());
+    source.afterWrite =
+        () -> {
+          throw new IOException("the response is lost");
+        };
+    assertThatThrownBy(() -> runJob(spec)).hasMessage("the response is lost");
+
+    RevertTotals totals = runJob(spec).totals();
+
+    assertThat(totals.rowCount()).isEqualTo(1);
+    assertThat(totals.restoredCellCount()).isEqualTo(3);
+    assertThat(totals.deletedCellCount() + totals.conflictCount()).isZero();
+  }
+
+  @Test
+  void countsIncludeTheBatchDuringWhichTheJobWasCancelled() throws IOException {
+    RevertSpec spec = submitJob(putColumns(3), deleteRow());
+    source.afterWrite =
+        () ->
+            store.commitIf(
+                spec, job -> true, job -> job.withState(RevertJob.State.CANCELLED, 1, null));
+
+    RevertJob job = runJob(spec);
+
+    assertThat(job.getVisibleState()).isEqualTo(RevertJob.State.CANCELLED);
+    assertThat(job.totals().restoredCellCount()).isEqualTo(3);
+  }
+
+  @Test
+  void nextAttemptDeletesAPutThatFollowedAClientsDelete() throws IOException {
+    RevertSpec spec = submitJob(putColumns(1), deleteRow());
+    source.beforeWrite = this::deleteRow;
+    source.afterWrite =
+        () -> {
+          throw new IOException("the server stops");
+        };
+    assertThatThrownBy(() -> runJob(spec)).hasMessage("the server stops");
+
+    assertThat(runJob(spec).state()).isEqualTo(RevertJob.State.COMPLETE);
+    assertThat(source.puts).isEmpty();
+  }
+
+  @Test
+  void rangeCanBeRevertedInPartsAndAgainAfterItsRevertWasUndone() throws IOException {
+    long from = putColumns(1);
+    long firstValue = getValue();
+    long middle = putColumns(1);
+    long secondValue = getValue();
+    long to = deleteRow();
+
+    runJob(submitJob(middle, to));
+    assertThat(getValue()).isEqualTo(secondValue);
+    long beforeRevert = source.sealSegment();
+    runJob(submitJob(from, middle));
+    assertThat(getValue()).isEqualTo(firstValue);
+    assertThat(runJob(submitJob(middle, to)).totals()).isEqualTo(RevertTotals.NONE);
+    runJob(submitJob(beforeRevert, source.sealSegment()));
+    assertThat(getValue()).isEqualTo(secondValue);
+
+    assertThat(runJob(submitJob(from, to)).totals().conflictCount()).isZero();
+    assertThat(getValue()).isEqualTo(firstValue);
+  }
+
+  @Test
+  void rowOverTheLimitIsRevertedInSlices() throws IOException {
+    int columnCount = 200_100;
+    RevertSpec spec = submitJob(putColumns(columnCount), deleteRow());
+    Cell lastColumn =
+        createCell(ROW, Ints.toByteArray(columnCount - 1), CellType.DELETE_COLUMN, time.get());
+    source.afterWrite = () -> source.writeCells(List.of(lastColumn));
+
+    RevertJob job = runJob(spec);
+
+    assertThat(job.error()).isNull();
+    assertThat(job.totals().rowCount()).isEqualTo(1);
+    assertThat(job.totals().restoredCellCount()).isEqualTo(columnCount - 1);
+    assertThat(source.puts.size()).isEqualTo(columnCount - 1);
+    assertThat(source.puts.containsKey(lastColumn)).isFalse();
+  }
+
+  @Test
+  void columnWithLogOverTheLimitIsAConflictAndItsRowIsReverted() throws IOException {
+    RevertSpec spec = submitJob(putColumns(3), deleteRow());
+    for (int count = 0; count <= 200_000; count++) {
+      source.writeCells(List.of(createCell(ROW, Ints.toByteArray(1), CellType.PUT, time.get())));
+    }
+
+    RevertJob job = runJob(spec);
+
+    assertThat(job.error()).isNull();
+    assertThat(job.totals().conflictCount()).isEqualTo(1);
+    assertThat(job.totals().restoredCellCount()).isEqualTo(2);
+  }
+
+  private long getValue() {
+    assertThat(source.puts).hasSize(1);
+    return Longs.fromByteArray(source.puts.firstEntry().getValue().value());
+  }
+
+  /** Returns a time after the write. */
+  private long putColumns(int columnCount) throws IOException {
+    source.writeCells(
+        IntStream.range(0, columnCount)
+            .mapToObj(index -> createCell(ROW, Ints.toByteArray(index), CellType.PUT, time.get()))
+            .toList());
+    return source.sealSegment();
+  }
+
+  private long deleteRow() throws IOException {
+    source.writeCells(
+        List.of(createCell(ROW, Cell.EMPTY, CellType.DELETE_FAMILY, time.addAndGet(10))));
+    time.addAndGet(10);
+    return source.sealSegment();
+  }
+
+  private RevertSpec submitJob(long from, long to) throws IOException {
+    time.incrementAndGet();
+    RevertSpec spec =
+        reverts
+            .submitJob(
+                new Reverts.Request("acme", "t", from, to, KeyRange.ALL, RevertSpec.Mode.APPLY))
+            .spec();
+    source.sealSegment();
+    return spec;
+  }
+
+  private RevertJob runJob(RevertSpec spec) throws IOException {
+    time.incrementAndGet();
+    assertThat(runner.advanceJob(spec.id())).isTrue();
+    return store.readJob(spec);
+  }
+}
