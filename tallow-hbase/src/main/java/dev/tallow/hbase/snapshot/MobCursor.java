@@ -7,7 +7,6 @@ import dev.tallow.hbase.SchemaConverter;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -80,11 +79,8 @@ final class MobCursor implements CellCursor {
         cell.sequenceId());
   }
 
-  /** The scanner of a MOB family also resolves the row's cells in the families before it. */
   private boolean resolvesReferences(byte[] family) {
-    return table == null
-        || MobUtils.getMobColumnFamilies(table).stream()
-            .anyMatch(mob -> Arrays.compareUnsigned(family, mob.getName()) <= 0);
+    return table == null || table.getColumnFamily(family).isMobEnabled();
   }
 
   private byte[] readValue(KeyValue reference, Cell cell) throws IOException {
