@@ -103,7 +103,9 @@ final class RegionCursor implements CellCursor {
     /** HBase loads a file that was written for another family, and serves it from this store. */
     private Cell assignFamily(Cell stored) throws IOException {
       Cell assigned = stored;
-      if (!Arrays.equals(stored.family(), entry.family())) {
+      // A name that is not UTF-8 differs from that of its store's directory.
+      if (!Arrays.equals(stored.family(), entry.family())
+          && !Bytes.toString(stored.family()).equals(Bytes.toString(entry.family()))) {
         hasOtherFamily = true;
         assigned =
             new Cell(

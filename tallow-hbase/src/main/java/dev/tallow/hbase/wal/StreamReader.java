@@ -288,7 +288,9 @@ final class StreamReader implements Closeable {
           Duration.ofMillis(50));
     }
     if (System.nanoTime() - nextLeaseRecoveryNanos >= 0) {
-      cluster.wals().recoverAbandonedFile(file);
+      if (!cluster.isLive(file.server())) {
+        cluster.wals().recoverAbandonedFile(file);
+      }
       nextLeaseRecoveryNanos = System.nanoTime() + WalLeaseRecovery.RETRY_INTERVAL.toNanos();
     }
     throw new IOException("WAL " + file + " was rolled, but HBase has not closed it yet");
@@ -412,7 +414,9 @@ final class StreamReader implements Closeable {
   private void convertStore(Batch batch, WALKey key, StoreMarker store) {
     TableName table = key.getTableName();
     List<String> files =
-        store.fileNames().stream().map(name -> store.after().family() + "/" + name).toList();
+        store.fileNames().stream()
+            .map(name -> store.after().getDirectoryName() + "/" + name)
+            .toList();
     String reference =
         new BulkLoadReference(
                 table, Bytes.toString(key.getEncodedRegionName()), key.getSequenceId(), files)

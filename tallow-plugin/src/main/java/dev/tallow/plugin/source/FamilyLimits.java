@@ -1,18 +1,26 @@
 package dev.tallow.plugin.source;
 
+import java.util.HexFormat;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.KeepDeletedCells;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.util.Bytes;
 
-/** The attributes that decide which of a family's stored cells a read can return. */
+/**
+ * The attributes that decide which of a family's stored cells a read can return.
+ *
+ * @param family the name; if that is not UTF-8, a backslash and its bytes in hexadecimal
+ */
 public record FamilyLimits(
     String family, int maxVersions, int minVersions, int ttlSeconds, KeepDeletedCells keepDeleted) {
+  /** HBase allows no backslash in a family's name. */
+  private static final String HEX_PREFIX = "\\";
+
   static FamilyLimits of(ColumnFamilyDescriptor family) {
     int ttlSeconds = family.getTimeToLive() <= 0 ? HConstants.FOREVER : family.getTimeToLive();
     return new FamilyLimits(
-        family.getNameAsString(),
+        encodeName(family.getName()),
         family.getMaxVersions(),
         family.getMinVersions(),
         ttlSeconds,
@@ -25,13 +33,32 @@ public record FamilyLimits(
       throw new IllegalArgumentException(
           "'" + text + "' does not have the 5 fields of a family's limits");
     }
-    ColumnFamilyDescriptorBuilder.isLegalColumnFamilyName(Bytes.toBytes(fields[4]));
+    ColumnFamilyDescriptorBuilder.isLegalColumnFamilyName(decodeName(fields[4]));
     return new FamilyLimits(
         fields[4],
         Integer.parseInt(fields[0]),
         Integer.parseInt(fields[1]),
         Integer.parseInt(fields[2]),
         KeepDeletedCells.valueOf(fields[3]));
+  }
+
+  private static String encodeName(byte[] name) {
+    String text = Bytes.toString(name);
+    return Bytes.equals(name, Bytes.toBytes(text)) ? text : HEX_PREFIX + Bytes.toHex(name);
+  }
+
+  private static byte[] decodeName(String text) {
+    return text.startsWith(HEX_PREFIX)
+        ? HexFormat.of().parseHex(text.substring(HEX_PREFIX.length()))
+        : Bytes.toBytes(text);
+  }
+
+  byte[] getName() {
+    return decodeName(family);
+  }
+
+  public String getDirectoryName() {
+    return Bytes.toString(getName());
   }
 
   String format() {
@@ -61,7 +88,7 @@ public record FamilyLimits(
   }
 
   public ColumnFamilyDescriptor toDescriptor() {
-    return ColumnFamilyDescriptorBuilder.newBuilder(Bytes.toBytes(family))
+    return ColumnFamilyDescriptorBuilder.newBuilder(getName())
         .setValue(ColumnFamilyDescriptorBuilder.MAX_VERSIONS, Integer.toString(maxVersions))
         .setMinVersions(minVersions)
         .setTimeToLive(ttlSeconds)

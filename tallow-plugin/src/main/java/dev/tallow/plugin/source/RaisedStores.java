@@ -9,7 +9,6 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.HStore;
-import org.apache.hadoop.hbase.util.Bytes;
 
 /** The stores of an opening region that show more than they did at their last opening. */
 final class RaisedStores {
@@ -23,7 +22,7 @@ final class RaisedStores {
     this.region = region;
     this.recorder = recorder;
     for (PendingRaises.Raise raise : pending) {
-      HStore store = region.getStore(Bytes.toBytes(raise.before().family()));
+      HStore store = region.getStore(raise.before().getName());
       if (store != null) {
         addRaise(raise, store);
       }

@@ -79,7 +79,7 @@ final class RegionRecovery {
   }
 
   private boolean isCommitted(LoadIntent intent, boolean released) throws IOException {
-    HStore store = region.getStore(Bytes.toBytes(intent.family()));
+    HStore store = intent.findStore(region).orElse(null);
     if (store == null) {
       return false;
     }

@@ -149,7 +149,7 @@ record RetentionChange(
     for (Path region : FSUtils.getRegionDirs(fileSystem, directory)) {
       for (FamilyLimits family : families) {
         FileStatus[] files =
-            CommonFSUtils.listStatus(fileSystem, new Path(region, family.family()));
+            CommonFSUtils.listStatus(fileSystem, new Path(region, family.getDirectoryName()));
         byteCount += files == null ? 0 : Stream.of(files).mapToLong(FileStatus::getLen).sum();
       }
     }

@@ -260,7 +260,7 @@ final class RunningLoad implements AutoCloseable {
     }
     long deadline = System.nanoTime() + SCAN_TIMEOUT.toNanos();
     for (LoadIntent intent : intents) {
-      HStore store = region.getStore(Bytes.toBytes(intent.family()));
+      HStore store = intent.findStore(region).orElseThrow();
       if (store.getColumnFamilyDescriptor().isNewVersionBehavior()
           && hasOtherCells(store)
           && mayNeedReset(intent, store, deadline)) {

@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.regionserver.HStore;
 
 /** The records of one RegionServer process in the control directory. */
 public final class ServerRecords {
@@ -19,6 +21,13 @@ public final class ServerRecords {
 
   /** A bulk-loaded file that may be visible without a marker in the WAL. */
   public record LoadIntent(TableName table, String encodedRegion, String family, String fileName) {
+    /** Compares decoded names, because a family's name need not be UTF-8. */
+    Optional<HStore> findStore(HRegion region) {
+      return region.getStores().stream()
+          .filter(store -> store.getColumnFamilyName().equals(family))
+          .findAny();
+    }
+
     void write(DataOutputStream output) throws IOException {
       for (String field : List.of(table.getNameAsString(), encodedRegion, family, fileName)) {
         output.writeUTF(field);

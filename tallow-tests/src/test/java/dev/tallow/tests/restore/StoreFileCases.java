@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellType;
+import dev.tallow.hbase.restore.TableLoader;
 import dev.tallow.tests.Compactions;
 import dev.tallow.tests.plugin.LocalFiles;
 import dev.tallow.tests.restore.InterferingObserver.Hook;
@@ -23,6 +27,7 @@ import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.CompactionState;
 import org.apache.hadoop.hbase.client.Delete;
+import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.ResultScanner;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
@@ -51,6 +56,7 @@ abstract class StoreFileCases extends BulkLoadCases {
             "committing",
             "inlined",
             "unresolved",
+            "binary",
             "referenced",
             "uncommitted",
             "unmarked")) {
@@ -175,6 +181,8 @@ abstract class StoreFileCases extends BulkLoadCases {
   void copiesFollowAChangeOfMobInAFamilyWithReferences() throws Exception {
     ComparedTenant tenant = TENANTS.get("unresolved");
     TableName table = tenant.getTable("t");
+    // A later MOB family does not resolve the references of a row in which it has no cell.
+    admin.addColumnFamily(table, RandomHistory.createFamily("z", 1).setMobEnabled(true).build());
     tenant.putCell("t", "large", "m", 1);
     ComparedTenant.Cut resolved = tenant.recordSyncedCut();
 
@@ -190,6 +198,37 @@ abstract class StoreFileCases extends BulkLoadCases {
     assertThat(tenant.recordCut().tables()).isEqualTo(resolved.tables());
     tenant.assertCopiesEqualSource();
     tenant.assertRebaselinedTables("t");
+  }
+
+  @Test
+  void copiesHaveAFamilyWhoseNameIsNotUtf8() throws Exception {
+    ComparedTenant tenant = TENANTS.get("binary");
+    TableName table = tenant.getTable("t");
+    byte[] name = {'f', (byte) 0xFF};
+    byte[] row = Bytes.toBytes("row");
+    ColumnFamilyDescriptorBuilder family = ColumnFamilyDescriptorBuilder.newBuilder(name);
+    admin.addColumnFamily(table, family.build());
+    try (Table client = source.getConnection().getTable(table)) {
+      // Each flush discards the older of its two versions.
+      for (long timestamp : List.of(1L, 3L)) {
+        client.put(new Put(row).addColumn(name, row, timestamp, row));
+        client.put(new Put(row).addColumn(name, row, timestamp + 1, row));
+        admin.flush(table);
+      }
+    }
+    admin.disableTable(table);
+    admin.modifyColumnFamily(table, family.setMaxVersions(4).build());
+    admin.enableTable(table);
+    Cell loaded = new Cell(row, name, name, 1, CellType.PUT, row, Cell.EMPTY, 0, 0);
+    new TableLoader(source).load(table, CellCursor.of(List.of(loaded)));
+    assertThat(tenant.recordCut().tables().get("t")).hasSize(3);
+    tenant.assertCopiesEqualSource();
+    assertThat(tenant.listEventTypes())
+        .doesNotContain("capture_loss", "chain_mismatch", "rebaseline");
+
+    // HBase cannot replay this family's WAL entries, which a later test's crash would need.
+    admin.deleteColumnFamily(table, name);
+    tenant.waitUntilSynced(tenant.waitUntilCurrent());
   }
 
   @Test
