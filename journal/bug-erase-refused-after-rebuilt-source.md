@@ -6,4 +6,4 @@
 - **Fix.** An id has also ended once the source ships its name under a later id. A promoted copy's id does not count.
 - **Cost.** None.
 - **Test.** `ControlsTest.idWithoutADropIsErasableOnceTheSourceShipsASuccessor`. It failed without the fix.
-- **The tester's case** was not run again.
+- **The tester's case** passes.

@@ -6,4 +6,4 @@
 - **Fix:** Each new epoch suspends them in the existing tables.
 - **Cost:** Such a table's regions reopen once after the upgrade.
 - **Test:** `StaleTableIT.logAfterAnInterruptedPromotionMeetsSuspendedAttributes`.
-- **The tester's script:** not rerun.
+- **The tester's script:** passes.

@@ -45,5 +45,5 @@ It covers the agents, the servers and the commands. It omits the plugin's own re
 
 ## Open
 
-- An older copy of the repository lacks the holds and longer retentions that followed it, and expiry resumes before an operator can repeat a hold.
+- An older copy of the repository lacks the longer retentions that were recorded after it.
 - A catalog's newest commit can be lost without a report. A hold survives that.

@@ -1,12 +1,14 @@
 package dev.tallow.cli;
 
 import dev.tallow.rpc.api.ApiClient;
+import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.RecoveryViews;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,16 +29,28 @@ abstract class HoldCommand extends Subcommand {
     if (all == (tenant != null)) {
       throw new ParameterException(spec.commandLine(), "give either TENANT or --all");
     }
+    String selection = tenant == null ? "?" : ApiClient.formatPath("?tenant=%s&", tenant);
     List<String> query = new ArrayList<>(parameters);
-    if (tenant != null) {
-      query.add(ApiClient.formatPath("tenant=%s", tenant));
-    }
-    String path = query.isEmpty() ? route : route + "?" + String.join("&", query);
+    findVersion(selection).ifPresent(version -> query.add("version=" + version));
+    String path = route + selection + String.join("&", query);
     RecoveryViews.Hold hold =
         getRemoteApi().post(path, Map.of(), TIMEOUT, RecoveryViews.Hold.class);
     print(
         hold, () -> (hold.held() ? "On hold: " : "Released: ") + String.join(", ", hold.tenants()));
     return 0;
+  }
+
+  /** Returns empty for an unknown tenant, and for a server of release 0.3.0 or earlier. */
+  private OptionalLong findVersion(String selection) throws IOException, InterruptedException {
+    try {
+      return OptionalLong.of(
+          getRemoteApi().get("/v1/hold" + selection, RecoveryViews.HoldVersion.class).version());
+    } catch (ApiException e) {
+      if (e.getStatusCode() != ApiException.NOT_FOUND) {
+        throw e;
+      }
+      return OptionalLong.empty();
+    }
   }
 
   /** {@code tallow hold}. */

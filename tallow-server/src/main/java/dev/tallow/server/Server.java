@@ -11,9 +11,11 @@ import dev.tallow.common.link.SealRequests;
 import dev.tallow.common.store.BalancedOwnership;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.TaskRunner;
+import dev.tallow.hbase.HBaseHoldMarkers;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.hbase.store.RepositoryStore;
+import dev.tallow.remote.catalog.HoldRecords;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.rpc.Daemon;
 import dev.tallow.rpc.LinkHandlers;
@@ -69,7 +71,9 @@ public final class Server {
     membership.connectNotifications(plainStorage.notifications(), tasks);
     BalancedOwnership ownership = new BalancedOwnership(membership, plainStorage);
     Storage storage = plainStorage.withNotifyingLogs(ownership, clock);
-    Repository repository = new Repository(storage, clock);
+    Repository repository =
+        new Repository(
+            storage, clock, new HoldRecords(new HBaseHoldMarkers(site.getConfiguration())));
     ServerContext context =
         new ServerContext(file, clock, ownership, tasks, site, storage, repository);
 

@@ -47,14 +47,14 @@ public final class Branches {
       state = catalog.commit(update -> openDivergence(origin, update));
     }
     Controls.Divergence divergence = state.controls().findOpenDivergence().orElse(null);
-    if (divergence == null) {
+    if (divergence == null || repository.isErased(divergence.branch())) {
       return;
     }
     TenantRepository branch = repository.open(divergence.branch());
     Failover failover = branch.getState().controls().failover();
     if (failover == null) {
-      Controls.Hold hold = state.controls().hold();
-      branch.commit(update -> createBranch(origin, divergence, hold, update));
+      Controls inherited = catalog.refreshLog().controls();
+      branch.commit(update -> createBranch(origin, divergence, inherited, update));
       repository.refreshTenants();
     } else if (!failover.isActive()) {
       catalog.commit(update -> closeDivergence(divergence, failover, update));
@@ -64,7 +64,9 @@ public final class Branches {
   /** Creates the branch of a namespace that began at the remote site. It is its own origin. */
   public void createOriginlessBranch(TenantId branch) throws IOException {
     var divergence = new Controls.Divergence(branch, branch.incarnation(), Long.MAX_VALUE);
-    repository.open(branch).commit(update -> createBranch(branch, divergence, null, update));
+    repository
+        .open(branch)
+        .commit(update -> createBranch(branch, divergence, Controls.NONE, update));
     repository.refreshTenants();
   }
 
@@ -90,15 +92,16 @@ public final class Branches {
   }
 
   private static void createBranch(
-      TenantId origin,
-      Controls.Divergence divergence,
-      Controls.@Nullable Hold hold,
-      CatalogUpdate update) {
+      TenantId origin, Controls.Divergence divergence, Controls inherited, CatalogUpdate update) {
     Controls controls = update.getState().controls();
     if (controls.failover() == null) {
       long syncPoint = divergence.from();
       update.setControls(
-          (hold == null ? controls : controls.withHold(hold))
+          (inherited.hold() == null
+                  ? controls
+                  : controls
+                      .withHold(inherited.hold())
+                      .withHoldVersion(inherited.getLastHoldVersion()))
               .withFailover(
                   new Failover(
                       origin, syncPoint, Phase.PROMOTED, update.getTime(), null, 0, null, null)));
@@ -181,12 +184,23 @@ public final class Branches {
    */
   public Failover completeStep(TenantId branch, Failover step, long protectedFrom)
       throws IOException {
+    repository.getHoldRecords().ensureLoaded();
     return changePhase(
         branch,
         (failover, update) -> {
           if (!failover.isSameStep(step)
               || failover.getCopy().epoch() != step.getCopy().epoch()
               || !failover.allowsTrigger(Trigger.STEP_ENDED)) {
+            return;
+          }
+          if (update.getState().controls().hold() != null
+              && (failover.phase() == Phase.REQUESTED || failover.phase() == Phase.SENDING)) {
+            // The next phase freezes the copy, or drops the source's tables.
+            setFailover(
+                update,
+                failover.withError(
+                    "tenant %s is on hold; 'tallow release %1$s' continues the failback, and 'tallow standby promote %1$s' abandons it"
+                        .formatted(branch.name())));
             return;
           }
           Failover advanced = failover.applyTrigger(Trigger.STEP_ENDED, update.getTime());
@@ -322,6 +336,17 @@ public final class Branches {
             "tenant %s was promoted at %s; ask the operator to restore its promoted copy, or restore %s for the source's writes that never reached that copy"
                 .formatted(tenant.name(), Instant.ofEpochMilli(divergence.from()), tenant));
       }
+    }
+  }
+
+  /** Refuses an agent whose step belongs to an abandoned or finished failback. */
+  public void requireFailbackFull(TenantId branch, String backupId) throws IOException {
+    Failover failover = requireFailover(branch, repository.open(branch).refresh());
+    if (failover.phase().isBefore(Phase.SENDING)
+        || !failover.isActive()
+        || !backupId.equals(failover.backupId())) {
+      throw new RefusedException(
+          "the failback of %s from full %s has ended".formatted(branch, backupId));
     }
   }
 

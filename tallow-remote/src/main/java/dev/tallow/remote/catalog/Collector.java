@@ -38,6 +38,9 @@ public final class Collector {
 
   public void runOnce(TenantId tenant) throws IOException {
     TenantRepository catalog = repository.open(tenant);
+    repository.getHoldRecords().ensureLoaded();
+    // An earlier release, or a server that died after its commit, has recorded nothing.
+    repository.getHoldRecords().recordControls(tenant, catalog.getState().controls());
     Settings current = settings.get();
     Set<String> unknownTenants = listUnknownTenants(current);
     long orphanAgeMillis = settings.get().get(CatalogSettings.ORPHAN_AGE).toMillis();

@@ -15,13 +15,23 @@ import org.jspecify.annotations.Nullable;
  * @param failover set if this id is a branch: the history of a promoted copy
  * @param divergences the ranges in which this id's log was not the tenant's history, oldest first
  * @param drill the newest drill
+ * @param holdVersion see {@link #getLastHoldVersion}; null before the first request in format 4
  */
 public record Controls(
     @Nullable Hold hold,
     @Nullable Failover failover,
     List<Divergence> divergences,
-    @Nullable Drill drill) {
+    @Nullable Drill drill,
+    @Nullable Long holdVersion) {
   public static final Controls NONE = new Controls(null, null, List.of(), null);
+
+  public Controls(
+      @Nullable Hold hold,
+      @Nullable Failover failover,
+      List<Divergence> divergences,
+      @Nullable Drill drill) {
+    this(hold, failover, divergences, drill, null);
+  }
 
   /** Stops expiry, and the standby until a promotion. */
   public record Hold(long time, String reason) {}
@@ -69,11 +79,11 @@ public record Controls(
   }
 
   public Controls withHold(@Nullable Hold newHold) {
-    return new Controls(newHold, failover, divergences, drill);
+    return new Controls(newHold, failover, divergences, drill, holdVersion);
   }
 
   public Controls withFailover(Failover newFailover) {
-    return new Controls(hold, newFailover, divergences, drill);
+    return new Controls(hold, newFailover, divergences, drill, holdVersion);
   }
 
   /** Adds {@code divergence}, or replaces the one of the same branch. */
@@ -81,10 +91,19 @@ public record Controls(
     List<Divergence> updated = new ArrayList<>(divergences);
     updated.removeIf(range -> range.branch().equals(divergence.branch()));
     updated.add(divergence);
-    return new Controls(hold, failover, List.copyOf(updated), drill);
+    return new Controls(hold, failover, List.copyOf(updated), drill, holdVersion);
   }
 
   public Controls withDrill(Drill newDrill) {
-    return new Controls(hold, failover, divergences, newDrill);
+    return new Controls(hold, failover, divergences, newDrill, holdVersion);
+  }
+
+  /** Returns the commit time of the last hold or release request. Each request increases it. */
+  public long getLastHoldVersion() {
+    return holdVersion != null ? holdVersion : hold == null ? 0 : hold.time();
+  }
+
+  Controls withHoldVersion(long newVersion) {
+    return new Controls(hold, failover, divergences, drill, newVersion);
   }
 }

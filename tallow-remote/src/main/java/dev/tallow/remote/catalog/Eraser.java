@@ -2,8 +2,10 @@ package dev.tallow.remote.catalog;
 
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.Storage;
 import java.io.IOException;
 import java.time.Instant;
@@ -43,7 +45,7 @@ public final class Eraser {
       throws IOException {
     Controls controls = state.controls();
     controls.requireNoHold(tenant, "erasing it");
-    if (controls.isActiveBranch() || controls.findOpenDivergence().isPresent()) {
+    if (needsFailback(repository, state)) {
       throw new RefusedException(
           "tenant %s is promoted; run 'tallow standby failback %1$s' first"
               .formatted(tenant.name()));
@@ -53,9 +55,57 @@ public final class Eraser {
           "tenant %s still has its namespace; drop it at the source, wait until 'tallow status %s' reports that, and repeat"
               .formatted(tenant, tenant.name()));
     }
+    checkUnretained(tenant, state, state.logEnd(), settings, now);
+  }
+
+  /**
+   * As {@link #checkErasable}, on the current state, and returns its number of complete backups. A
+   * finished branch whose catalog is corrupt has none, and no cut after its divergence.
+   */
+  public static int checkAndCountBackups(
+      Repository repository, TenantId tenant, Settings settings, long now) throws IOException {
+    repository.getHoldRecords().loadEntries();
+    CatalogState state;
+    try {
+      state = repository.open(tenant).refresh();
+    } catch (CorruptObjectException e) {
+      long endTime = repository.findClosedDivergence(tenant).orElseThrow(() -> e).to();
+      repository.getHoldRecords().getControls(tenant).requireNoHold(tenant, "erasing it");
+      TenantId current = repository.findTenant(tenant.name()).orElseThrow(() -> e);
+      CatalogState currentState = repository.open(current).refresh();
+      currentState.controls().requireNoHold(tenant, "erasing it");
+      checkUnretained(tenant, currentState, endTime, settings, now);
+      return 0;
+    }
+    checkErasable(repository, tenant, state, settings, now);
+    return (int)
+        state.backups().stream().filter(backup -> backup.state() == Backup.State.COMPLETE).count();
+  }
+
+  /** A promoted tenant whose namespace was dropped at both sites has nothing to fail back. */
+  private static boolean needsFailback(Repository repository, CatalogState state)
+      throws IOException {
+    Failover failover = state.controls().failover();
+    if (failover != null) {
+      return failover.isActive()
+          && !(failover.phase() == Failover.Phase.PROMOTED
+              && failover.getCopy().missing()
+              && (repository.isErased(failover.origin())
+                  || repository.open(failover.origin()).refresh().dropped()));
+    }
+    Controls.Divergence divergence = state.controls().findOpenDivergence().orElse(null);
+    if (divergence == null || repository.isErased(divergence.branch())) {
+      return false;
+    }
+    CatalogState branch = repository.open(divergence.branch()).refresh();
+    return !branch.controls().isActiveBranch() || needsFailback(repository, branch);
+  }
+
+  private static void checkUnretained(
+      TenantId tenant, CatalogState state, long endTime, Settings settings, long now) {
     long minimumMillis =
         Retention.resolveMinimumMillis(Retention.getMinimumMillis(settings), state);
-    long retainedTo = state.logEnd() + minimumMillis;
+    long retainedTo = endTime + minimumMillis;
     if (minimumMillis > 0 && now < retainedTo) {
       throw new RefusedException(
           "repository.minimum-retention keeps tenant %s until %s; repeat after that"

@@ -8,7 +8,6 @@ import dev.tallow.common.store.Storage;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,11 +23,17 @@ public final class Repository implements Catalog {
   private final InstantSource clock;
   private final CachedValue<List<TenantId>> tenants;
   private final IdleRanges idleRanges;
+  private final HoldRecords holdRecords;
   private final CompletedSteps completedSteps;
   private final Set<TenantId> erasedTenants = ConcurrentHashMap.newKeySet();
   private final Map<TenantId, TenantRepository> openTenants = new ConcurrentHashMap<>();
 
   public Repository(Storage storage, InstantSource clock) {
+    this(storage, clock, new HoldRecords(HoldRecords.Markers.NONE));
+  }
+
+  public Repository(Storage storage, InstantSource clock, HoldRecords holdRecords) {
+    this.holdRecords = holdRecords;
     this.storage = storage;
     this.clock = clock;
     this.tenants =
@@ -36,6 +41,24 @@ public final class Repository implements Catalog {
             clock, storage.notifications(), RepositoryLayout.TENANTS, this::readTenants);
     this.idleRanges = new IdleRanges(storage, erasedTenants, clock);
     this.completedSteps = new CompletedSteps(storage, erasedTenants, clock);
+  }
+
+  public HoldRecords getHoldRecords() {
+    return holdRecords;
+  }
+
+  /** Returns the divergence of a branch that has failed back, without reading its own catalog. */
+  Optional<Controls.Divergence> findClosedDivergence(TenantId branch) throws IOException {
+    for (TenantId tenant : listTenants()) {
+      if (tenant.name().equals(branch.name()) && !tenant.equals(branch)) {
+        for (Controls.Divergence divergence : findControls(tenant).divergences()) {
+          if (divergence.branch().equals(branch) && divergence.to() != Long.MAX_VALUE) {
+            return Optional.of(divergence);
+          }
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   public CompletedSteps getCompletedSteps() {
@@ -66,13 +89,6 @@ public final class Repository implements Catalog {
     if (matches.size() < 2) {
       return matches.stream().findAny();
     }
-    // A branch whose catalog is corrupt is still named by its origin's divergence.
-    Set<TenantId> finishedBranches = new HashSet<>();
-    for (TenantId tenant : matches) {
-      findControls(tenant).divergences().stream()
-          .filter(divergence -> divergence.to() != Long.MAX_VALUE)
-          .forEach(divergence -> finishedBranches.add(divergence.branch()));
-    }
     TenantId newest = matches.get(0);
     for (TenantId tenant : matches) {
       Controls controls = findControls(tenant);
@@ -82,7 +98,10 @@ public final class Repository implements Catalog {
       if (controls.isActiveBranch()) {
         return Optional.of(tenant);
       }
-      newest = controls.failover() == null && !finishedBranches.contains(tenant) ? tenant : newest;
+      // A branch whose catalog is corrupt is still named by its origin's divergence.
+      if (controls.failover() == null && findClosedDivergence(tenant).isEmpty()) {
+        newest = tenant;
+      }
     }
     return Optional.of(newest);
   }
@@ -97,6 +116,9 @@ public final class Repository implements Catalog {
     for (TenantId later : tenants.subList(index < 0 ? -index - 1 : index + 1, tenants.size())) {
       if (!later.name().equals(tenant.name())) {
         break;
+      }
+      if (findClosedDivergence(later).isPresent()) {
+        continue;
       }
       CatalogState state = open(later).getState();
       if (state.logEnd() > 0 && state.controls().failover() == null) {
@@ -141,7 +163,8 @@ public final class Repository implements Catalog {
   @Override
   public TenantRepository open(TenantId tenant) {
     return openTenants.computeIfAbsent(
-        tenant, id -> new TenantRepository(id, storage, idleRanges, completedSteps, clock));
+        tenant,
+        id -> new TenantRepository(id, storage, idleRanges, completedSteps, holdRecords, clock));
   }
 
   @Override

@@ -39,6 +39,7 @@ public final class TenantRepository implements TenantCatalog {
   private final TenantId tenant;
   private final Storage storage;
   private final IdleRanges idleRanges;
+  private final HoldRecords holdRecords;
   private final InstantSource clock;
   private final FactAdvancedLog<TenantId, CatalogState, CatalogChange> log;
   private final ReferenceChecker references;
@@ -48,10 +49,12 @@ public final class TenantRepository implements TenantCatalog {
       Storage storage,
       IdleRanges idleRanges,
       CompletedSteps steps,
+      HoldRecords holdRecords,
       InstantSource clock) {
     this.tenant = tenant;
     this.storage = storage;
     this.idleRanges = idleRanges;
+    this.holdRecords = holdRecords;
     this.clock = clock;
     this.references = new ReferenceChecker(storage.objects(), getDirectory());
     this.log =
@@ -143,15 +146,19 @@ public final class TenantRepository implements TenantCatalog {
     }
   }
 
-  /** Returns {@code state}, or a later one that records the unverified objects that it lacks. */
+  /** Returns {@code state}, or a later one that records its missing objects and its lost hold. */
   private CatalogState verifyState(CatalogState state) throws IOException {
-    return references.listMissingUnverified(state).isEmpty() ? state : commit(update -> {});
+    return references.listMissingUnverified(state).isEmpty()
+            && !holdRecords.isMissingFrom(tenant, state)
+        ? state
+        : commit(update -> {});
   }
 
   private List<CatalogChange> decideChanges(
       CatalogState state, @Nullable Segment idleRange, Consumer<CatalogUpdate> decision) {
     try {
       CatalogUpdate losses = new CatalogUpdate(tenant, state, idleRange, clock.millis());
+      holdRecords.restoreHold(tenant, losses);
       List<String> missingNames = references.listMissingUnverified(state);
       int recordedCount = Math.min(missingNames.size(), MAX_LOSSES_PER_COMMIT);
       missingNames
@@ -448,25 +455,18 @@ public final class TenantRepository implements TenantCatalog {
         .controls();
   }
 
-  /**
-   * Sets a hold unless there is one, or releases it if {@code hold} is null. A call that changes
-   * nothing commits too, so that the pending commit of an earlier, failed call cannot follow it.
-   */
+  /** Sets a hold unless there is one, or releases it if {@code hold} is null, as of now. */
   public void setHold(Controls.@Nullable Hold hold) throws IOException {
-    commit(
-        update -> {
-          Controls controls = update.getState().controls();
-          if ((controls.hold() == null) != (hold == null)) {
-            update.setControls(controls.withHold(hold));
-            update.addEvent(
-                hold == null ? Event.Type.HOLD_RELEASED : Event.Type.HOLD,
-                hold == null ? "an operator released the hold" : hold.reason());
-          } else {
-            update.add(new CatalogChange.SetControls(controls));
-          }
-        });
-    for (int count = 0; hold != null && count < HOLD_CONFIRMATION_COUNT; count++) {
+    applyHoldRequest(HoldRequest.ofAge(hold, clock.millis(), 0));
+  }
+
+  /** Returns false if a later request has superseded {@code request}. */
+  boolean applyHoldRequest(HoldRequest request) throws IOException {
+    Controls controls = commit(request::applyTo).controls();
+    for (int count = 0; request.hold() != null && count < HOLD_CONFIRMATION_COUNT; count++) {
       commit(update -> update.add(new CatalogChange.SetControls(update.getState().controls())));
     }
+    holdRecords.recordControls(tenant, controls);
+    return request.isSatisfiedBy(controls);
   }
 }

@@ -26,8 +26,8 @@ public record Predecessors(Catalog catalog, Storage storage) {
       return state.controls().hold() != null
           ? "the standby keeps the copy of %s, which is on hold; 'tallow release %s' lets the new namespace replace it"
               .formatted(tenant, tenant.name())
-          : "the standby keeps the copy of %s, which the source lost without a drop; run 'tallow standby promote %s' before the new namespace gets a table"
-              .formatted(tenant, tenant.name());
+          : "the standby keeps the copy of %s, which the source lost without a drop; 'tallow standby promote %1$s' promotes that copy, and 'tallow release %1$s' lets the new namespace replace it"
+              .formatted(tenant);
     }
   }
 
@@ -43,11 +43,14 @@ public record Predecessors(Catalog catalog, Storage storage) {
   /**
    * Returns the id whose copy the standby has for the name of {@code tenant}.
    *
-   * @throws RefusedException if that id is dropped and on hold
+   * @throws RefusedException if that id is dropped and on hold, or if both ids have tables
    */
   public TenantId selectTenantToPromote(TenantId tenant) throws IOException {
     Predecessor predecessor = findPredecessor(tenant).orElse(null);
-    if (predecessor != null && predecessor.state().dropped()) {
+    if (predecessor != null
+        && (predecessor.state().dropped()
+            || (!predecessor.state().standby().promotionRequested()
+                && hasRestorableTable(catalog.open(tenant), catalog.open(tenant).refresh())))) {
       throw new RefusedException(predecessor.describeConflict());
     }
     return predecessor == null ? tenant : predecessor.tenant();
@@ -83,11 +86,13 @@ public record Predecessors(Catalog catalog, Storage storage) {
     if (!earlier.dropped() && copy.promotionRequested()) {
       return true;
     }
+    // A failback has given the successor the copy's content, or an operator has released the copy.
+    boolean isReplaceable =
+        !later.controls().divergences().isEmpty()
+            || earlier.controls().getLastHoldVersion() > successor.getTenant().incarnation();
     return !copy.isFinal()
         && (earlier.controls().hold() != null
-            || (!earlier.dropped()
-                && !copy.replica().tables().isEmpty()
-                && !hasRestorableTable(successor, later)));
+            || (!earlier.dropped() && !copy.replica().tables().isEmpty() && !isReplaceable));
   }
 
   private boolean hasRestorableTable(TenantCatalog tenant, CatalogState state) throws IOException {

@@ -4,6 +4,7 @@ import static dev.tallow.remote.catalog.RepositoryFixture.TENANT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.Event;
@@ -12,21 +13,23 @@ import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.model.TimedOperation;
+import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.remote.receive.LogReceiver;
 import dev.tallow.remote.standby.StandbyControl;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ControlsTest {
   private RepositoryFixture fixture;
@@ -57,17 +60,28 @@ class ControlsTest {
   @Test
   void pendingCommitOfAFailedHoldCannotFollowARelease() throws IOException {
     fixture.appendRow();
-    // The first commit of setHold, whose failure ends that call.
-    fixture.catalog.updateControls(
-        controls -> controls.withHold(new Controls.Hold(fixture.time.get(), "test")));
     ObjectStore objects = fixture.storage.objects();
-    String commitName =
-        fixture.list("catalog").stream()
-            .map(entry -> fixture.catalog.getDirectory() + "/catalog/" + entry.name())
-            .max(String::compareTo)
-            .orElseThrow();
-    byte[] pendingCommit = objects.read(commitName);
-    objects.delete(commitName);
+    Map<String, byte[]> pendingCommits = new HashMap<>();
+    ObjectStore failingStore =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("create")) {
+                pendingCommits.put((String) arguments[0], (byte[]) arguments[1]);
+                throw new IOException("the creation timed out");
+              }
+              try {
+                return method.invoke(objects, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+    Repository failingServer = new Repository(Storages.open(failingStore), fixture.clock);
+    assertThatThrownBy(() -> failingServer.open(TENANT).setHold(new Controls.Hold(1, "test")))
+        .isInstanceOf(IOException.class);
+    assertThat(pendingCommits).hasSize(1);
+    String commitName = pendingCommits.keySet().iterator().next();
+    byte[] pendingCommit = pendingCommits.get(commitName);
     assertThat(fixture.catalog.refresh().controls().hold()).isNull();
 
     fixture.repository.open(TENANT).setHold(null);
@@ -128,9 +142,6 @@ class ControlsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a release does not name the hold request that it ends",
-      withExceptions = AssertionError.class)
   void releaseThatWaitedAtAPausedServerDoesNotEndALaterHold() throws IOException {
     TenantRepository tenant = fixture.repository.open(TENANT);
     tenant.setHold(new Controls.Hold(fixture.time.get(), "first"));

@@ -8,7 +8,10 @@ import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.Failover.Phase;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.model.TimedOperation;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.remote.failover.CopyReconciler;
 import dev.tallow.remote.failover.NamespaceAdopter;
@@ -246,8 +249,7 @@ class CopyReconcilerTest {
     assertThat(namespace.fence.incarnation()).isEqualTo(TENANT.incarnation());
   }
 
-  @Test
-  void nameIgnoresAFinishedBranchWhoseCatalogIsCorrupt() throws IOException {
+  private void finishAndCorruptBranch() throws IOException {
     records.recordFinishedFailback(branch, 77_000_000);
     String directory = fixture.repository.open(branch).getDirectory() + "/catalog";
     ObjectStore objects = fixture.storage.objects();
@@ -255,6 +257,11 @@ class CopyReconcilerTest {
       objects.delete(directory + "/" + entry.name());
       objects.create(directory + "/" + entry.name(), new byte[64]);
     }
+  }
+
+  @Test
+  void nameIgnoresAFinishedBranchWhoseCatalogIsCorrupt() throws IOException {
+    finishAndCorruptBranch();
 
     assertThat(new Repository(fixture.storage, fixture.clock).findTenant(TENANT.name()))
         .contains(TENANT);
@@ -315,5 +322,60 @@ class CopyReconcilerTest {
 
     assertThat(fixture.repository.open(rebuilt).refresh().controls().divergences())
         .containsExactly(new Controls.Divergence(branch, replaced.syncPoint(), 77_000_000));
+  }
+
+  @Test
+  void finishedBranchWhoseCatalogIsCorruptCanBeHeldAndErased() throws IOException {
+    finishAndCorruptBranch();
+    Repository restarted = new Repository(fixture.storage, fixture.clock);
+    Holds holds = new Holds(restarted);
+
+    holds.applyRequest(branch, HoldRequest.ofVersion(new Controls.Hold(1, "test"), 0), 1);
+    assertThatThrownBy(() -> Eraser.checkAndCountBackups(restarted, branch, SETTINGS, 2))
+        .hasMessageContaining("on hold");
+
+    holds.applyRequest(branch, HoldRequest.ofVersion(null, 1), 3);
+    assertThat(Eraser.checkAndCountBackups(restarted, branch, SETTINGS, 4)).isZero();
+  }
+
+  @Test
+  void promotedTenantIsErasableOnceBothSitesHaveDroppedIt() throws IOException {
+    completeFull();
+    loseCopy();
+    assertThatThrownBy(() -> Eraser.checkAndCountBackups(fixture.repository, branch, SETTINGS, 0))
+        .hasMessageContaining("is promoted");
+
+    long from = fixture.appendRow();
+    var drop = new TimedOperation(from + 1, new Operation.DropNamespace());
+    fixture.catalog.appendSegments(
+        List.of(new Segment(from, from + 1, List.of(), List.of(drop), null)), 0);
+
+    assertThat(Eraser.checkAndCountBackups(fixture.repository, branch, SETTINGS, 0)).isOne();
+    assertThat(Eraser.checkAndCountBackups(fixture.repository, TENANT, SETTINGS, 0)).isOne();
+  }
+
+  @Test
+  void holdStopsAFailbackBeforeItReplacesTheSourcesTables() throws IOException {
+    advanceToSending();
+    fixture.repository.open(branch).setHold(new Controls.Hold(1, "test"));
+
+    assertThat(branches.completeStep(branch, getStep(), 0).phase()).isEqualTo(Phase.SENDING);
+    assertThat(getStep().error()).contains("on hold");
+
+    fixture.repository.open(branch).setHold(null);
+    assertThat(branches.completeStep(branch, getStep(), 0).phase()).isEqualTo(Phase.STAGED);
+  }
+
+  @Test
+  void agentOfAnAbandonedFailbackGetsNoPlan() throws IOException {
+    advanceToSending();
+    String abandonedFull = getStep().backupId();
+    branches.revertFailback(branch);
+    reconcileCopy();
+    advanceToSending();
+
+    branches.requireFailbackFull(branch, getStep().backupId());
+    assertThatThrownBy(() -> branches.requireFailbackFull(branch, abandonedFull))
+        .hasMessageContaining("has ended");
   }
 }

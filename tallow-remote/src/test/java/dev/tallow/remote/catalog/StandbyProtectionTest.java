@@ -10,6 +10,7 @@ import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.model.TimedOperation;
 import dev.tallow.remote.catalog.StandbyState.Phase;
@@ -135,6 +136,29 @@ class StandbyProtectionTest {
     runApplierOnce();
     assertThat(getStandby().phase()).isEqualTo(Phase.PROMOTED);
     assertThat(predecessors.selectTenantToPromote(SUCCESSOR)).isEqualTo(TENANT);
+  }
+
+  @Test
+  void tableOfARebuiltSourceReplacesTheCopyOnlyAfterARelease() throws IOException {
+    createEmptySuccessor();
+    long from = fixture.time.getAndAdd(1_000);
+    var creation =
+        new TimedOperation(
+            from + 1,
+            new Operation.CreateTable(new TableSchema("fresh", new byte[0], List.of()), List.of()));
+    fixture
+        .repository
+        .open(SUCCESSOR)
+        .appendSegments(
+            List.of(new Segment(from, from + 1, List.of(), List.of(creation), null)), 0);
+
+    assertThat(predecessors.blockStandby(SUCCESSOR)).isTrue();
+    assertThatThrownBy(() -> predecessors.selectTenantToPromote(SUCCESSOR))
+        .hasMessageContaining("tallow standby promote " + TENANT);
+    assertThat(predecessors.selectTenantToPromote(TENANT)).isEqualTo(TENANT);
+
+    fixture.repository.open(TENANT).setHold(null);
+    assertThat(predecessors.blockStandby(SUCCESSOR)).isFalse();
   }
 
   @Test

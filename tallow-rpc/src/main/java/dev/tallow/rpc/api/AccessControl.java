@@ -72,12 +72,13 @@ public final class AccessControl {
 
   public static AccessControl ofServer(
       Supplier<Settings> settings, Storage repository, InstantSource clock) {
-    return new AccessControl(
-        ApiSettings.TOKEN_FILE,
-        settings,
-        repository,
-        new TokenStore(repository, RevocationRecord.NONE, clock),
-        clock);
+    return ofServer(
+        settings, repository, new TokenStore(repository, RevocationRecord.NONE, clock), clock);
+  }
+
+  public static AccessControl ofServer(
+      Supplier<Settings> settings, Storage repository, TokenStore tokens, InstantSource clock) {
+    return new AccessControl(ApiSettings.TOKEN_FILE, settings, repository, tokens, clock);
   }
 
   List<Route> listRoutes() {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class ApiRequest {
   private final Map<String, String> parameters;
   private final byte[] body;
+  private final long receivedNanos = System.nanoTime();
   private final AccessControl.@Nullable Credential credential;
 
   ApiRequest(
@@ -28,6 +29,11 @@ public final class ApiRequest {
     this.credential = credential;
     this.parameters = parameters;
     this.body = body;
+  }
+
+  /** Returns the {@link System#nanoTime} at which this process read the request. */
+  public long getReceivedNanos() {
+    return receivedNanos;
   }
 
   public @Nullable String findParameter(String name) {

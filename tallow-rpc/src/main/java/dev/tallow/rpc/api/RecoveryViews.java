@@ -27,6 +27,9 @@ public final class RecoveryViews {
   /** The tenant ids that a hold or a release covers. */
   public record Hold(boolean held, List<String> tenants) {}
 
+  /** The newest version of the holds of some tenant ids. */
+  public record HoldVersion(long version) {}
+
   /** The tenant ids that were erased, or would be in a dry run. */
   public record Erasure(List<String> tenants, int backupCount, boolean dryRun) {}
 

@@ -2,6 +2,8 @@ package dev.tallow.server.api;
 
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.link.SealRequests;
+import dev.tallow.hbase.SourceRevocations;
+import dev.tallow.operations.access.TokenStore;
 import dev.tallow.operations.monitor.AlertSource;
 import dev.tallow.operations.status.RemoteReporter;
 import dev.tallow.remote.catalog.Repository;
@@ -16,6 +18,7 @@ import dev.tallow.rpc.api.StatusReader;
 import dev.tallow.server.ServerContext;
 import dev.tallow.server.restore.RestoreService;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -70,6 +73,15 @@ public final class ServerApi {
         new AlertSource.Remote(reporter, settings),
         () -> new StatusReader(HttpSiteReader.ofSource(settings.get()), reporter, settings.get()),
         routes,
-        AccessControl.ofServer(settings, context.storage(), context.clock()));
+        AccessControl.ofServer(settings, context.storage(), startTokens(context), context.clock()));
+  }
+
+  private static TokenStore startTokens(ServerContext context) throws IOException {
+    var revocations = new SourceRevocations(context.site().getConfiguration());
+    TokenStore tokens = new TokenStore(context.storage(), revocations, context.clock());
+    context
+        .tasks()
+        .repeat("token-revocations", () -> Duration.ofMinutes(1), tokens::reconcileRevocations);
+    return tokens;
   }
 }

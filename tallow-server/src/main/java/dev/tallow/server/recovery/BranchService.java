@@ -109,6 +109,7 @@ public final class BranchService {
   /** The source must not lose its quotas or grants because the remote cluster has none. */
   private FailbackRemote.Plan readPlan(FailbackSource source, FullRemote.FullId full)
       throws IOException {
+    branches.requireFailbackFull(full.tenant(), full.backupId());
     FailbackRemote.Plan plan =
         source.readPlan(full, context.settings().get().get(FullSettings.CHUNK_SIZE));
     return new FailbackRemote.Plan(
@@ -168,6 +169,11 @@ public final class BranchService {
       Phase restingPhase = poll.fences().contains(tenant) ? Phase.PROMOTED : Phase.COMPLETE;
       if (failover.phase() != restingPhase) {
         tasks.put(tenant, failover.withCopy(null));
+      }
+    }
+    for (TenantId fence : poll.fences()) {
+      if (context.catalog().isErased(fence)) {
+        tasks.put(fence, new Failover(fence, 0, Phase.COMPLETE, 0, null, 0, null, null));
       }
     }
     return new FailoverMethods.Tasks(tasks);

@@ -2,14 +2,15 @@ package dev.tallow.server.recovery;
 
 import static dev.tallow.server.api.TenantParameter.requireTenant;
 
+import com.google.common.collect.Lists;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.IoFutures;
-import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.Branches;
-import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.Eraser;
+import dev.tallow.remote.catalog.HoldRequest;
+import dev.tallow.remote.catalog.Holds;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.restore.DrillRunner;
 import dev.tallow.rpc.api.ApiException;
@@ -28,7 +29,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Failback, hold, erase and drill. These routes are for operators only. */
 record RecoveryRoutes(
-    ServerContext context, Repository repository, Eraser eraser, ExecutorService holdExecutor) {
+    ServerContext context,
+    Repository repository,
+    Eraser eraser,
+    ExecutorService holdExecutor,
+    PauseDetector pauses) {
   private static final int MAX_REASON_LENGTH = 500;
 
   List<Route> listRoutes() {
@@ -37,8 +42,9 @@ record RecoveryRoutes(
         Route.ofGet(
             "/v1/tenants/{tenant}/standby/failback",
             request -> describeFailback(findBranch(request))),
-        Route.ofPost("/v1/hold", this::holdTenants, "tenant", "reason"),
-        Route.ofPost("/v1/release", request -> setHold(request, null), "tenant"),
+        Route.ofGet("/v1/hold", this::readHoldVersion, "tenant"),
+        Route.ofPost("/v1/hold", this::holdTenants, "tenant", "reason", "version"),
+        Route.ofPost("/v1/release", request -> setHold(request, null), "tenant", "version"),
         Route.ofPost("/v1/tenants/{tenant}/erase", this::eraseTenant, "dry_run"),
         Route.ofPost("/v1/tenants/{tenant}/drill", this::startDrill),
         Route.ofGet(
@@ -101,27 +107,52 @@ record RecoveryRoutes(
 
   private RecoveryViews.Hold setHold(ApiRequest request, Controls.@Nullable Hold hold)
       throws IOException {
+    HoldRequest change =
+        request.parseParameter(
+            "version",
+            text -> HoldRequest.ofVersion(hold, Long.parseLong(text)),
+            HoldRequest.ofAge(
+                hold,
+                context.clock().millis(),
+                pauses.getMaxAge(request.getReceivedNanos()).toMillis()));
     List<TenantId> tenants = listIds(request.findParameter("tenant"));
-    List<String> changedIds = new ArrayList<>(setHolds(tenants, hold));
+    mapTenants(
+        tenants,
+        tenant -> {
+          new Holds(repository).checkRequest(tenant, change);
+          return tenant;
+        });
+    List<String> changedIds = new ArrayList<>(setHolds(tenants, change));
     // A concurrent promotion may have copied the origin's previous hold to its branch.
     List<TenantId> newTenants = new ArrayList<>(listIds(request.findParameter("tenant")));
     newTenants.removeAll(tenants);
-    changedIds.addAll(setHolds(newTenants, hold));
+    changedIds.addAll(setHolds(newTenants, change));
     return new RecoveryViews.Hold(hold != null, changedIds);
   }
 
-  private List<String> setHolds(List<TenantId> tenants, Controls.@Nullable Hold hold)
+  private List<String> setHolds(List<TenantId> tenants, HoldRequest change) throws IOException {
+    return mapTenants(
+        tenants,
+        tenant -> {
+          new Holds(repository).applyRequest(tenant, change, context.clock().millis());
+          return tenant.toString();
+        });
+  }
+
+  private RecoveryViews.HoldVersion readHoldVersion(ApiRequest request) throws IOException {
+    return new RecoveryViews.HoldVersion(
+        mapTenants(listIds(request.findParameter("tenant")), new Holds(repository)::readControls)
+            .stream()
+            .mapToLong(Controls::getLastHoldVersion)
+            .max()
+            .orElse(0));
+  }
+
+  private <T> List<T> mapTenants(List<TenantId> tenants, IoFutures.Mapper<TenantId, T> mapper)
       throws IOException {
-    List<Callable<String>> calls = new ArrayList<>();
-    for (TenantId tenant : tenants) {
-      calls.add(
-          () -> {
-            repository.open(tenant).setHold(hold);
-            new Branches(repository).reconcileOrigin(tenant);
-            return tenant.toString();
-          });
-    }
-    return IoFutures.callAll(calls, holdExecutor);
+    return IoFutures.callAll(
+        tenants.stream().<Callable<T>>map(tenant -> () -> mapper.apply(tenant)).toList(),
+        holdExecutor);
   }
 
   private RecoveryViews.Erasure eraseTenant(ApiRequest request)
@@ -129,17 +160,13 @@ record RecoveryRoutes(
     List<TenantId> tenants = listIds(request.getParameter("tenant"));
     int backupCount = 0;
     for (TenantId tenant : tenants) {
-      CatalogState state = repository.open(tenant).refresh();
-      Eraser.checkErasable(
-          repository, tenant, state, context.settings().get(), context.clock().millis());
       backupCount +=
-          (int)
-              state.backups().stream()
-                  .filter(backup -> backup.state() == Backup.State.COMPLETE)
-                  .count();
+          Eraser.checkAndCountBackups(
+              repository, tenant, context.settings().get(), context.clock().millis());
     }
     if (!request.isSet("dry_run")) {
-      for (TenantId tenant : tenants) {
+      // A branch goes before its origin, whose catalog a repeated request needs for the check.
+      for (TenantId tenant : Lists.reverse(tenants)) {
         eraser.eraseTenant(tenant);
       }
     }

@@ -21,6 +21,7 @@ import java.util.List;
 public final class RecoveryService {
   private static final Duration DRILL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration ADOPTION_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration HOLD_INTERVAL = Duration.ofSeconds(1);
   private static final int DRILL_THREAD_COUNT = 4;
   private static final int HOLD_THREAD_COUNT = 32;
 
@@ -61,8 +62,11 @@ public final class RecoveryService {
         "namespace-adoption",
         () -> ADOPTION_INTERVAL,
         () -> adopter.adoptNamespaces(context.listOwnedTenants()));
+    tasks.repeat("hold-records", () -> HOLD_INTERVAL, repository.getHoldRecords()::loadEntries);
+    PauseDetector pauses = new PauseDetector(System::nanoTime);
+    tasks.repeat("pause-detector", () -> PauseDetector.TICK_INTERVAL, pauses::recordTick);
     return new RecoveryRoutes(
-            context, repository, eraser, tasks.newExecutor("hold", HOLD_THREAD_COUNT))
+            context, repository, eraser, tasks.newExecutor("hold", HOLD_THREAD_COUNT), pauses)
         .listRoutes();
   }
 }

@@ -1,0 +1,13 @@
+package dev.tallow.hbase;
+
+import dev.tallow.plugin.source.HoldMarkers;
+import dev.tallow.remote.catalog.HoldRecords;
+import java.io.IOException;
+import org.apache.hadoop.conf.Configuration;
+
+/** Stores {@link HoldRecords} under HBase's root directory. */
+public final class HBaseHoldMarkers extends HoldMarkers implements HoldRecords.Markers {
+  public HBaseHoldMarkers(Configuration configuration) throws IOException {
+    super(configuration);
+  }
+}

@@ -1,0 +1,29 @@
+package dev.tallow.plugin.source;
+
+import java.io.IOException;
+import java.util.Set;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+
+/** The markers of holds and releases under the remote HBase's root directory. */
+public class HoldMarkers {
+  private final RecordDirectory records;
+
+  public HoldMarkers(Configuration configuration) throws IOException {
+    Path root = new Path(CommonFSUtils.getRootDir(configuration), ".tallow/holds");
+    this.records = new RecordDirectory(root, configuration);
+  }
+
+  public Set<String> listNames() throws IOException {
+    return records.listNames(".");
+  }
+
+  public void setMarker(String name, boolean present) throws IOException {
+    if (present) {
+      records.createMarker(name);
+    } else {
+      records.delete(name);
+    }
+  }
+}

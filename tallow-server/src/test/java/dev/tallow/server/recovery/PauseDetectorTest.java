@@ -1,0 +1,23 @@
+package dev.tallow.server.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class PauseDetectorTest {
+  @Test
+  void onlyARequestThatIsReadSoonAfterAPauseDatesFromItsStart() {
+    AtomicLong nanos = new AtomicLong();
+    PauseDetector pauses = new PauseDetector(nanos::get);
+
+    assertThat(pauses.getMaxAge(nanos.addAndGet(Duration.ofSeconds(15).toNanos()))).hasSeconds(15);
+
+    for (int tick = 0; tick < 20; tick++) {
+      nanos.addAndGet(PauseDetector.TICK_INTERVAL.toNanos());
+      pauses.recordTick();
+    }
+    assertThat(pauses.getMaxAge(nanos.get() - 7)).hasNanos(7);
+  }
+}
