@@ -22,6 +22,7 @@ import dev.tallow.remote.restore.Restores;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +30,8 @@ import java.util.OptionalInt;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A branch whose phase and fence disagree. */
 class CopyReconcilerTest {
@@ -377,5 +380,100 @@ class CopyReconcilerTest {
     branches.requireFailbackFull(branch, getStep().backupId());
     assertThatThrownBy(() -> branches.requireFailbackFull(branch, abandonedFull))
         .hasMessageContaining("has ended");
+  }
+
+  /** Does the work of the current phase, as its operator, server or agent would. */
+  private void advancePhase() throws IOException {
+    switch (getStep().phase()) {
+      case PROMOTED -> branches.requestFailback(branch);
+      case FREEZING, REVERTING -> reconcileCopy();
+      case FROZEN -> {
+        completeFull();
+        branches.maybeStartFull(branch, SETTINGS);
+      }
+      default -> branches.completeStep(branch, getStep(), fixture.time.get());
+    }
+  }
+
+  /** Returns the steps that ended. */
+  private List<Failover> advanceToPhase(Phase phase) throws IOException {
+    List<Failover> steps = new ArrayList<>();
+    while (getStep().phase() != phase) {
+      steps.add(getStep());
+      assertThat(steps).hasSizeLessThan(Phase.values().length);
+      advancePhase();
+    }
+    return steps;
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REQUESTED", "FREEZING", "FROZEN", "SENDING", "STAGED", "REPLACED"})
+  void lateStepsOfAnAbandonedFailbackChangeNoPhaseOfTheNext(Phase phase) throws IOException {
+    List<Failover> lateSteps = advanceToPhase(phase);
+    lateSteps.add(getStep());
+    branches.revertFailback(branch);
+
+    for (Phase next : Phase.values()) {
+      lateSteps.addAll(advanceToPhase(next));
+      Failover expected = getStep();
+      PromotedCopies.CopyFence expectedFence = namespace.fence;
+      for (Failover late : lateSteps) {
+        reconciler.reconcileCopy(branch, late);
+        branches.completeStep(branch, late, 1);
+        branches.recordError(branch, late, "late");
+        records.recordLoss(branch, late);
+      }
+
+      assertThat(getStep()).isEqualTo(expected);
+      assertThat(namespace.fence).isEqualTo(expectedFence);
+      if (next != Phase.REVERTING) {
+        assertThat(namespace.fence.promoted()).isEqualTo(next.isBefore(Phase.FROZEN));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {"PROMOTED", "REQUESTED", "FREEZING", "FROZEN", "SENDING", "STAGED", "REPLACED"})
+  void olderRepositoryFailsBackOnlyFromAFullAfterTheLastWrite(Phase phase) throws IOException {
+    for (boolean writable : new boolean[] {false, true}) {
+      advanceToPhase(phase);
+      // The repository has lost a promotion that made the copy writable, and perhaps a freeze.
+      long lastWriteTime = fixture.time.addAndGet(1_000);
+      namespace.fence =
+          new PromotedCopies.CopyFence(TENANT.incarnation(), namespace.fence.epoch() + 3, writable);
+      if (!phase.isBefore(Phase.FROZEN)) {
+        assertThat(reconcileCopy()).isFalse();
+      }
+
+      branches.revertFailback(branch);
+      advanceToPhase(Phase.PROMOTED);
+      assertThat(reconcileCopy()).isEqualTo(writable || phase != Phase.PROMOTED);
+      advanceToPhase(Phase.SENDING);
+
+      assertThat(reconcileCopy()).isTrue();
+      assertThat(namespace.fence.promoted()).isFalse();
+      assertThat(getState().findBackup(getStep().backupId()).orElseThrow().requireCut())
+          .isGreaterThan(lastWriteTime);
+      branches.revertFailback(branch);
+      advanceToPhase(Phase.PROMOTED);
+      assertThat(namespace.fence.promoted()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FREEZING", "REVERTING"})
+  void fenceChangeWithoutItsCommitIsRepeatedInALaterEpoch(Phase phase) throws IOException {
+    boolean writable = phase == Phase.REVERTING;
+    advanceToFreezing();
+    Failover step = writable ? branches.revertFailback(branch) : getStep();
+    long epoch = records.reserveEpoch(branch, step, 5).orElseThrow().getCopy().epoch();
+    namespace.fence = new PromotedCopies.CopyFence(TENANT.incarnation(), epoch, writable);
+
+    reconcileCopy();
+
+    assertThat(getStep().phase()).isEqualTo(writable ? Phase.PROMOTED : Phase.FROZEN);
+    assertThat(namespace.fence)
+        .isEqualTo(new PromotedCopies.CopyFence(TENANT.incarnation(), epoch + 1, writable));
   }
 }
